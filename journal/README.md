@@ -68,6 +68,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [vector-pairing](decisions/vector-pairing.md) | Where a member's time for an empty block goes, what causes page faults, and why a pairing three times as fast was turned down |
 | [quiet-peers](decisions/quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](decisions/sheaves.md) | One signature for several of a busy key's bookings |
+| [fold-bytes](decisions/fold-bytes.md) | Compressed witnesses, and fewer spare copies of each |
 | [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |
 | [one-round-of-reads](decisions/one-round-of-reads.md) | A booking at a new facility in two proofs: sealing keys by the header, and a keeper that follows the deed |
 | [hedging-at-members](decisions/hedging-at-members.md) | What a lying, silent or cold keeper costs a forwarded read |
@@ -156,6 +157,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A keeper waited for the same silent fellow for every new shard](bugs/storage/silent-fellow.md)
 - [A keeper freed a shard on a registry from before its start](bugs/storage/rows-freed-on-an-old-registry.md)
 - [One keeper held up every shard's first snapshot](bugs/archive/snapshots-held-up.md)
+- [First snapshots filled the machines of an idle federation](bugs/archive/snapshots-at-full-pace.md)
 - [A peer with new keys was taken to hold what the old one did](bugs/archive/new-keys-empty-disk.md)
 - [A revoked peer was switched off while it was still needed](bugs/archive/retired-too-soon.md)
 - [Liars and a few dead peers stopped the archive for good](bugs/archive/few-dead-places-beside-liars.md)

@@ -21,7 +21,7 @@ pub const CUTS_MAX: usize = 8;
 /// While a shard's folds keep up, it has no more cuts than this.
 const CUTS_USUAL: usize = 2;
 /// A shard that gains this weight in each block, times the number of shards, is cut at every turn. That is about 64
-/// rows among 1,024 shards. Each fold costs 160 messages and a certificate, so more shards must each fold less often.
+/// rows among 1,024 shards. Each fold costs 140 messages and a certificate, so more shards must each fold less often.
 const BUSY_WEIGHT: u64 = 384;
 /// Likewise for runs. No shard gains so many, but one with a run in every block is cut at every fourth turn.
 const BUSY_RUNS: u64 = 8;

@@ -460,3 +460,30 @@ fn a_second_request_for_a_backlog_is_answered_however_soon_it_comes() {
         assert_eq!(*answers.borrow(), 2);
     });
 }
+
+#[test]
+fn folds_keep_up_with_few_spare_witnesses_though_some_seats_never_sign() {
+    play(large(1000), async |sim| {
+        let all = Rc::new(RefCell::new(BTreeMap::<_, BTreeSet<PeerKey>>::new()));
+        let shown = all.clone();
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| match message {
+            Message::Seat(SeatMessage::Witness { round, fold, .. }) => {
+                shown.borrow_mut().entry((fold.shard, fold.span().1, *round)).or_default().extend(to);
+                None
+            }
+            Message::Seat(SeatMessage::Attestation { .. }) if from % 6 == 0 && from > 0 => Some(Vec::new()),
+            _ => None,
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        under_load(sim, reach(sim, 200)).await;
+        let pool = sim.with(|world| world.outside.genesis.pool().clone());
+        let seats = Vec::from_iter(all.borrow().iter().map(|((.., round), keys)| {
+            pool.committee(*round).holders().iter().filter(|each| keys.contains(&pool.key(**each))).count()
+        }));
+        let folds = BTreeSet::from_iter(all.borrow().keys().map(|(shard, cut, _)| (*shard, *cut))).len();
+        assert!(
+            folds >= 8 && seats.iter().sum::<usize>() < 80 * folds,
+            "{folds} folds went to {seats:?} seats"
+        );
+    });
+}
