@@ -9,7 +9,7 @@ First snapshots are due from height 2,001, and that run ended at about 2,240. Th
 Each chunk was also fetched from 62 holders that were drawn afresh, so all 200 linked to each other.
 
 We have no profile of that run. This reproduces it, with shards of the same size: `dev --peers 48 --crew 1 --shards 4 --keepers 3 --keys 2000000 --epoch-blocks 16`, with no load.
-The peers went from 0.6 cores to between 5 and 7 once snapshots began, and sent 120 to 250 MB a second of pieces, on a machine that other work had filled.
+The peers went from 0.6 cores to between 5 and 7 once snapshots began, and sent 120 to 250 MB a second of pieces, on a machine that other work had filled. Perhaps two of those cores went on the log, which had stopped idling.
 
 ## The roofline
 
@@ -31,6 +31,9 @@ The pace gives way to a deadline, or slow snapshots would pile up and lapse: 512
 Each archivist also keeps to one set of sources for a snapshot.
 
 In the simulation, 100 archivists now send 78 MB in each half second of an inspection, over 3,102 of their 9,900 ordered pairs.
+
+**Real peers gave no usable comparison.** We ran 96, with two snapshots at once, once each at a load average of 150 to 240. The old program was starved far below its pace, and sent 48 to 99 MB a second.
+The new one got more cores, sent 77 to 148, and had both snapshots safe after about 55 s.
 
 ## Not built
 
