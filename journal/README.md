@@ -71,6 +71,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |
 | [one-round-of-reads](decisions/one-round-of-reads.md) | A booking at a new facility in two proofs: sealing keys by the header, and a keeper that follows the deed |
 | [hedging-at-members](decisions/hedging-at-members.md) | What a lying, silent or cold keeper costs a forwarded read |
+| [a-cold-booking](measurements/a-cold-booking.md) | Pairings, questions and wake-ups when a gateway books once a second |
+| [bulk-reads](decisions/bulk-reads.md) | What a day's list must read, and how thousands at once are paced |
 | [a-shard-at-the-peak](measurements/a-shard-at-the-peak.md) | Folds, proofs and keepers' work for each appointment in a full shard, and preloading 500 million keys |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
