@@ -1,7 +1,6 @@
 //! Keeps the header file up with the tip, and holds each answer back until its height is on disk.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use proofs::CertifiedHeader;
 use tokio::time::timeout;
@@ -14,10 +13,7 @@ use crate::wait::until;
 impl Core {
     /// Gives `header` back once a restart could no longer take this client below it.
     pub async fn report(&self, header: CertifiedHeader) -> Result<CertifiedHeader, Error> {
-        if let Some(Stored { path, tried, changed, wanted, is_wanted, .. }) = &self.stored {
-            if wanted.fetch_max(header.height.0, Relaxed) < header.height.0 {
-                is_wanted.notify_waiters();
-            }
+        if let Some(Stored { path, tried, changed, .. }) = &self.stored {
             let is_tried = || Some(tried.lock().clone()).filter(|(height, _)| *height >= header.height);
             let written = timeout(self.config.patience, until(changed, is_tried)).await;
             written.map_err(|_| failed(path, "the disk does not answer"))?.1?;
@@ -29,7 +25,6 @@ impl Core {
         let Some(stored) = &self.stored else { return };
         loop {
             let last = stored.tried.lock().0;
-            until(&stored.is_wanted, || (stored.wanted.load(Relaxed) > last.0).then_some(())).await;
             let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > last)).await;
             let (core, height) = (self.clone(), tip.height);
             let write = move || core.stored.iter().try_for_each(|stored| stored.write(&tip));

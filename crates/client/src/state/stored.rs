@@ -11,7 +11,6 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -42,17 +41,13 @@ pub struct Stored {
     /// The last height that a write was tried for, and how that went.
     pub tried: Mutex<(Height, Result<(), Error>)>,
     pub changed: Notify,
-    /// The greatest height that a caller has wanted to report. A tip that is only read at costs no write.
-    pub wanted: AtomicU64,
-    pub is_wanted: Notify,
 }
 
 impl Stored {
     pub fn open(path: PathBuf, genesis: &Arc<Genesis>) -> Result<(Self, Option<CertifiedHeader>), Error> {
         let newest = highest(in_use(&path), genesis)?;
         let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
-        let (changed, wanted, is_wanted) = Default::default();
-        let stored = Self { path, genesis: genesis.clone(), tried, changed, wanted, is_wanted };
+        let stored = Self { path, genesis: genesis.clone(), tried, changed: Notify::new() };
         // It can be reported at once, and a write may have been cut short between the slots.
         newest.iter().try_for_each(|header| stored.write(header))?;
         Ok((stored, newest))
