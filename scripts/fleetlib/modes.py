@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 
 from . import Trouble
-from .census import disk_megabytes, ratio
+from .census import Census, disk_megabytes, ratio
 from .rig import Figures
 from .scene import SERVED, Scene, percentiles, waits
 
@@ -96,7 +96,12 @@ def overload(scene: Scene, args: argparse.Namespace, capacity: float) -> Summary
     ops += scene.offer((OVERLOAD_FACTOR - USUAL_SHARE) * capacity, start, end)
     scene.count_at(start, middle, end)
 
+    def megabytes_by_role(census: Census) -> Figures:
+        members = sum(census.megabytes.get(pid, 0) for pid in census.members())
+        return {"members": round(members), "others": round(sum(census.megabytes.values()) - members)}
+
     def summary() -> Figures:
+        spent = scene.spent(start, end)
         booked, during = scene.booked_per_s(ops, start, end), scene.due(ops, start, end)
         # The driver repeats a refused call once its Retry-After has passed, so a refusal is a request's first answer.
         admitted = [each for each in during if each["result"] in SERVED and len(each["attempts"]) == 1]
@@ -111,9 +116,10 @@ def overload(scene: Scene, args: argparse.Namespace, capacity: float) -> Summary
             "repeated_calls": sum(len(each["attempts"][1:]) for each in refused),
             "refusals": {"count": len(refused)} | percentiles(refusals_ms),
             "mb_at_start_middle_end": [round(sum(each.megabytes.values())) for each in scene.censuses.values()],
+            "mb_by_role_at_start_middle_end": [megabytes_by_role(each) for each in scene.censuses.values()],
             "before": waits(scene.due(ops, usual, calm_until(usual, start))),
             "after": waits(scene.due(ops, recovered)),
-            "during": scene.spent(start, end).totals() | scene.spent(start, end).traffic(),
+            "during": spent.totals() | spent.traffic() | spent.by_kind(),
         }
 
     return summary
