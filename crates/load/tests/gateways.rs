@@ -80,7 +80,10 @@ where
     };
     let report = bench::run(&args).unwrap();
     let verdict = check::run(&check::Args::new(trace, vec![history])).unwrap();
-    assert!(verdict.passed() && verdict.reads == 1, "{verdict}");
+    assert!(
+        verdict.passed() && (verdict.reads == 1) == report.results.contains_key(&Ending::Booked),
+        "{verdict}"
+    );
     (report, heard)
 }
 

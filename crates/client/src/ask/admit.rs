@@ -84,18 +84,16 @@ impl Servers for Group<'_> {
         Limit { window: limit.window.min(own as f64), ..limit }
     }
 
-    /// Most allowances come with answers. A question costs about a tenth of a booking, so the oldest is asked for only if no
-    /// answer has lately brought one. But a minority's limit holds only until the others are heard from, so then all are asked.
+    /// Most allowances come with answers. A question costs about a tenth of a booking, so the oldest limit is asked for only
+    /// if no answer has lately brought one. A server with no known limit may have room, and is always asked.
     fn refresh(&self) {
-        let (servers, service) = (self.worth_asking(), self.service());
-        let limiting = servers.iter().filter(|server| server.grant(service).window(Instant::now()).is_some());
-        if 2 * limiting.count() <= servers.len() {
-            servers.iter().for_each(|server| self.ask(server));
-        } else if servers.iter().all(|server| server.grant(service).is_old(Instant::now())) {
-            servers
-                .iter()
-                .min_by_key(|server| server.grant(service).updated_at())
-                .inspect(|oldest| self.ask(oldest));
+        let (service, now) = (self.service(), Instant::now());
+        let (limiting, others): (Vec<_>, Vec<_>) =
+            self.worth_asking().into_iter().partition(|server| server.grant(service).window(now).is_some());
+        others.iter().for_each(|server| self.ask(server));
+        if limiting.iter().all(|server| server.grant(service).is_old(now)) {
+            let oldest = limiting.iter().min_by_key(|server| server.grant(service).updated_at());
+            oldest.inspect(|oldest| self.ask(oldest));
         }
     }
 

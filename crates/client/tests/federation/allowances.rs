@@ -203,18 +203,22 @@ async fn a_quiet_client_sends_each_transaction_once_while_an_overload_makes_ever
     let (_, wire) = federation.client();
     let (client, inbox) =
         Client::over(Config::new(federation.genesis.clone()), wire.clone(), [1; 32]).unwrap();
-    wire.tamper(move |peer, message| match &message {
-        _ if Instant::now() < overload_at => vec![message],
-        Message::Submit { .. } | Message::WantAllowance(None) => {
-            counted.fetch_add(matches!(message, Message::Submit { .. }).into(), Relaxed);
-            vec![Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(0.3))), message]
-        }
-        Message::Receipts { .. } => {
+    wire.tamper(move |peer, message| {
+        let deliver = |delay, message| {
             let inbox = inbox.clone();
-            tokio::spawn(sleep(SECOND * 3 / 2).map(move |()| inbox.heard(peer_key(peer), message)));
-            Vec::new()
+            tokio::spawn(sleep(delay).map(move |()| inbox.heard(peer_key(peer), message)));
+        };
+        let is_overload = Instant::now() >= overload_at;
+        if is_overload && matches!(message, Message::Submit { .. } | Message::WantAllowance(None)) {
+            counted.fetch_add(matches!(message, Message::Submit { .. }).into(), Relaxed);
+            deliver(SECOND / 50, Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(0.3))));
         }
-        _ => vec![message],
+        match message {
+            Message::Ask { .. } | Message::Submit { .. } => return vec![message],
+            Message::Receipts { .. } if is_overload => deliver(SECOND * 3 / 2, message),
+            _ => deliver(Duration::ZERO, message),
+        }
+        Vec::new()
     });
     let broker = broker_of(&client, 0);
     for _ in 0..30 {
