@@ -23,6 +23,10 @@ impl Estimator {
         Self { mean: guess.as_secs_f64(), deviation: 0.0, weight: 1.0, noted_at: None }
     }
 
+    pub fn is_guess(&self) -> bool {
+        self.noted_at.is_none()
+    }
+
     /// A time that is seldom exceeded.
     pub fn timeout(&self) -> Duration {
         Duration::from_secs_f64(self.mean + (self.mean / 2.0).max(3.0 * self.deviation))

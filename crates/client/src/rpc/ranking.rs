@@ -73,7 +73,8 @@ impl PeerRanking {
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
             let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
             // When the log is slow every proxy has had a lapse, which is no reason for every client to dial a batcher.
-            let blame = blame.max(self.warm.is_some_and(|warm| place >= warm).into());
+            let is_cold = self.warm.is_some_and(|warm| place >= warm) && remote.answer_time.lock().is_guess();
+            let blame = blame.max(is_cold.into());
             let in_hand = remote.queries.count();
             // More connections mean more and smaller messages, so a busy client still keeps to a few.
             (blame, remote.grant(Service::Reads).excess(now, in_hand), place / 4, in_hand / QUERIES_IN_HAND)
