@@ -1436,6 +1436,8 @@ export interface components {
             holders: string[];
             /** @description Whether it was saved, why, and what to do next, in words. */
             message: string;
+            /** @description How many that broker still has that are neither over nor marked. */
+            remaining?: number | null;
             /** @description Whether an earlier request had done it already: one with the same `Idempotency-Key`, or else an identical booking. */
             repeat: boolean;
             result: components["schemas"]["Ending"];
