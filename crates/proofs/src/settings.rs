@@ -5,6 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::table::Cadence;
 use crate::{Epoch, FederationId, Generation, Height, Shards};
 
+/// A transaction commits only if it read at most this many blocks behind its block's parent.
+pub const WINDOW_BLOCKS: u64 = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settings {
     pub shards: Shards,

@@ -2,7 +2,7 @@
 
 use super::{Account, Draft, Refusal};
 use crate::codec::List;
-use crate::transaction::WINDOW_BLOCKS;
+use crate::settings::WINDOW_BLOCKS;
 use crate::{BrokerId, Height, PeerKey};
 
 impl Account {

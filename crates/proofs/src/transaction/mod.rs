@@ -24,14 +24,12 @@ use crate::claims::Claims;
 use crate::codec::{List, invalid};
 use crate::read::HolderProof;
 use crate::registry::{Action, Sharing};
+pub use crate::settings::WINDOW_BLOCKS;
 use crate::{Folder, Hash, Height, Key, Value};
 
 pub const BLOCK_TRANSACTIONS_MAX: usize = 32_768;
 /// Work on a block is split among cores only as far as each gets this many transactions, or about a millisecond.
 pub const CORE_TRANSACTIONS_MIN: usize = 512;
-
-/// A transaction commits only if it read at most this many blocks behind its block's parent.
-pub const WINDOW_BLOCKS: u64 = 64;
 
 pub const CHOICES_MAX: usize = 32;
 pub const WRITES_MAX: usize = 1024;
