@@ -1,8 +1,10 @@
-"""Tells schemathesis the one rule for keys that the document can state only in words."""
+"""Tells schemathesis the rules that the document can state only in words."""
 
 import re
 
 import schemathesis
+
+SHEET = "facility,start,minutes,load\nORD-17,2100-01-04 08:00,60,L1\n"
 
 
 @schemathesis.hook
@@ -10,3 +12,24 @@ def before_call(context, case, kwargs):
     """A key to book has no invisible or combining character, and no space at the edge of a part."""
     if case.meta.generation.mode.is_positive and isinstance(case.body, dict) and "any_of" in case.body:
         case.body["any_of"] = [[re.sub("[^!-~À-ɏ]", lambda found: chr(97 + ord(found[0]) % 26), key) for key in keys] for keys in case.body["any_of"]]
+
+
+@schemathesis.hook("before_call")
+def keep_rules_between_fields(context, case, kwargs):
+    """A list names a day, a load or a state, a report's days are in order, and a batch has either rows or a sheet."""
+    operation = case.meta.generation.mode.is_positive and case.operation.definition.raw["operationId"]
+    if operation in ("list_appointments", "list_visits") and all((case.query or {}).get(name) is None for name in ("day", "load", "state")):
+        case.query = (case.query or {}) | {"day": "2100-01-04"}
+    if operation in ("report", "report_csv"):
+        case.query["to"] = case.query["from"]
+    if operation == "book_batch":
+        case.body["csv"] = None if case.body.get("appointments") else SHEET
+
+
+@schemathesis.check
+def malformed_rows_are_invalid(context, response, case):
+    if case.meta.generation.mode.is_negative and case.operation.definition.raw["operationId"] == "book_batch" and response.status_code == 200:
+        batch = response.json()
+        results = [row["result"] for row in batch["rows"]]
+        # `offset` and `limit` may leave the malformed row for another request.
+        assert "invalid" in results or len(results) < batch["total"], "a malformed batch was accepted"

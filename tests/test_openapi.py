@@ -16,20 +16,13 @@ OPTIONS_FILE = """
 max-stream-events = 1
 
 [[operations]]
-include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space",
-    "book_trip", "edit_appointment", "set_state", "evict_broker", "bar", "lift_bar", "report", "report_csv"]
+include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space", "book_trip"]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422"]
 
-# Nor can one say that a list needs one of three parameters.
-[[operations]]
-include-operation-id = ["list_appointments", "list_visits"]
-checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422", "5xx"]
-
-# A row that is malformed gets the result `invalid`, and the others are booked.
+# A malformed row does not stop the others. `malformed_rows_are_invalid` in openapi_hooks.py checks such an answer.
 [[operations]]
 include-operation-id = "book_batch"
-checks.positive_data_acceptance.expected-statuses = ["2xx", "422"]
-checks.negative_data_rejection.expected-statuses = ["200", "4xx"]
+checks.negative_data_rejection.expected-statuses = ["200", "400", "422"]
 """
 
 
