@@ -128,6 +128,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 **Catching up**
 
 - [Three peers of sixteen could sign a landmark](bugs/membership/forged-landmark.md)
+- [Enrolled keys were told that they were revoked](bugs/membership/revoked-by-a-restart.md)
 - [A genesis with brokers hidden](bugs/membership/hidden-brokers.md)
 - [A peer leapt with no proof that the new log extended its own](bugs/membership/untied-leap.md)
 - [A stranger could keep a peer from catching up](bugs/membership/stranger-as-guide.md)
@@ -309,6 +310,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)
 - [The documents said what was no longer so](testing/documents.md)
 - [The checks of earlier commits](testing/earlier-checks.md)
+- [The outside check before the release, and 882db9df's guides](testing/outside-check-before-the-release.md)
 - [Fault tests that had been eased](testing/eased-tests.md)
 - [The simulation waited for a route that no one had signed](testing/route-never-signed.md)
 - [A broker that gave up its stake stopped signing landmarks](testing/stakeless-witness.md)

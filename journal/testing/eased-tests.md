@@ -66,7 +66,22 @@ We compared it, line by line, with those of 882db9df and dd16e7e4.
 **A revoked key's reading was not narrowed.** 882db9df promised refusal by members from the next block, and by others within 128 blocks. A peer that holds the registry ignores proofs of enrolment,
 and any other honours one for 96 blocks and lags by 32 at most. 882db9df did better than it promised at a keeper that held no lease for the key.
 
+## Eased after 7ef6f398
+
+Someone who had written none of these changes read them, and made the replacements. No third reader has seen the replacements.
+
+| test | as eased | finding | now |
+| --- | --- | --- | --- |
+| The simulation's wait for peers to catch up | A resting peer that had once come within 8 blocks could be 24 behind | The first form was wrong: by design, a peer outside a large pool that no one reads fetches its blocks every 3 s | Such a peer must come within 8 blocks unaided. It is then read from, and all peers must be within 8 at once, by the first deadline |
+| The freight checker's dates | Among liars, any block could be dated 10 s after its height was confirmed | The first form was wrong, since seats accept a date that is 10 s ahead. The second excused every block | A liar adds exactly 10 s, and honest leaders then add exactly 200 ms. Only blocks that the log shows in such a stretch are excused. A new planted fault confirms early outside one |
+| `old_names` | After an import, an untouched plan with no deed and three writes could be open or closed | Its export equals a stolen name's, so no importer can meet both the first form and the test against leaks | It must be closed, and every other untouched name open. The first form is back as an expected failure, with a known issue |
+| `test_openapi.py` | Eleven more operations could answer a valid request with 422, and a batch any malformed one with 200 | Six of them have rules that no schema can state. Five had no such reason | A hook makes the requests keep those rules, so only `book_trip` joins the first list, for `book_appointment`'s reason. A malformed batch that gets 200 must have an `invalid` row |
+
+A stall of over 10 s also looks like a liar's leap. Within a stretch, only the rule that a later read is fresh can catch an early confirmation.
+
 ## Still eased
+
+None of 882db9df's three is. Plans with churn keep their twins and lying keepers, a revoked founder goes when `harborline stop` would let it, and the limit of 600 ms is now a plain test.
 
 That a client which two brokers share spares the quiet one was long checked only against a model. `an_overloaded_client_spares_a_quiet_broker` now checks it with real clients and peers.
 

@@ -91,7 +91,29 @@ We had expected the memory limit to find small messages that cost a great deal. 
 True proofs can still cost a block 0.35 s with 32 unfolded runs, and 1.6 s with 190. The fuzzer missed all of these
 because its history is tiny and its inputs are short: it finds crashes, not costs.
 
+## Every decoder of protocol version 2
+
+We listed each `decode`, `from_slice`, `FromStr`, `parse` and HTTP extractor in the product's changed files, and looked for a target that reaches it. Additions are in bold.
+
+| what is sent | targets |
+| --- | --- |
+| A link's greeting, knock and fragments; a relay's packets, addresses and **claims** | `frames`, `packets` |
+| Every message, and what a node or a keeper does with it | `messages`, `node`, `keeper` |
+| Passes, proofs of enrolment and of freshness | `passes`, `nonces` |
+| Headers, payloads, shreds, offers, proofs, folds, chunks, bodies, deltas and snapshots | `headers`, `transactions`, `shreds`, `reads`, `copies`, `states` |
+| Claims, and the rows of a page | `pages` |
+| **Peers' actions, brokers' operations, proposals and resolutions, which are signed, decided and drawn from** | **`actions`**. They were decoded before, but no seed had one, and no target had a root key |
+| Genesis files, exports, receipts and salvages | `files`, `exports`, `salvages` |
+| Invitations, cards, backups, **founders' cards and resolutions' files** | `invitations` |
+| Tickets, contacts, **places** and events' ids | `tickets`, `cursors` |
+| **A search's URL, `Authorization`, and a webhook receiver's `Retry-After`** | **`heads`** |
+| The bodies of plain requests, imports' lines and `book-csv` | `bodies`, `sheets` |
+| Rivals' plans, records, notes and sealed loads; freight's bodies, days, hours and request keys | `freight_rows`, `freight_requests` |
+| Trips, batches, spreadsheets, rulings, evictions and edits; **typed times, weekly series, windows, holds and a whole plan** | **`dock_requests`**. The first six were decoded before, from no seed |
+
+On c641dc02 with those additions, `actions` and `dock_requests` ran for four minutes, and `heads`, `pages`, `nonces`, `invitations`, `packets` and `tickets` for one. Nothing failed.
+
 ## Not fuzzed
 
-What libraries decode: TLS, HTTP, WebSockets, QUIC, the relay's own frames, and the parameters of a URL. A relay's check of a caller's claim. The file of rows and
-settings files, which no one sends. A live gateway, and a live client, though every verifier that a client calls is.
+What libraries decode: TLS, HTTP, WebSockets, QUIC, the relay's own frames, and most parameters of a URL. Files that no one sends, and the rows in which a broker keeps its own results.
+A live gateway or client, though every verifier that a client calls is. So no target turns a page's claims into an appointment's revisions.

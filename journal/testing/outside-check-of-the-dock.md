@@ -94,7 +94,7 @@ A reader who wrote neither the product nor the checker found four rules too leni
 | A denied hold, timed from the last block that its own gateway had told of, however old | Timed from the newest block that any gateway had told of. Of an existing hold's requests, only a move may be denied so |
 | Any reason for which a lapsed hold's receipt cannot be made | Only that its rows show no door |
 
-The 15 s for strandings is stricter than the 30 s before it. A rival's view of a mark must be exactly `booked`. The forwarders give the same answer as before, sooner, so they weaken no fault. The stall's cause is still a guess.
+The 15 s for strandings is stricter than the 30 s before it. A rival's view of a mark must be exactly `booked`. The forwarders give the same answer as before, sooner, so they weaken no fault. The stall [was later reproduced](outside-check-before-the-release.md#the-stall-of-seed-6211).
 Among liars, the checker cannot tell a block that is dated ahead from a confirmation that comes up to 10 s early and names the right height.
 
 **The false alarms in seeds 7301 and 7303** were the 409 that dispatch.md now gives a move that would give up an approval unasked. The checker requires that refusal exactly there, and half of the recorder's moves ask.

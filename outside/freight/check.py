@@ -117,7 +117,7 @@ class Checker:
         self.postdated = postdated([time for event in self.all("dates") for time in event["times"]]) if events[0].get("liars") else set()
         # A refusal's height is no evidence, since no rule holds it against the log.
         witnesses = [call for call in self.calls if isinstance(call["answer"], dict) and verdict(call) == SAVED]
-        told = sorted((call["ended"], call["answer"].get("height") or 0) for call in witnesses)
+        told = sorted((call["ended"], call["answer"].get("version" if call["kind"] == "edit" else "height") or 0) for call in witnesses)  # A plan's version is its height.
         self.told = list(itertools.accumulate(told, lambda last, each: (each[0], max(last[1], each[1]))))  # a time, and the highest height told by then
         self.model.correct_times(self.made)
 

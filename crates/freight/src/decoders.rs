@@ -18,8 +18,8 @@ use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
 use crate::ops::owner;
 use crate::ops::run::Run;
+use crate::ops::sheet::read_sheet;
 use crate::state::keyring;
-use crate::typed::read_sheet;
 use crate::{
     AppointmentRequest, BatchRequest, Capacity, EvictionRequest, LoadChanges, MoveRequest, Replaces, Ruling,
     SealingKey, SpaceRequest, TripRequest, WholePlan,

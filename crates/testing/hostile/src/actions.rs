@@ -26,6 +26,23 @@ enum Step {
     Resolve(List<GovernanceOp, 4>),
 }
 
+impl Step {
+    fn sign(self, log: &Log) -> Option<SignedTransaction> {
+        let (signer, action) = match self {
+            Self::Peer(broker, action) => (format!("b{}.0", broker % 4), *action),
+            Self::Root(broker, order) => {
+                let broker = BrokerId(u32::from(broker % 4));
+                let sequence = log.tip.registry.account(broker)?.sequence;
+                (format!("b{}", broker.0), Action::BrokerOp { broker, sequence, order: *order })
+            }
+            Self::Resolve(ops) => return Some(log.resolve(&[0, 1, 2, 3], &ops)),
+        };
+        let mut offer = log.draft(0, "").offer;
+        offer.action = Some(action.into());
+        offer.sign(GENESIS.id(), &secret(&signer)).ok()
+    }
+}
+
 type Blocks = List<List<Step, 4>, 4>;
 
 /// A peer that follows by state deltas must reach the seats' state, and one that joins must be able to read the registry.
@@ -34,12 +51,8 @@ pub fn run(bytes: &[u8]) {
     let mut log = Log::new(GENESIS.clone());
     // The empty blocks at the end draw a pool from whatever the registry has become.
     for steps in blocks.into_iter().chain((0..2 * EPOCH_BLOCKS).map(|_| List::default())) {
-        let sign = |step| match step {
-            Step::Peer(broker, action) => log.act(&format!("b{}.0", broker % 4), *action),
-            Step::Root(broker, order) => log.order(u32::from(broker % 4), *order),
-            Step::Resolve(ops) => log.resolve(&[0, 1, 2, 3], &ops),
-        };
-        let sent = steps.into_iter().map(|step| sign(step).transaction().clone()).collect();
+        let sent =
+            steps.into_iter().filter_map(|step| Some(step.sign(&log)?.transaction().clone())).collect();
         let admitted = Vec::from_iter(SignedTransaction::sift(GENESIS.id(), sent).into_iter().flatten());
         let (pool, block) = (log.opening().0, log.decide(&[log.batch(&admitted)]).block);
         let followed = log.tip.apply(&pool, &decode(&encode(&block.step)).unwrap()).unwrap();
@@ -72,7 +85,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         BrokerOp::Rekey { root: None, witness: None },
         BrokerOp::EnrolStandby { card: card(&GENESIS, 1, "bob"), may_write: false },
         BrokerOp::SetStandby(PeerId(4), true),
-        BrokerOp::Withdraw(0),
+        BrokerOp::Withdraw(1),
         BrokerOp::Resign,
     ];
     let resolutions = [
