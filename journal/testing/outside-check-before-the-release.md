@@ -48,6 +48,7 @@ But the recorder never changes a plan, and seldom races an approval against a mo
 | Every `sh` block of its README, first-day, runbook, office and programs pages, as it stands | All end as their comments say |
 | Each route of its freight page, the streams, a calendar with a `read` token, and a transaction | All work |
 | Its Python README, as a doctest | 30 of 30 pass |
+| Its `test_python.py` and `test_freight.py` | 27 of 29 pass. One watches freight's raw keys and one reads `verify`'s words, and the changelog names both |
 | Both programs' `--help`, OpenAPI documents, metrics and Python signatures, compared | No command, flag, route, parameter, field or metric is gone |
 | Its Rust example, which is unchanged, and the public names of `client` and `freight`, compared by reading | The changelog lacked `MoveRequest`'s new field, the changes to both `Error`s, `BrokerOp` and three methods. It now has them |
 
