@@ -177,7 +177,7 @@ impl Sealed {
     pub fn shred(&self, index: usize) -> Shred {
         let path = self.tree.prove(index).expect("that shred exists");
         Shred {
-            seal: self.seal,
+            seal: Box::new(self.seal),
             index: index as u8,
             is_grouped: false,
             bytes: self.shreds[index].clone(),

@@ -44,7 +44,7 @@ pub(crate) struct Seal {
 /// A claim that these bytes are one shred of a sealed payload.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Shred {
-    pub(crate) seal: Seal,
+    pub(crate) seal: Box<Seal>,
     pub(crate) index: u8,
     /// Whether each group of seats has its own relays. Only a relay looks at this, and has it from the leader's own link.
     pub(crate) is_grouped: bool,
