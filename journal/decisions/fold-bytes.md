@@ -36,6 +36,11 @@ A carrier asks 70 seats. If too few sign, it asks a quarter more than are lackin
 
 [We had turned this down](../measurements/a-shard-at-the-peak.md) for those three rounds. A fold comes every 64 or 128 blocks, so they add 4 to 7% to the runs that a read passes.
 
+In the simulation's large pool, with a sixth of the small brokers never signing, 48 folds went to 74 seats on average. No run on real peers has counted either change.
+
+The new timing made `keepers_get_every_run_though_a_third_of_the_seats_feed_no_one` fail. A resting keeper was 40 blocks behind when it was read, which is past the 28 for which it asks seats, and it answered that it did not hold the shard.
+A read now waits its usual second for any keeper that is up to 64 blocks behind.
+
 ## Feeds were left alone
 
 At 20,000 peers feeds are 2 to 4% of the bytes, and a keeper has about one shard, so subscribing by shard would save nothing there. By arithmetic most of those bytes are the headers that every peer stores.

@@ -12,9 +12,9 @@ use proofs::table::EntryProof;
 use proofs::tree::Damaged;
 
 use super::{Holding, Stage};
-use crate::keeper::Context;
 use crate::keeper::context::Request;
 use crate::keeper::versions::{Layered, Version};
+use crate::keeper::{Context, HEIGHTS_SERVED};
 use crate::runtime::{Tick, ms};
 use crate::wire::Cannot;
 use crate::wire::keeper::{Answer, At, Query, WATCH_PATIENCE};
@@ -101,6 +101,14 @@ impl Holding {
         (has_leapt || may_have_rested) && versions.folding.is_some()
     }
 
+    /// The read that wakes a resting keeper may move its tip past the blocks that seats keep. One answer from a fellow
+    /// then brings the runs, so that read waits.
+    fn lacks_only_recent_runs(&self, context: &Context) -> bool {
+        context.pool.is_large()
+            && matches!(self.stage, Stage::Serving(_))
+            && context.tip().since(self.chain.through()) <= HEIGHTS_SERVED
+    }
+
     pub fn asked(&mut self, request: Request, context: &mut Context) {
         let is_watch = matches!(request.query, Query::Changes { .. });
         self.consider(context.now + if is_watch { WATCH_PATIENCE } else { READ_PATIENCE }, request, context);
@@ -169,7 +177,8 @@ impl Holding {
     }
 
     fn at(&self, at: At, context: &Context) -> Result<Snapshot<'_>, Unanswered> {
-        let unserved = if self.is_about_to_serve(context) { Unanswered::NotYet } else { Unanswered::NotHeld };
+        let is_near = self.is_about_to_serve(context) || self.lacks_only_recent_runs(context);
+        let unserved = if is_near { Unanswered::NotYet } else { Unanswered::NotHeld };
         let served = self.served(context.tip()).ok_or(unserved)?;
         let height = match at {
             At::Preferably(height)

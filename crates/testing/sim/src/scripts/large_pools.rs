@@ -471,7 +471,9 @@ fn folds_keep_up_with_few_spare_witnesses_though_some_seats_never_sign() {
                 shown.borrow_mut().entry((fold.shard, fold.span().1, *round)).or_default().extend(to);
                 None
             }
-            Message::Seat(SeatMessage::Attestation { .. }) if from % 6 == 0 && from > 0 => Some(Vec::new()),
+            Message::Seat(SeatMessage::Attestation { .. }) if from.is_multiple_of(6) && from > 0 => {
+                Some(Vec::new())
+            }
             _ => None,
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
