@@ -46,7 +46,17 @@ A list is a *bulk read*, and so are a calendar, the list of stranded appointment
 
 ## What it gained
 
-RESULTS
+80 peers with four voters and 512 shards of three keepers ran on five cores of a busy machine. Twelve gateways each booked 50 appointments on each of four days, among 600 facilities, and then all 48 days were listed at once.
+These are three alternate runs, and every one listed all 2,400.
+
+| | c641dc02 | now |
+| --- | --- | --- |
+| gateways' messages | 11,994 / 11,490 / 12,130 | 3,795 / 3,754 / 3,803 |
+| their handshakes | 754 / 752 / 758 | 0 / 0 / 3 |
+| MB that peers sent | 29.5 / 25.6 / 28.9 | 14.4 / 14.7 / 15.4 |
+| seconds | 1.48 / 0.96 / 1.32 | 0.65 / 0.70 / 0.87 |
+
+Each gateway used to dial 63 of the 80 peers. The changes were measured only together: the fewer reads account for the messages, and they and the pacing for the handshakes.
 
 ## What is left
 
