@@ -42,7 +42,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [schemes](testing/schemes.md), [simulated-load](testing/simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [proxies](decisions/proxies.md), [one-fair-queue](decisions/one-fair-queue.md) | Submitting through three members of the pool, and sharing the mempool and the payload among brokers |
 | [many-clients](decisions/many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
-| [admission](decisions/admission.md), [admit-once](decisions/admit-once.md) | Servers say what they admit, a request is admitted or refused once, and a refusal says when to come back |
+| [admission](decisions/admission.md), [admit-once](decisions/admit-once.md), [after-an-overload](decisions/after-an-overload.md) | Servers say what they admit, a request is admitted or refused once, and a refusal says when to come back |
 | [repeats-in-an-overload](decisions/repeats-in-an-overload.md) | What thousands of clients repeated kept an overload up, and why refusals still outlast one |
 | [limiter](decisions/limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](testing/attacks.md) | What a stranger and a rogue broker could do, and the porch |

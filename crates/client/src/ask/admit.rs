@@ -84,14 +84,14 @@ impl Servers for Group<'_> {
         Limit { window: limit.window.min(own as f64), ..limit }
     }
 
-    /// Most allowances come with answers. A question costs about a tenth of a booking, so the oldest limit is asked for only
-    /// if no answer has lately brought one. A server with no known limit may have room, and is always asked.
+    /// Most allowances come with answers. A question costs about a tenth of a booking, so only the oldest limit is asked for.
+    /// A server with no known limit may have room, and is always asked.
     fn refresh(&self) {
         let (service, now) = (self.service(), Instant::now());
         let (limiting, others): (Vec<_>, Vec<_>) =
             self.worth_asking().into_iter().partition(|server| server.grant(service).window(now).is_some());
         others.iter().for_each(|server| self.ask(server));
-        if limiting.iter().all(|server| server.grant(service).is_old(now)) {
+        if !limiting.iter().any(|server| server.grant(service).was_asked_lately(now)) {
             let oldest = limiting.iter().min_by_key(|server| server.grant(service).updated_at());
             oldest.inspect(|oldest| self.ask(oldest));
         }

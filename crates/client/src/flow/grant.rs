@@ -54,7 +54,7 @@ impl Grant {
 
     /// Says whether the server should be asked for its allowance, and takes it that the server then is.
     pub fn take_refresh(&mut self, now: Instant) -> bool {
-        let is_due = self.is_old(now);
+        let is_due = self.updated_at().is_none_or(|at| now - at >= REFRESH);
         self.asked_at = if is_due { Some(now) } else { self.asked_at };
         is_due
     }
@@ -64,8 +64,8 @@ impl Grant {
         self.asked_at.max(self.heard.map(|(_, at)| at))
     }
 
-    pub fn is_old(&self, now: Instant) -> bool {
-        self.updated_at().is_none_or(|at| now - at >= REFRESH)
+    pub fn was_asked_lately(&self, now: Instant) -> bool {
+        self.asked_at.is_some_and(|at| now - at < REFRESH)
     }
 }
 

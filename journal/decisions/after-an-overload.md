@@ -1,0 +1,58 @@
+# An overload that fed itself
+
+This follows [admit once](admit-once.md). Real figures are single runs of `scripts/gateways --peers 100 --dev-flags='--voters 8 --liars 10 --site-delays'`, on six shared cores of a machine with a load average of 80 to 370.
+Counts mean more than waits there. Nothing here was run on many machines, and the changes were not measured apart unless a row says so.
+
+## Callers' repeats were the second overload
+
+On c641dc02, `overload:700 --seconds 60` booked 706 a second. In the 12 s after it, new requests came at 350 a second and **repeats at 1,000 to 1,700**. From 5 s after it, 1,109 of 2,711 new requests were never served.
+A caller refused t seconds into an overload was asked back after at most t. An excess of twice capacity therefore came back at the whole of capacity, for as long again.
+
+| bound on `Retry-After` | rate of returns, by arithmetic | |
+| --- | --- | --- |
+| t | all of capacity | the fault |
+| none | a quarter | told a burst of three calls to wait 51 to 96 s, [on 88 machines](admit-once.md#what-failed) |
+| 8 t | a quarter | not built: a burst that lasts 2 s would wait 16 s |
+| **t² / 2 s** | a quarter, from the seventh second's callers on | |
+
+The price is that more callers are asked back after their patience has ended. A minute at three times capacity leaves two minutes' work, which takes eight at a quarter of capacity.
+
+**A refusal that is certain.** A gateway cannot say "failed" under a request key, since another call may have booked. It can say that this call sent nothing, which `Harborline-Sent: nothing` does.
+The driver records `failed` if every call of a request said so, and `check` holds that to the read-back.
+
+## Memory follows bookings, and not the overload
+
+| c641dc02, all peers | booked | refused calls | MB at the end |
+| --- | --- | --- | --- |
+| 18 s at 350 a second, and a minute at 2,100 | about 48,000 | about 180,000 | 2,196 to 4,499 |
+| 138 s at 350 a second | about 46,000 | hardly any | 5,003 |
+| 30 s at 3,600 a second, on starved cores | about 2,000 | over 100,000 | 4,314 to 4,326 |
+
+What holds that memory was not found.
+
+## What a quiet client did when the log was slow
+
+Among 20,000 gateways each books once in 2 s. These causes were found by reading, and the client's tests show the first three.
+
+| cause | now |
+| --- | --- |
+| Its estimate of a receipt's time is of 16 samples, which is half a minute. Until then each transaction was sent twice, and its proxy marked silent | While its proxies all set limits, a receipt gets 3 s |
+| Time alone earned a hedge every 2 s, which is one for each booking. A hedged read goes to another keeper, often over a new link | Time then earns only a resend |
+| A late or busy proxy was replaced every 4 to 20 s | None is, while any brings receipts |
+| One lapse ranked a proxy behind every batcher, so the next question about the log opened a link | A member that has never answered ranks as one with a lapse |
+| Each forwarded read's answer brought an allowance | Only receipts and rejections do |
+
+**What failed.** Asking for an allowance only when no answer had lately brought one (41dde021) saved about 7% of simulated clients' messages.
+But the unused proxies' windows went stale, and the bookings under way swung between 413 and 749 in an overload's last 40 s, against 427 and 600.
+
+## Two lying proxies, and new clients
+
+Two liars got a burst refused for two reasons. Only the oldest allowance was asked for, so the honest proxy was not. And the excess over what that proxy had earned was refused.
+A proxy with no known limit is now always asked, and while a working one has room the excess waits. One liar can so delay only an overload's first refusals, since refusals stay prompt once they have begun.
+
+A new client starts with a window of 256, and each receipt adds two. We chose 256 by arithmetic: a client that offers 7,500 a second is held for two round trips.
+
+## The read-back
+
+Each driver asked for up to 256 lists at once, and dropped all at the first that took 60 s. It now starts with eight, adds one for each answer within 2 s, and takes one away for any slower answer or refusal.
+It gives up on an overloaded gateway only when no list at all has been answered for ten minutes.
