@@ -83,6 +83,8 @@ The client's harness delivers neither `WantAllowance` nor `LoadReport` to its pe
 
 ## What is left
 
+[An overload that fed itself](after-an-overload.md) has the later changes.
+
 - **A client has no limit until a server has answered.** In `refused_after_overload.py` a hundred new clients let in about 85,000 bookings in 4 s, which took a minute to end, so that case fails. On the same busy machine 7ef6f398 failed it too, with waits of 100 s. A window that starts small and grows with what ends was not tried.
 - Admitted bookings take about five times the usual wait.
 - A request that comes in a stall's first 6 s is held, and refused late if the stall goes on.

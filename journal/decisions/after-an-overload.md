@@ -15,6 +15,19 @@ A caller refused t seconds into an overload was asked back after at most t. An e
 | 8 t | a quarter | not built: a burst that lasts 2 s would wait 16 s |
 | **t² / 2 s** | a quarter, from the seventh second's callers on | |
 
+| `overload:700 --seconds 60` | c641dc02 | this entry's first draft |
+| --- | --- | --- |
+| booked a second, and cores used | 706 on 3.5 | 689 on 3.4 |
+| repeated calls | 149,949 | 36,227 |
+| repeats a second in the 12 s afterwards | 1,000 to 1,700 | 110 to 180 |
+| new requests from 5 s afterwards that were not served | 1,109 of 2,711 | 0 of 2,790 |
+| p50 and p99 before, in ms | 377, 636 | 810, 1,343 |
+| the same afterwards | 4,417, never | 775, 1,768 |
+| the overload's requests: served in the end, failed, unknown | 72,273, 0, 54,220 | 45,805, 80,449, 77 |
+| gateways' handshakes a second; messages about transactions | 10.4; 943 | 4.9; 692 |
+
+Both histories passed `check`. The draft asked for fewer allowances than the present code does, as told below.
+
 The price is that more callers are asked back after their patience has ended. A minute at three times capacity leaves two minutes' work, which takes eight at a quarter of capacity.
 
 **A refusal that is certain.** A gateway cannot say "failed" under a request key, since another call may have booked. It can say that this call sent nothing, which `Harborline-Sent: nothing` does.
@@ -56,3 +69,11 @@ A new client starts with a window of 256, and each receipt adds two. We chose 25
 
 Each driver asked for up to 256 lists at once, and dropped all at the first that took 60 s. It now starts with eight, adds one for each answer within 2 s, and takes one away for any slower answer or refusal.
 It gives up on an overloaded gateway only when no list at all has been answered for ten minutes.
+
+## What is left
+
+- **`refused_after_overload.py` still fails.** Refusals ended 17 s after the surge, and on c641dc02 not within the 25 s that it lasts. Both had under four of the six cores that the case asks for.
+  The slowest requests of every second end at one moment, so we suspect that the driver's own clients run late.
+- **A stall still opens links.** In `stall:70`, gateways' handshakes were 2.3 times those before. Of 91 gateways' first messages on a new link, 163 were clients' questions for the tip, and 97 their peers' for the next header.
+- **A stall's callers return within 20 s**, at up to three times the usual load. The p99 from 5 s afterwards was 37 s, as it was 38 s for c641dc02 at `stall:150`. The stall's length then counted as an overload's, which it no longer does. That was not run again.
+- **Most new links are the archive's.** In the overload above, 3,870 of about 4,450 were opened by a question about the archive, and about 300 by clients. That may explain the handshakes among 20,000 peers too.

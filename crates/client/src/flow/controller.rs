@@ -175,9 +175,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         retry_after
     }
 
-    /// Forgets the callers that have been asked back.
+    /// Forgets the callers that have been asked back, and since when. A stall's length is no overload's.
     pub fn forget_returns(&mut self) {
-        self.returns_until = self.now;
+        (self.returns_until, self.overloaded_since) = (self.now, self.now);
     }
 
     /// Takes an operation out of the queue, if it is there.
@@ -242,6 +242,19 @@ mod tests {
         assert!((0..400).all(|second| longest_at(second, 100) == (second * second / 2).clamp(1, 300)));
         assert_eq!(longest_at(420, 100), 1, "a new burst");
         assert!((1..20).all(|nth| longest_at(420 + 3 * nth, 1) == 1), "no one is ahead of these");
+    }
+
+    #[test]
+    fn the_burst_that_follows_a_stall_is_asked_back_soon() {
+        let start = Instant::now();
+        let mut controller = limited_to(1.0, start);
+        controller.arrive(0);
+        for second in 0..30 {
+            controller.advance(start + Duration::from_secs(second));
+            controller.refuse(0);
+            controller.forget_returns();
+        }
+        assert!((0..10).all(|_| controller.refuse(0) == RETRY_AFTER_MIN));
     }
 
     /// For a minute, 20 operations end in each second and 40 are refused.
