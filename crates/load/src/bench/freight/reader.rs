@@ -15,8 +15,9 @@ use super::gateway::{Broker, Reply, Request};
 /// A hundred drivers may begin together.
 const FIRST_WINDOW: usize = 8;
 pub const WINDOW_MAX: usize = 256;
-/// An answer within this time widens the window by one read. Any other ending narrows it by one.
-const PROMPT: Duration = Duration::from_secs(2);
+/// An answer within this time widens the window by one read. Any other ending narrows it by one. A long list takes over
+/// 2 s from a far site, however idle the federation is.
+const PROMPT: Duration = Duration::from_secs(8);
 const PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Reader {
