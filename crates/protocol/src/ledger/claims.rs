@@ -239,7 +239,9 @@ impl<'a> Draft<'a> {
         pages.sort_unstable_by_key(|(page, _)| *page);
         let footprints =
             |(page, events): (_, BTreeSet<_>)| events.into_iter().map(move |event| Footprint { page, event });
-        (self.fingerprints.into_iter(), pages.into_iter().flat_map(footprints).collect())
+        let footprints = Vec::from_iter(pages.into_iter().flat_map(footprints));
+        debug_assert!(Footprint::are_well_formed(&footprints), "other members would refuse the delta");
+        (self.fingerprints.into_iter(), footprints)
     }
 
     fn mark(&self, resource: &Resource, page: Page) -> Fingerprint {

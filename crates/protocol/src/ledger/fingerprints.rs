@@ -271,7 +271,8 @@ impl Event {
 }
 
 impl Footprint {
-    /// Whether these could be one block's: in order, and with no two takes overlapping.
+    /// Whether these could be one block's: in order, with no two takes overlapping, and with no rows counted twice.
+    /// That bounds the cost of each look-up, even in a state that a false delta has made.
     pub fn are_well_formed(all: &[Self]) -> bool {
         let is_sound = |each: &Self| match each.event {
             Event::Taken { start, end, .. } => start < end && u32::from(end) <= PAGE_MINUTES,
@@ -281,8 +282,34 @@ impl Footprint {
             Event::Taken { lane, start, .. } => {
                 *one <= Self { event: Event::Taken { lane, end: start, start }, ..*next }
             }
+            Event::Rows { holder, section, .. } => {
+                *one < Self { event: Event::Rows { holder, section, count: 0 }, ..*next }
+            }
             _ => one < next,
         };
         all.iter().all(is_sound) && all.is_sorted_by(precedes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofs::claims::Party;
+    use proofs::codec::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn a_delta_that_counts_the_same_rows_twice_does_not_decode() {
+        let decodes = |counts: [(u16, Party, u16); 2]| {
+            let footprints = counts.map(|(holder, party, count)| Footprint {
+                page: Fingerprint::of(b"page"),
+                event: Event::Rows { holder, section: Section::Signed(party), count },
+            });
+            decode::<Fingerprints>(&encode(&Fingerprints::new(Vec::new()).with(footprints.into()))).is_ok()
+        };
+        assert!(decodes([(1, Party::Holder, u16::MAX), (2, Party::Holder, 1)]));
+        assert!(decodes([(1, Party::Holder, u16::MAX), (1, Party::Owner, 1)]));
+        assert!(!decodes([(1, Party::Holder, 1), (1, Party::Holder, 2)]));
+        assert!(!decodes([(1, Party::Holder, 0), (1, Party::Holder, 1)]));
     }
 }
