@@ -135,6 +135,23 @@ fn a_proposal_that_was_forecast_leaves_nothing_to_apply_or_decide_whatever_its_n
 }
 
 #[test]
+fn an_empty_block_that_gets_its_nonces_late_is_the_one_that_had_them_from_the_start() {
+    let mut log = Log::new(found(&[(1, 1); 4], Settings { epoch_blocks: 8, ..settings() }));
+    for _ in 0..18 {
+        let (pool, opening) = log.opening();
+        let decide =
+            |nonces| log.tip.decide(&pool, &Opening { nonces, ..opening }, &Default::default()).block;
+        for is_urgent in [false, true] {
+            let nonces = Some(Nonces { root: Hash([7; 32]), is_urgent });
+            let (late, expected) = (decide(None).with_nonces(nonces), decide(nonces).state.id);
+            assert_eq!(late.state.header().quiet == 0, is_urgent);
+            assert_eq!([late.state.id, log.tip.apply(&pool, &late.step).unwrap().state.id], [expected; 2]);
+        }
+        log.idle(1);
+    }
+}
+
+#[test]
 fn a_proposal_that_departs_from_its_forecast_in_any_way_is_decided_afresh() {
     for departure in ["time", "lot", "payload"] {
         let mut member = Member::start();

@@ -173,6 +173,29 @@ mod tests {
     }
 
     #[test]
+    fn a_full_queue_still_takes_a_witness_of_nearly_256_kb_with_its_compressed_copy() {
+        let row = |nth: u32| proofs::row::Row {
+            key: format!("dock/{nth:05}-{}", proofs::Hash::of("name", &nth).number()).parse().unwrap(),
+            value: None,
+            writer: Default::default(),
+            position: proofs::Position { height: Height(1), index: nth },
+        };
+        let fold = |rows| {
+            let runs = [proofs::run::Run::new(Shard(0), Height(1), Vec::from_iter((0..rows).map(row)))];
+            let fold =
+                Fold::prove(Shard(0), Default::default(), &runs, &Default::default(), &BTreeMap::new());
+            Arc::new(CompressedFold::from(fold.unwrap()))
+        };
+        let fold = fold(100 * (240 << 10) / fold(100).plain_len() as u32);
+        assert!((220 << 10..256 << 10).contains(&fold.plain_len()));
+        let (mut checker, purpose) = (FoldChecker::default(), Purpose::Carry);
+        let flood = Waiting { purpose, fold: fold.clone(), bytes: BYTES_MAX, heard_at: Height(0) };
+        checker.waiting.insert((PeerKey([1; 32]), Shard(0)), flood);
+        checker.receive(&State::genesis(&Log::default().genesis), PeerKey([2; 32]), purpose, fold);
+        assert_eq!(checker.waiting.len(), 2);
+    }
+
+    #[test]
     fn a_false_witness_is_the_last_that_its_sender_has_checked_in_that_epoch() {
         let (log, mut checker, from) = (Log::busy(7), FoldChecker::default(), PeerKey([1; 32]));
         assert!(is_heard(&mut checker, &log, 1));

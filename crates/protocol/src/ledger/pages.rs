@@ -371,6 +371,7 @@ mod tests {
     use std::collections::VecDeque;
 
     use proofs::Hash;
+    use proofs::claims::Section;
 
     use super::*;
 
@@ -481,5 +482,55 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_member_that_starts_from_a_snapshot_counts_rows_and_finds_crowds_as_all_others_do() {
+        let mut all = Vec::from_iter((0u32..24).map(|nth| Fingerprint::of(&nth.to_le_bytes())));
+        all.sort();
+        let rows = |count| Event::Rows { holder: 1, section: Section::Evictions, count };
+        let is_rows = |event: &Event| matches!(event, Event::Rows { .. });
+        let mut draws = (0u64..).map(|turn| Hash::of("draw", &turn).number());
+        let mut below = |bound: u16| (draws.next().unwrap() % u64::from(bound)) as u16;
+        let (mut crowded, mut unlike) = (0, 0);
+        for origin in [Height(1), Height((1 << 32) - 150)] {
+            let (mut members, mut blocks) = (vec![Pages::default()], VecDeque::<(_, Vec<_>)>::new());
+            for (nth, height) in (0..400).map(|nth| (nth, origin.plus(nth))) {
+                let mut entering = Vec::new();
+                for (place, &page) in all.iter().enumerate() {
+                    let most = if place % 8 == 0 { [2, 64, 1, 700, 1][nth as usize / 80] } else { 2 };
+                    let (first, start, len) = (below(300), below(100), 1 + below(20));
+                    let takes = (first..first + below(most)).map(|lane| Event::Taken {
+                        lane,
+                        end: start + len,
+                        start,
+                    });
+                    let events = takes.chain((below(3) == 0).then(|| rows(1 + below(2))));
+                    entering.extend(events.map(|event| Footprint { page, event }));
+                }
+                let leaving = (blocks.len() == 64).then(|| blocks.pop_front().unwrap().1).unwrap_or_default();
+                members.iter_mut().for_each(|pages| pages.advance(height, &leaving, &entering));
+                blocks.push_back((height, entering));
+                if nth % 45 == 44 {
+                    let mut restarted = Pages::default();
+                    blocks.iter().for_each(|(height, taken)| restarted.advance(*height, &[], taken));
+                    members.splice(1.., [restarted]);
+                }
+                unlike += members.iter().filter(|it| it.buckets.len() != members[0].buckets.len()).count();
+                for &page in all.iter().step_by(4) {
+                    let since = height.minus(below(66).into());
+                    let later = blocks.iter().filter(|(at, _)| *at > since).flat_map(|(_, taken)| taken);
+                    let count = later.filter(|each| each.page == page && is_rows(&each.event)).count();
+                    let events = exact(&members[0], page);
+                    for pages in &members {
+                        assert_eq!(pages.get(page).events(since, rows(0), is_rows).count(), count);
+                        assert_eq!(pages.get(page).is_crowded(), events.len() > UNCROWDED_EVENTS_MAX);
+                        assert_eq!(exact(pages, page), events);
+                    }
+                    crowded += usize::from(events.len() > UNCROWDED_EVENTS_MAX);
+                }
+            }
+        }
+        assert!(crowded > 100 && unlike > 10, "{crowded}, {unlike}");
     }
 }
