@@ -43,7 +43,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [schemes](testing/schemes.md), [simulated-load](testing/simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [proxies](decisions/proxies.md), [one-fair-queue](decisions/one-fair-queue.md) | Submitting through three members of the pool, and sharing the mempool and the payload among brokers |
 | [many-clients](decisions/many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
-| [admission](decisions/admission.md), [admit-once](decisions/admit-once.md) | Servers say what they admit, a request is admitted or refused once, and a refusal says when to come back |
+| [admission](decisions/admission.md), [admit-once](decisions/admit-once.md), [after-an-overload](decisions/after-an-overload.md) | Servers say what they admit, a request is admitted or refused once, and a refusal says when to come back |
 | [repeats-in-an-overload](decisions/repeats-in-an-overload.md) | What thousands of clients repeated kept an overload up, and why refusals still outlast one |
 | [limiter](decisions/limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](testing/attacks.md) | What a stranger and a rogue broker could do, and the porch |
@@ -133,6 +133,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 **Catching up**
 
 - [Three peers of sixteen could sign a landmark](bugs/membership/forged-landmark.md)
+- [Enrolled keys were told that they were revoked](bugs/membership/revoked-by-a-restart.md)
 - [A genesis with brokers hidden](bugs/membership/hidden-brokers.md)
 - [A peer leapt with no proof that the new log extended its own](bugs/membership/untied-leap.md)
 - [A stranger could keep a peer from catching up](bugs/membership/stranger-as-guide.md)
@@ -316,6 +317,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)
 - [The documents said what was no longer so](testing/documents.md)
 - [The checks of earlier commits](testing/earlier-checks.md)
+- [The outside check before the release, and 882db9df's guides](testing/outside-check-before-the-release.md)
 - [Fault tests that had been eased](testing/eased-tests.md)
 - [The simulation waited for a route that no one had signed](testing/route-never-signed.md)
 - [A broker that gave up its stake stopped signing landmarks](testing/stakeless-witness.md)
