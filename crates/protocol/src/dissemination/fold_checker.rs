@@ -20,7 +20,8 @@ use crate::runtime::{Context, Urgency};
 const SENDER_BYTES_MAX: usize = 16 << 20;
 /// Once this much is waiting in all, a sender is held to [`SENDER_BYTES_ASSURED`].
 const BYTES_MAX: usize = 128 << 20;
-const SENDER_BYTES_ASSURED: usize = 256 << 10;
+/// Room for a witness of 256 KB and its compressed copy.
+const SENDER_BYTES_ASSURED: usize = 512 << 10;
 /// How long a witness waits for our tip to catch up with its sender's.
 const WAITING_BLOCKS: u64 = 8;
 
