@@ -41,9 +41,34 @@ the p50 was 647 ms before, 712 with early deltas alone, 568 with forecasts alone
 | Always keep to the forecast date | Terms are judged by dates, so a dawdling leader's delay would be blamed on its successors. A date may now be a third of a round older than before, which is less than a review's threshold |
 | Keep a committee for several rounds | No deltas would be on the path, but an attacker would have longer to aim |
 
-## What it costs, and what was tried against it
+## What it costs
 
 - A wrong guess wastes one decision. A seat stops deciding ahead while three of its last eight guesses were wrong, so a third of the leaders can turn the gain off, and can do no more.
 - A lying crewmate can have one false delta applied in each round that it is on duty, and one block decided on the result. The delta is at most 4 MB, and may change no enrolment. A test decides a block on every one-byte corruption of a delta's changes.
 - The last VRF outputs before a draw seed the next pool. Shown early, they would tell the leaders before them what withholding a block would gain, so those rounds have no forecast.
 - Every peer has at least two general workers, so that one block is decided while the next payload is checked.
+
+## What was tried against it
+
+**A false delta could make deciding 40 times slower.** A true block counts each holder's rows in a page once, but the decoder took 65,536 such counts, and every take in that page adds them up.
+With 60,000 in a crewmate's delta, deciding 8,000 takes took 2.6 s and not 62 ms, in one run of a test build. Two such jobs would occupy both workers that check a small peer's next payloads.
+The decoder now refuses a second count, so no false state has look-ups dearer than a true one's.
+
+These held in tests:
+
+- Nonces that are added late give the same block and delta, for empty blocks too, across draws and closing blocks.
+- Members that rebuilt the index of pages from a snapshot, with other numbers of buckets, count the same rows and find the same pages crowded. That includes heights under 64 and those that wrap at 2³².
+
+These held on reading the code:
+
+| attack | why it fails |
+| --- | --- |
+| A true block's identity on other changes | `State::apply` makes the header afresh and compares it. A delta without outcomes is filtered before it is offered early |
+| A forecast for a round that may not be filled | The proposal is judged before its guess is looked at |
+| A second proposal for a round, while the first is being decided | The first is dropped only once its parent is below the tip, and agreement refuses a block at that height |
+| Forged actions in a delta | Admission checks nothing of an action but its signatures, so a true block could carry the same values |
+| An old date in a forecast | Only the proposal's date is voted on, under the same rules as before |
+| Steering the next pool | No output is shown within six rounds of a draw |
+
+Two small gains are left to liars. A leader may see the output that would draw a shard's keeper if it withheld its own block. Its odds are no better, but it need not withhold in vain.
+And a guess that is still queued when its proposal comes keeps its lower priority, so it may wait for the checks of later payloads.

@@ -45,3 +45,8 @@ A read now waits its usual second for any keeper that is up to 64 blocks behind.
 
 At 20,000 peers feeds are 2 to 4% of the bytes, and a keeper has about one shard, so subscribing by shard would save nothing there. By arithmetic most of those bytes are the headers that every peer stores.
 What wakes an idle peer is its backlog, about every 2.8 s. The one pairing for each is about 10 cores among 17,600 resting peers, and the 2,000 front keepers are fed every block.
+
+## What was tried against it
+
+Counting both forms had nearly halved the witness that each sender is assured of room for while liars fill a checker's queue. That room is doubled, and a test sends 240 KB to a full queue.
+On reading, the rest held: the inner decoding draws on its message's limit on memory, and a carrier passes on only bytes that it has decoded and checked itself.
