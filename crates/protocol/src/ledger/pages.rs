@@ -508,7 +508,7 @@ mod tests {
                     let events = takes.chain((below(3) == 0).then(|| rows(1 + below(2))));
                     entering.extend(events.map(|event| Footprint { page, event }));
                 }
-                let leaving = (blocks.len() == 64).then(|| blocks.pop_front().unwrap().1).unwrap_or_default();
+                let leaving = if blocks.len() == 64 { blocks.pop_front().unwrap().1 } else { Vec::new() };
                 members.iter_mut().for_each(|pages| pages.advance(height, &leaving, &entering));
                 blocks.push_back((height, entering));
                 if nth % 45 == 44 {
