@@ -20,7 +20,8 @@ use crate::runtime::{Context, Urgency};
 const SENDER_BYTES_MAX: usize = 16 << 20;
 /// Once this much is waiting in all, a sender is held to [`SENDER_BYTES_ASSURED`].
 const BYTES_MAX: usize = 128 << 20;
-const SENDER_BYTES_ASSURED: usize = 256 << 10;
+/// Room for a witness of 256 KB and its compressed copy.
+const SENDER_BYTES_ASSURED: usize = 512 << 10;
 /// How long a witness waits for our tip to catch up with its sender's.
 const WAITING_BLOCKS: u64 = 8;
 
@@ -170,6 +171,29 @@ mod tests {
             assert!(!is_heard(&mut checker, &log, 1));
         }
         assert_eq!([2, 3, 4].map(|sender| is_heard(&mut checker, &log, sender)), [false, false, true]);
+    }
+
+    #[test]
+    fn a_full_queue_still_takes_a_witness_of_nearly_256_kb_with_its_compressed_copy() {
+        let row = |nth: u32| proofs::row::Row {
+            key: format!("dock/{nth:05}-{}", proofs::Hash::of("name", &nth).number()).parse().unwrap(),
+            value: None,
+            writer: Default::default(),
+            position: proofs::Position { height: Height(1), index: nth },
+        };
+        let fold = |rows| {
+            let runs = [proofs::run::Run::new(Shard(0), Height(1), Vec::from_iter((0..rows).map(row)))];
+            let fold =
+                Fold::prove(Shard(0), Default::default(), &runs, &Default::default(), &BTreeMap::new());
+            Arc::new(CompressedFold::from(fold.unwrap()))
+        };
+        let fold = fold(100 * (240 << 10) / fold(100).plain_len() as u32);
+        assert!((220 << 10..256 << 10).contains(&fold.plain_len()));
+        let (mut checker, purpose) = (FoldChecker::default(), Purpose::Carry);
+        let flood = Waiting { purpose, fold: fold.clone(), bytes: BYTES_MAX, heard_at: Height(0) };
+        checker.waiting.insert((PeerKey([1; 32]), Shard(0)), flood);
+        checker.receive(&State::genesis(&Log::default().genesis), PeerKey([2; 32]), purpose, fold);
+        assert_eq!(checker.waiting.len(), 2);
     }
 
     #[test]
