@@ -1,19 +1,21 @@
 //! One command for every check. It passes only if all that it ran passed, and it names what it could not run.
 
+mod dist;
 mod fuzz;
 mod outside;
 mod queue;
 mod recorders;
 mod rust;
+mod systems;
 mod typescript;
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::available_parallelism;
 use std::time::Instant;
 use std::{env, fs};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use crate::queue::{Job, Lane, Report, Times};
@@ -31,6 +33,8 @@ enum Task {
     Test(Test),
     /// Check the format, and run the Rust tests that need neither the program's processes nor the simulator
     Quick,
+    /// Leave a Linux archive, a Debian package, a Windows zip, a Python wheel and their checksums in target/packages
+    Dist(dist::Args),
     /// Fuzz every decoder, verifier and role. Needs nightly Rust and `cargo install --locked cargo-fuzz`
     Fuzz(fuzz::Args),
     /// Record real peers under load and faults, and hold the record against outside/promises.md. Needs root
@@ -58,6 +62,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test(args) => test(&root, &args),
         Task::Quick => quick(&root),
+        Task::Dist(args) => dist::run(&root, &args),
         Task::Fuzz(args) => fuzz::run(&args),
         Task::Outside(args) => recorders::run(&root, &args),
     }
@@ -82,6 +87,7 @@ fn test(root: &Path, args: &Test) -> Result<()> {
         Job::new("examples in comments", Lane::Timed { cores: 1 }, cargo(&format!("test {WORKSPACE} --doc"))),
     ];
     jobs.extend(outside::jobs(root, &mut skipped));
+    systems::add_jobs(root, &mut jobs, &mut skipped)?;
     jobs.extend(outside::checkers(root, &mut skipped));
     jobs.extend(typescript::jobs(root, &mut skipped));
     jobs.extend(recorders::jobs(root, has_networks, &mut skipped));
@@ -115,9 +121,12 @@ fn take(tests: &mut Vec<(Kind, Job)>, kind: Kind) -> Vec<Job> {
 /// Keeps the jobs that have one of `words` in their names, and those that they need. With no words it keeps all.
 fn select(jobs: &mut Vec<Job>, words: &[String]) {
     let is_named = |job: &Job| words.is_empty() || words.iter().any(|word| job.name.contains(word));
-    let earlier = |name: &&str| jobs.iter().find(|job| job.name == *name)?.after;
-    let chains = jobs.iter().filter(|job| is_named(job)).map(|job| std::iter::successors(job.after, earlier));
-    let needed = Vec::from_iter(chains.flatten());
+    let mut needed = Vec::new();
+    let mut unvisited = Vec::from_iter(jobs.iter().filter(|job| is_named(job)));
+    while let Some(job) = unvisited.pop() {
+        needed.extend(&job.after);
+        unvisited.extend(jobs.iter().filter(|earlier| job.after.contains(&&*earlier.name)));
+    }
     jobs.retain(|job| is_named(job) || needed.contains(&&*job.name));
 }
 
@@ -163,6 +172,13 @@ fn can_make_networks() -> bool {
 
 fn root() -> Result<PathBuf> {
     Ok(Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?)
+}
+
+/// What a command prints, if it succeeds.
+fn output(command: &mut Command) -> Result<String> {
+    let ran = command.stderr(Stdio::inherit()).output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(ran.status.success(), "failed: {command:?}");
+    Ok(String::from_utf8(ran.stdout)?)
 }
 
 fn cargo(arguments: &str) -> Command {

@@ -14,6 +14,10 @@ const BROWSER: &str = "HARBORLINE_TEST_BROWSER";
 const BROWSERS: [&str; 4] = ["chromium", "chromium-browser", "google-chrome", "google-chrome-stable"];
 const PYTHONS: [&str; 5] = ["python3", "python3.14", "python3.13", "python3.12", "python3.11"];
 
+/// The job that builds the wheel, and the folder in `target` where it leaves that.
+pub const WHEEL: &str = "the Python wheel";
+pub const TESTED_WHEEL: &str = "tested/wheel";
+
 /// A federation, and a browser or a recorder beside it.
 pub const DRIVEN: Lane = Lane::Timed { cores: 2 };
 
@@ -37,9 +41,10 @@ pub fn jobs(root: &Path, skipped: &mut Vec<String>) -> Vec<Job> {
     let mut lints = cargo("clippy --package harborline-python --locked -- --deny warnings");
     lints.env("PYO3_PYTHON", &own_python);
     let pip = |what| module(&format!("pip install --quiet --disable-pip-version-check {what}"));
-    // Built as the tests were, the package shares most of their work.
-    let mut install = pip("./clients/python");
-    install.env("MATURIN_PEP517_ARGS", "--profile dev --locked");
+    // Built as the tests were, the wheel shares most of their work.
+    let wheel = wheel(&own_python, "dev", &target.join(TESTED_WHEEL));
+    let mut install = pip("--force-reinstall --no-index harborline --find-links");
+    install.arg(target.join(TESTED_WHEEL));
     let browser = env::var_os(BROWSER).map(PathBuf::from).or_else(|| BROWSERS.into_iter().find_map(on_path));
     let names = std::fs::read_dir(root.join("tests")).expect("the source has tests").flatten();
     let mut files = Vec::from_iter(names.map(|file| file.file_name().to_string_lossy().into_owned()));
@@ -58,11 +63,20 @@ pub fn jobs(root: &Path, skipped: &mut Vec<String>) -> Vec<Job> {
     let mut jobs = vec![
         step("a virtual environment", make),
         step("Python's tools", pip("-r tests/requirements.txt")).after("a virtual environment"),
-        step("the Python package", install).after("Python's tools"),
+        step(WHEEL, wheel).after("Python's tools"),
+        step("the Python package", install).after(WHEEL),
         step("lints of the Python package's Rust", lints).after("the Python package"),
     ];
     jobs.extend(files.iter().map(test));
     jobs
+}
+
+/// The command that builds the Python package's wheel, when run in the source's root.
+pub fn wheel(python: &Path, profile: &str, folder: &Path) -> Command {
+    let mut pip = Command::new(python);
+    pip.args("-m pip wheel --quiet --disable-pip-version-check ./clients/python --wheel-dir".split(' '));
+    pip.arg(folder).env("MATURIN_PEP517_ARGS", format!("--profile {profile} --locked"));
+    pip
 }
 
 pub fn checkers(root: &Path, skipped: &mut Vec<String>) -> Option<Job> {
@@ -91,6 +105,6 @@ fn is_fit(python: &&str) -> bool {
     Command::new(python).args(["-c", check]).output().is_ok_and(|ran| ran.status.success())
 }
 
-fn on_path(name: &str) -> Option<PathBuf> {
+pub fn on_path(name: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?).map(|dir| dir.join(name)).find(|path| path.is_file())
 }

@@ -27,8 +27,8 @@ pub struct Job {
     pub name: String,
     pub command: Command,
     pub lane: Lane,
-    /// The job that must have passed first.
-    pub after: Option<&'static str>,
+    /// The jobs that must have passed first.
+    pub after: Vec<&'static str>,
 }
 
 /// How long each slow job took in an earlier run. It decides only the order.
@@ -44,11 +44,12 @@ pub struct Report {
 
 impl Job {
     pub fn new(name: impl Into<String>, lane: Lane, command: Command) -> Self {
-        Self { name: name.into(), command, lane, after: None }
+        Self { name: name.into(), command, lane, after: Vec::new() }
     }
 
-    pub fn after(self, earlier: &'static str) -> Self {
-        Self { after: Some(earlier), ..self }
+    pub fn after(mut self, earlier: &'static str) -> Self {
+        self.after.push(earlier);
+        self
     }
 
     /// What it printed, as an error if it failed.
@@ -110,7 +111,7 @@ impl Report {
 
     /// Runs every job, whichever fail. None outlives the call.
     pub fn run(&mut self, mut waiting: Vec<Job>, times: &Times, cores: usize) {
-        let awaited = Vec::from_iter(waiting.iter().filter_map(|job| job.after));
+        let awaited = Vec::from_iter(waiting.iter().flat_map(|job| job.after.clone()));
         waiting.sort_by_key(|job| std::cmp::Reverse((awaited.contains(&&*job.name), times.0.get(&job.name))));
         let (mut free, mut running, (ended, endings)) = ([cores; 2], 0, mpsc::channel());
         loop {
@@ -118,7 +119,7 @@ impl Report {
             let mut is_full = [false; 2];
             let can_start = |job: &mut Job| {
                 let (lane, charge) = job.lane.charge(cores);
-                if job.after.is_some_and(|earlier| !self.passed.contains_key(earlier)) {
+                if job.after.iter().any(|earlier| !self.passed.contains_key(*earlier)) {
                     return false;
                 }
                 is_full[lane] |= free[lane] < charge;
@@ -171,7 +172,7 @@ mod tests {
     #[test]
     fn a_failure_stops_only_the_jobs_that_need_it_and_those_count_as_failed() {
         let jobs = vec![
-            job("needs bad", Lane::Untimed, "true").after("bad"),
+            job("needs bad", Lane::Untimed, "true").after("bad").after("good"),
             job("bad", Lane::Untimed, "false"),
             job("needs good", Lane::Timed { cores: 99 }, "true").after("good"),
             job("good", Lane::Timed { cores: 1 }, "true"),

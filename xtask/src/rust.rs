@@ -1,13 +1,13 @@
 //! Builds the Rust tests, and makes a job of each, so that no test program waits for another's slowest test.
 
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::Value;
 
 use crate::queue::{Job, Lane};
-use crate::{WORKSPACE, cargo};
+use crate::{WORKSPACE, cargo, output};
 
 /// A siege keeps this many cores busy.
 const SIEGE_CORES: usize = 8;
@@ -75,10 +75,4 @@ pub fn tests(root: &Path) -> Result<Vec<(Kind, Job)>> {
 fn list(executable: &str, flags: &[&str]) -> Result<Vec<String>> {
     let listed = output(Command::new(executable).args(["--list", "--format=terse"]).args(flags))?;
     Ok(listed.lines().filter_map(|line| line.strip_suffix(": test")).map(str::to_owned).collect())
-}
-
-fn output(command: &mut Command) -> Result<String> {
-    let ran = command.stderr(Stdio::inherit()).output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(ran.status.success(), "failed: {command:?}");
-    Ok(String::from_utf8(ran.stdout)?)
 }

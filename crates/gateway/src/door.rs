@@ -17,7 +17,7 @@ use hyper_util::service::TowerToHyperService;
 use links::files;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -117,7 +117,8 @@ impl Call for TcpStream {
     }
 }
 
-impl Call for UnixStream {
+#[cfg(unix)]
+impl Call for tokio::net::UnixStream {
     fn take(self) -> Option<Self> {
         files::is_spare(&self).then_some(self)
     }

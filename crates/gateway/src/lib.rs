@@ -53,7 +53,8 @@ use client::Client;
 use futures::future::BoxFuture;
 use peer::Peer;
 use proofs::{BrokerId, Height, Key, SecretKey};
-use tokio::net::{TcpListener, UnixListener};
+use system::net::LocalListener;
+use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -156,7 +157,7 @@ impl Gateway {
     pub fn serve(
         self,
         loopback: TcpListener,
-        socket: Option<UnixListener>,
+        socket: Option<LocalListener>,
         office: Option<(TcpListener, Certificate)>,
     ) -> BoxFuture<'static, ()> {
         Box::pin(self.run(loopback, socket, office))
@@ -165,7 +166,7 @@ impl Gateway {
     async fn run(
         self,
         loopback: TcpListener,
-        socket: Option<UnixListener>,
+        socket: Option<LocalListener>,
         office: Option<(TcpListener, Certificate)>,
     ) {
         let gateway = Arc::new(self);

@@ -3,9 +3,7 @@
 //! A stamp lies beside the file. It is a hash of the file's contents, and of the inodes and birth times of the file and
 //! its folder, which no copy keeps. An image of a whole disk does keep them.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use proofs::Hash;
 
@@ -48,11 +46,8 @@ impl Stamp {
     }
 
     fn expected(&self) -> Hash {
-        let birth = |path: &Path| {
-            let found = path.metadata().ok()?;
-            let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-            Some((found.ino(), born.unwrap_or_default().as_nanos()))
-        };
+        let birth =
+            |path: &Path| system::fs::identity(path).ok().map(|found| (found.inode, found.generation));
         let births = [birth(&self.file), birth(&self.file.with_file_name("."))];
         Hash::of("stamp", &(births, std::fs::read(&self.file).ok()))
     }

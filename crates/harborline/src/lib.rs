@@ -13,7 +13,6 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use testbed::{demo, dev, torture};
 use tokio::runtime::Runtime;
 
@@ -86,11 +85,8 @@ First steps:
   harborline console --open";
 
 pub fn main() -> ExitCode {
-    // A member of the pool has a link to every other, and most systems start a process with too few files for that.
-    let files = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     proofs::next_release::play_if(|name| std::env::var_os(name).is_some());
-    run(Command::parse()).unwrap_or_else(|error| fail(&error))
+    system::process::run_main(|| run(Command::parse()).unwrap_or_else(|error| fail(&error)))
 }
 
 fn run(command: Command) -> Result<ExitCode> {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down. A crate may use only those in a later row.
-const LAYERS: [&[&str]; 11] = [
+const LAYERS: [&[&str]; 12] = [
     &["hostile"],
     &["harborline"],
     &["testbed"],
@@ -14,6 +14,7 @@ const LAYERS: [&[&str]; 11] = [
     &["load", "sim", "freight"],
     &["peer", "client"],
     &["store", "links", "fixtures"],
+    &["system"],
     &["protocol"],
     &["fair", "proofs"],
 ];
@@ -92,6 +93,23 @@ fn protocol_and_proofs_touch_no_clock_socket_disk_or_thread() {
             }
         }
     }
+}
+
+#[test]
+fn only_the_system_crate_names_an_operating_system() {
+    let mut found = Vec::new();
+    for name in LAYERS.concat().into_iter().filter(|name| *name != "system" && crates().join(name).exists()) {
+        for path in sources(&crates().join(name).join("src")) {
+            let text = fs::read_to_string(&path).unwrap();
+            let shipped = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+            let shipped = shipped.trim_end_matches("#[cfg(target_os = \"linux\")]\n");
+            let words = ["std::os::", "rustix", "(unix)", "(windows)", "target_os"];
+            let lines = shipped.lines().filter(|line| words.iter().any(|word| line.contains(word)));
+            found.extend(lines.map(|line| format!("{name}: {line}")));
+        }
+    }
+    // A trait of the gateway's own is implemented for Tokio's `UnixStream`.
+    assert_eq!(found, ["gateway: #[cfg(unix)]"]);
 }
 
 /// A program that uses these may fork, and each child would draw the same numbers from its copy of the generator.

@@ -5,9 +5,8 @@
 mod clock;
 pub mod peer_rows;
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -18,6 +17,8 @@ use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis,
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use store::{Directory, Files, Store};
+use system::fs::{link_folder, sync_folder, sync_name, try_lock, try_lock_shared};
+use system::private;
 
 pub use self::clock::{date, now};
 
@@ -251,7 +252,7 @@ impl Home {
         if filled.is_err() {
             clear()?;
         }
-        let unmarked = fs::remove_file(&mark).and_then(|()| File::open(&data)?.sync_all());
+        let unmarked = fs::remove_file(&mark).and_then(|()| sync_folder(&data));
         filled.and(unmarked.with_context(|| format!("cannot remove {}", mark.display())))
     }
 
@@ -290,7 +291,7 @@ impl Home {
             sync(&within).and_then(|()| sync(&data))?;
             write_private(&whole, &[])?;
         }
-        symlink(Path::new("../data").join(name), aside)?;
+        link_folder(&Path::new("../data").join(name), &aside)?;
         Ok(sync(retired)?)
     }
 
@@ -329,15 +330,18 @@ impl Home {
     /// For a peer that has its gateway's port, to hold for as long as it has.
     pub fn say_listening(&self) -> Result<File> {
         let path = self.0.join("listening");
-        let file = OpenOptions::new().create(true).truncate(false).write(true).mode(0o600).open(&path);
+        let file = private::create_new(&path).or_else(|error| match error.kind() {
+            ErrorKind::AlreadyExists => OpenOptions::new().write(true).open(&path),
+            _ => Err(error),
+        });
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        once_let_go(|| file.try_lock()).with_context(|| format!("cannot lock {}", path.display()))?;
+        once_let_go(|| try_lock(&file)).with_context(|| format!("cannot lock {}", path.display()))?;
         Ok(file)
     }
 
     /// Whether this peer has its gateway's port. While it has not, any user of the machine may.
     pub fn is_listening(&self) -> bool {
-        File::open(self.0.join("listening")).is_ok_and(|file| file.try_lock_shared().is_err())
+        File::open(self.0.join("listening")).is_ok_and(|file| try_lock_shared(&file).is_err())
     }
 
     pub fn log(&self) -> PathBuf {
@@ -480,7 +484,7 @@ pub fn lock(dir: &Path) -> Result<()> {
     let path = dir.join("lock");
     let opened = OpenOptions::new().create(true).truncate(false).write(true).open(&path);
     let mut file = opened.with_context(|| format!("cannot open {}", path.display()))?;
-    once_let_go(|| file.try_lock()).map_err(|error| match lock_holder(dir) {
+    once_let_go(|| try_lock(&file)).map_err(|error| match lock_holder(dir) {
         Some(pid) => anyhow!("{} is in use by process {pid}: stop it first", dir.display()),
         None => anyhow!("cannot lock {}: {error}", path.display()),
     })?;
@@ -493,7 +497,7 @@ pub fn lock(dir: &Path) -> Result<()> {
 /// The id of the process that runs from `dir` now.
 pub fn lock_holder(dir: &Path) -> Option<u32> {
     let file = File::open(dir.join("lock")).ok()?;
-    file.try_lock_shared().err()?;
+    try_lock_shared(&file).err()?;
     std::io::read_to_string(file).ok()?.trim().parse().ok()
 }
 
@@ -529,21 +533,19 @@ pub fn read_private(path: &Path) -> Result<Vec<u8>> {
 }
 
 fn check_private(path: &Path) -> Result<()> {
-    let is_shared = fs::metadata(path).is_ok_and(|file| file.is_file() && file.mode() & 0o077 != 0);
+    let is_shared = path.is_file()
+        && private::is_shared(path).with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(
         !is_shared,
-        "other users can open {0}, which holds a secret: run `chmod 600 {0}`",
-        path.display()
+        "other users can open {}, which holds a secret: run {}",
+        path.display(),
+        private::command_for(path)
     );
     Ok(())
 }
 
 pub fn make_private(dir: &Path) -> Result<()> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(dir)
-        .with_context(|| format!("cannot make {}", dir.display()))
+    private::create_folder(dir).with_context(|| format!("cannot make {}", dir.display()))
 }
 
 pub fn read_genesis(dir: &Path) -> Result<Genesis> {
@@ -599,11 +601,11 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
     let write = || {
         // One that is there already may be another user's, or open to them.
         _ = fs::remove_file(&draft);
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+        let mut file = private::create_new(&draft)?;
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
-        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+        sync_name(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -623,11 +625,11 @@ pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
     check_absent(path)?;
     let write = || {
         let folder = std::path::absolute(path)?.with_file_name("");
-        let mut file = tempfile::NamedTempFile::new_in(&folder)?;
+        let mut file = private::temporary(&folder)?;
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
-        File::open(folder)?.sync_all()
+        sync_folder(&folder)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

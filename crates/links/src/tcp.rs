@@ -35,7 +35,7 @@ impl Listener {
             let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
             let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
             // A restarted peer must not wait for its old connections to expire.
-            socket.set_reuse_address(cfg!(unix))?;
+            socket.set_reuse_address(system::net::REUSES_ADDRESS)?;
             socket.set_nonblocking(true)?;
             socket.bind(&address.into())?;
             tune(&socket)?;
@@ -104,8 +104,7 @@ fn is_alias(address: Ipv4Addr) -> bool {
 }
 
 pub fn accepted(socket: TcpStream) -> io::Result<TcpStream> {
-    // On Linux it has its listener's options.
-    if !cfg!(target_os = "linux") {
+    if !system::net::INHERITS_OPTIONS {
         tune(&SockRef::from(&socket))?;
     }
     files::spare(socket)
@@ -113,13 +112,8 @@ pub fn accepted(socket: TcpStream) -> io::Result<TcpStream> {
 
 fn tune(socket: &socket2::Socket) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    {
-        socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
-        // Bulk that the kernel has taken can no longer be overtaken.
-        socket.set_tcp_notsent_lowat(crate::frame::TURN_BYTES as u32)?;
-    }
-    Ok(())
+    // Bulk that the kernel has taken can no longer be overtaken.
+    system::net::bound_sending(socket, SILENCE_MAX, crate::frame::TURN_BYTES as u32)
 }
 
 #[cfg(test)]

@@ -13,7 +13,6 @@ pub mod members;
 pub mod ports;
 pub mod recover;
 pub mod remote;
-pub mod signals;
 pub mod stop;
 
 use self::connection::client_config;

@@ -267,7 +267,7 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -
     let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
     if old_rows.exists() && !rows.exists() {
         fs::rename(old_rows, rows)?;
-        fs::File::open(home.data())?.sync_all()?;
+        system::fs::sync_folder(&home.data())?;
     }
     _ = fs::remove_file(home.dir().join("pin"));
     crate::accept::enter(home, genesis)

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use system::process::{Signal, signal};
 
 /// How long a peer may take to finish its open calls and stop before it is killed, which costs it only a slower start.
 const GRACE: Duration = Duration::from_secs(10);
@@ -15,9 +15,9 @@ pub async fn stop_strays(dirs: Vec<&Path>) {
 
 pub async fn stop(running: impl Fn() -> Vec<u32>) {
     // A paused peer must wake to hear that it should stop.
-    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
-        for pid in running().into_iter().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
-            signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
+    for signals in [&[Signal::Stop, Signal::Resume][..], &[Signal::Kill]] {
+        for pid in running() {
+            signals.iter().for_each(|each| _ = signal(pid, *each));
         }
         let deadline = Instant::now() + GRACE;
         while !running().is_empty() && Instant::now() < deadline {

@@ -397,10 +397,7 @@ fn may_hold_answers<T>(inbox: &Inbox<T>, held: Duration) -> bool {
 
 /// Lowers this thread's priority. Only on Linux has each thread its own.
 fn yield_to_the_round(niceness: i32) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(niceness);
-    #[cfg(not(target_os = "linux"))]
-    let _ = niceness;
+    system::process::lower_thread_priority(niceness);
 }
 
 struct OnExit<F: Fn()>(F);

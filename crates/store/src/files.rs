@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Birth {
     pub inode: u64,
-    /// In nanoseconds, or 0 where the system does not tell. An inode's number is soon used again.
+    /// The inode's generation, which on Unix is its birth time. An inode's number is soon used again.
     pub time: u128,
     /// Its directory's, likewise. A backup that is made of hard links has the same file in another directory.
     pub directory_time: u128,
@@ -98,27 +97,16 @@ impl Files for Directory {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        // Windows cannot open a directory as a file.
-        if cfg!(unix) { File::open(&self.0)?.sync_all() } else { Ok(()) }
+        system::fs::sync_folder(&self.0)
     }
 
     fn birth(&self, name: &str) -> io::Result<Birth> {
-        let metadata = fs::metadata(self.0.join(name))?;
-        #[cfg(unix)]
-        let inode = std::os::unix::fs::MetadataExt::ino(&metadata);
-        #[cfg(not(unix))]
-        let inode = 0;
-        let born = |metadata: fs::Metadata| {
-            let time =
-                metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-            time.unwrap_or_default().as_nanos()
-        };
-        Ok(Birth { inode, time: born(metadata), directory_time: born(fs::metadata(&self.0)?) })
+        let (file, directory) = (system::fs::identity(&self.0.join(name))?, system::fs::identity(&self.0)?);
+        Ok(Birth { inode: file.inode, time: file.generation, directory_time: directory.generation })
     }
 
-    #[cfg(unix)]
     fn is_linked(&self, name: &str) -> io::Result<bool> {
-        Ok(std::os::unix::fs::MetadataExt::nlink(&fs::metadata(self.0.join(name))?) > 1)
+        Ok(system::fs::names_of(&self.0.join(name))? > 1)
     }
 
     /// It goes by this directory's name, and not by where a link leads, which may be a disk that is restored whole.

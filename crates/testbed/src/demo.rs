@@ -10,9 +10,9 @@ use futures::future::try_join_all;
 use home::Home;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use operator::signals::Signals;
 use proofs::seats::{QUORUM, SEATS};
 use proofs::{Hash, Height, SecretKey};
+use system::process::Signals;
 
 use crate::dev::{self, Federation};
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofs::CertifiedHeader;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -16,11 +15,6 @@ use crate::{Client, Fate, Lease};
 
 /// Timers stop while a machine sleeps, so the clocks are polled.
 const RENEWAL_POLL: Duration = Duration::from_secs(5);
-
-#[cfg(target_os = "linux")]
-const RUNS_IN_SLEEP: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const RUNS_IN_SLEEP: ClockId = ClockId::Monotonic;
 
 pub struct Recency {
     leases: Mutex<Leases>,
@@ -65,7 +59,7 @@ impl Core {
     pub(crate) fn clocks(&self) -> Clocks {
         let since_boot = match self.recency.simulated_boot {
             Some(boot) => boot.elapsed(),
-            None => clock_gettime(RUNS_IN_SLEEP).try_into().expect("the machine booted in the past"),
+            None => system::since_boot(),
         };
         Clocks { wall: self.transport.time(), since_boot }
     }

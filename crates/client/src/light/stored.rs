@@ -129,12 +129,11 @@ struct Shared {
 impl Shared {
     fn open(path: &Path, lock_tries: usize) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        // Only Unix can sync a folder, and only there is it needed.
-        if cfg!(unix) && file.metadata()?.len() == 0 {
-            File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
+        if file.metadata()?.len() == 0 {
+            system::fs::sync_name(path)?;
         }
         for left in (0..lock_tries).rev() {
-            match file.try_lock() {
+            match system::fs::try_lock(&file) {
                 Ok(()) => return Ok(Self { file, is_locked: true }),
                 Err(TryLockError::Error(error)) => return Err(error),
                 Err(TryLockError::WouldBlock) if left > 0 => std::thread::sleep(LOCK_GAP),
@@ -188,7 +187,7 @@ impl Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         if self.is_locked {
-            _ = self.file.unlock();
+            _ = system::fs::unlock(&self.file);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Leads a browser to a peer's console.
 
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use gateway::shapes::Status;
@@ -43,12 +43,10 @@ pub fn run(args: &Args) -> Result<()> {
         link.replace('&', "&amp;")
     );
     home::write_private(&path, page.as_bytes())?;
-    let opener = if cfg!(target_os = "macos") { "open" } else { "xdg-open" };
+    let mut open = system::process::opener(&path);
+    let opener = open.get_program().display().to_string();
     let advice = || format!("{opener} cannot start a browser: leave out --open, and follow the link");
-    ensure!(
-        Command::new(opener).arg(path).stdin(Stdio::null()).status().with_context(advice)?.success(),
-        advice()
-    );
+    ensure!(open.stdin(Stdio::null()).status().with_context(advice)?.success(), advice());
     say!("Opened the console of {}, for broker {}.", status.name, status.broker);
     Ok(())
 }

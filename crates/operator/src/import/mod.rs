@@ -106,7 +106,9 @@ impl Source {
         let roots = Vec::from_iter(shards.all()).into_par_iter().map(build).collect::<Result<_>>()?;
         drop(files);
         for files in alike.values() {
-            let copy = |to: &PathBuf| fs::copy(&files[0], to).and_then(|_| fs::File::open(to)?.sync_all());
+            let copy = |to: &PathBuf| {
+                fs::copy(&files[0], to).and_then(|_| fs::File::options().write(true).open(to)?.sync_all())
+            };
             files[1..].par_iter().try_for_each(copy).context("cannot store the rows")?;
         }
         Ok(roots)

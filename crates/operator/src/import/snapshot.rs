@@ -11,7 +11,7 @@ use client::export::{self, MAGIC};
 use futures::future::LocalBoxFuture;
 use proofs::Height;
 use proofs::row::Row;
-use tempfile::{NamedTempFile, tempfile_in};
+use tempfile::tempfile_in;
 
 /// The future is boxed so that its loop over every row is compiled here, and not in a caller's less optimized crate.
 pub fn export<'a>(
@@ -26,11 +26,11 @@ async fn write(client: &Client, min_height: Option<Height>, path: &Path) -> Resu
     home::check_absent(path)?;
     let folder = std::path::absolute(path)?.with_file_name("");
     let write = async {
-        let mut file = NamedTempFile::new_in(&folder)?;
+        let mut file = system::private::temporary(&folder)?;
         client.export::<anyhow::Error>(min_height, tempfile_in(&folder)?, BufWriter::new(&mut file)).await?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path).map_err(io::Error::from)?;
-        anyhow::Ok(File::open(&folder)?.sync_all()?)
+        anyhow::Ok(system::fs::sync_folder(&folder)?)
     };
     match write.await {
         Err(error) if error.is::<io::Error>() => {

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
@@ -182,7 +181,8 @@ pub async fn run(mut args: Args) -> Result<()> {
     // Other users can see a command's arguments, so the peer runs without the code.
     let mut peer = Command::new(std::env::current_exe()?);
     peer.args(["peer", "--progress", "--joined", "--dir"]).arg(home.dir()).env_remove("HARBORLINE_CODE");
-    Err(peer.exec()).context(NOT_RUNNING)
+    drop(client);
+    Err(system::process::replace_with(&mut peer)).context(NOT_RUNNING)
 }
 
 pub async fn apply(mut args: Apply) -> Result<()> {

@@ -38,8 +38,7 @@ fn inviting_until(home: &Home) -> Option<Time> {
 /// Has the peer in `home` answer newcomers until then. At other times it reads nothing for them.
 pub fn expect_newcomer(home: &Home, until: Time) -> Result<()> {
     // Several invitations may be made at once.
-    let turn = std::fs::File::open(home.dir())?;
-    turn.lock()?;
+    let _turn = system::fs::lock_folder(home.dir())?;
     let until = inviting_until(home).map_or(until, |other| other.max(until));
     home::write_private(&note(home), &codec::encode(&until))
 }

@@ -6,11 +6,11 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{decode, encode};
+use system::fs::FileExt;
 
 use crate::checksum::{CHECKSUM_BYTES, checksum, seal, unseal};
 

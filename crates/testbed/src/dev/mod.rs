@@ -19,9 +19,9 @@ use clap::value_parser;
 use home::Home;
 pub(crate) use operator::list::{self, Listed, homes, peer_home, writer};
 pub(crate) use operator::ports::{self, Claims};
-use operator::signals::Signals;
 use proofs::{BrokerId, Genesis, Height};
 use protocol::storage::AbstainReason;
+use system::process::Signals;
 
 pub use self::grow::Grower;
 use self::process::Processes;

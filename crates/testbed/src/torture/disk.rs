@@ -2,11 +2,11 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use system::fs::FileExt;
 
 /// Every file under `dir`, in order, with its length.
 pub fn files(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {

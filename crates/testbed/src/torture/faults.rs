@@ -13,8 +13,8 @@ use proofs::seats::{QUORUM, SEATS};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustix::process::Signal;
 use serde::Serialize;
+use system::process::Signal;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::blows::Blows;
@@ -159,7 +159,7 @@ impl Faults {
         let mut random = ChaCha8Rng::seed_from_u64(step.seed);
         match step.fault {
             Fault::Kill | Fault::CrashLoop | Fault::KillHalf | Fault::KillAll => self.kill(&step.victims),
-            Fault::Pause | Fault::LongPause => self.signal(&step.victims, Signal::STOP),
+            Fault::Pause | Fault::LongPause => self.signal(&step.victims, Signal::Pause),
             Fault::CutOff | Fault::Mute | Fault::Deafen | Fault::Strand | Fault::Split => {
                 self.cuts.insert(number, cuts(step, self.peers.len()));
                 if !self.rewire().await? {
@@ -199,7 +199,7 @@ impl Faults {
             Fault::Kill | Fault::CrashLoop | Fault::KillHalf | Fault::KillAll | Fault::LoseRows => {
                 self.start(&step.victims)?
             }
-            Fault::Pause | Fault::LongPause => self.signal(&step.victims, Signal::CONT),
+            Fault::Pause | Fault::LongPause => self.signal(&step.victims, Signal::Resume),
             Fault::CutOff | Fault::Mute | Fault::Deafen | Fault::Strand | Fault::Split => {
                 self.cuts.remove(&number);
                 self.rewire().await?;
@@ -287,7 +287,7 @@ impl Faults {
     }
 
     fn kill(&mut self, victims: &[usize]) {
-        self.signal(victims, Signal::KILL);
+        self.signal(victims, Signal::Kill);
         victims.iter().for_each(|victim| self.peers[*victim].kill());
     }
 

@@ -33,10 +33,10 @@ use client::{Client, Config};
 use futures::future::{join_all, try_join_all};
 use load::history::{Ending, Outcome, Record};
 use operator::audit;
-use operator::signals::Signals;
 use proofs::registry::{Health, Topic};
 use proofs::{Epoch, Shard};
 use serde_json::json;
+use system::process::Signals;
 use tokio::time::Instant;
 
 use self::faults::{Faults, Struck};
@@ -139,6 +139,10 @@ impl Args {
 }
 
 pub async fn run(args: &Args) -> Result<()> {
+    ensure!(
+        system::process::CAN_PAUSE,
+        "`torture` pauses processes, which this system cannot: run it on Linux"
+    );
     let dir = match &args.dir {
         Some(dir) => fs::create_dir(dir).map(|()| dir.clone()),
         None => tempfile::tempdir().map(tempfile::TempDir::keep),

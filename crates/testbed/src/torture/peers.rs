@@ -11,7 +11,7 @@ use home::{Home, write_private};
 use operator::import::Source;
 use operator::remote::Remote;
 use proofs::settings::Settings;
-use rustix::process::{Pid, Signal, kill_process};
+use system::process::{self, Signal};
 
 use super::Args;
 use super::wires::{self, Wires};
@@ -99,31 +99,22 @@ impl Peer {
     }
 
     pub fn signal(&self, signal: Signal) {
-        self.child.iter().for_each(|child| _ = kill_process(Pid::from_child(child), signal));
+        self.child.iter().for_each(|child| _ = process::signal(child.id(), signal));
         self.leaver.iter().for_each(|leaver| leaver.signal(signal));
     }
 
     /// Returns once it is gone.
     pub fn kill(&mut self) {
-        self.signal(Signal::KILL);
+        self.signal(Signal::Kill);
         _ = self.child.take().map(|mut child| child.wait());
         self.leaver.iter_mut().for_each(|leaver| leaver.kill());
     }
 
     /// Makes every write past this offset in any file fail, until the next restart. That needs no privileges.
-    #[cfg(target_os = "linux")]
     pub fn limit_files(&self, bytes: Option<u64>) -> Result<()> {
-        use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
-        let usual = getrlimit(Resource::Fsize);
-        let limit = Rlimit { current: bytes.or(usual.current), ..usual };
-        let set = |child| prlimit(Some(Pid::from_child(child)), Resource::Fsize, limit).map(drop);
+        let set = |child: &Child| process::limit_file_size(child.id(), bytes);
         self.child.iter().try_for_each(set).context("cannot limit a peer's files")?;
         self.leaver.iter().try_for_each(|leaver| leaver.limit_files(bytes))
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    pub fn limit_files(&self, _: Option<u64>) -> Result<()> {
-        None.context("only Linux can limit another process's files")
     }
 
     /// Starts `new` in this place.

@@ -75,8 +75,7 @@ fn folder(home: &Home) -> Result<String> {
 }
 
 fn disk(home: &Home) -> Result<String> {
-    let disk = rustix::fs::statvfs(home.data()).or_else(|_| rustix::fs::statvfs(home.dir()))?;
-    let free = disk.f_bavail * disk.f_frsize;
+    let free = system::fs::free_bytes(&home.data()).or_else(|_| system::fs::free_bytes(home.dir()))?;
     let words = format!("{} MB are free for {}", free >> 20, home.data().display());
     ensure!(
         free >= FREE_BYTES_MIN,

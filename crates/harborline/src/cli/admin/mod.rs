@@ -2,11 +2,12 @@
 
 pub mod backup;
 mod doctor;
+mod service;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use home::Home;
 
 #[derive(Debug, clap::Subcommand)]
@@ -36,11 +37,17 @@ pub enum Command {
         #[arg(long)]
         force: bool,
     },
-    /// Print a systemd unit that keeps a peer running
-    #[command(
-        after_help = "Example:\n  harborline service --dir ~/peer > ~/.config/systemd/user/harborline.service"
-    )]
-    Service(Which),
+    /// Print the file by which systemd, launchd or Windows's Task Scheduler keeps a peer running
+    #[command(after_help = "Examples:\n  \
+        harborline service --dir ~/peer > ~/.config/systemd/user/harborline.service\n  \
+        harborline service --dir ~/peer > ~/Library/LaunchAgents/harborline.plist\n  \
+        harborline service --dir peer > task.xml    # then: schtasks /create /tn Harborline /xml task.xml")]
+    Service {
+        #[command(flatten)]
+        peer: Which,
+        #[command(flatten)]
+        args: service::Args,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -69,37 +76,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             }
             operator::stop::stop_strays(vec![home.dir()]).await
         }
-        Command::Service(peer) => say!("{}", unit(&std::env::current_exe()?, peer.home()?.dir())?),
+        Command::Service { peer, args } => service::run(&peer.home()?, &args)?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn unit(program: &Path, dir: &Path) -> Result<String> {
-    let quoted = |path: &Path| {
-        let text =
-            path.to_str().filter(|text| !text.contains(|c: char| c.is_control() || "\"\\$%".contains(c)));
-        text.map(|text| format!("\"{text}\""))
-            .with_context(|| format!("systemd would misread {}: move it", path.display()))
-    };
-    let (program, dir) = (quoted(program)?, quoted(dir)?);
-    Ok(format!(
-        "[Unit]
-Description=Harborline peer
-# It never gives up, since the log may be waiting for it.
-StartLimitIntervalSec=0
-
-[Service]
-ExecStart={program} peer --dir {dir}
-Restart=on-failure
-RestartSec=2
-# A member of the pool has a link to every other.
-LimitNOFILE=65536
-# A core dump would hold its keys.
-LimitCORE=0
-UMask=0077
-NoNewPrivileges=yes
-
-[Install]
-WantedBy=default.target"
-    ))
 }

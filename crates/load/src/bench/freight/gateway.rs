@@ -14,7 +14,6 @@ use hyper::{Method, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use rustix::process::{Resource, getrlimit};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 
@@ -27,7 +26,7 @@ use crate::bench::read_in;
 /// A gateway gives one token an eighth of its files, up to 8,192. It runs on this machine, so its limit on files is
 /// taken to be ours. A tenth is left spare, since the pool may finish a connection that it no longer needs.
 fn calls_max(share: f64) -> usize {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as f64;
+    let files = system::process::files_max().unwrap_or(u64::MAX) as f64;
     (((files * share.min(1.0 / 8.0)).min(8192.0) * 0.9) as usize).max(1)
 }
 

@@ -1,0 +1,34 @@
+//! Durable names, positioned reads and writes, advisory locks, and telling a file from its copies.
+
+use std::io;
+use std::path::Path;
+
+/// Reads and writes at an offset. They may move the file's cursor.
+pub use crate::os::fs::FileExt;
+/// The bytes that this user may still write on the disk of a path.
+pub use crate::os::fs::free_bytes;
+/// The [`Identity`] of a file or a folder.
+pub use crate::os::fs::identity;
+/// Makes a link to a folder. A relative target starts from the link's own folder.
+pub use crate::os::fs::link_folder;
+/// Waits for a folder's exclusive lock, which lasts until the result is dropped.
+pub use crate::os::fs::lock_folder;
+/// How many hard links a file has.
+pub use crate::os::fs::names_of;
+/// Makes the names in a folder durable: those that were created, renamed or removed.
+pub use crate::os::fs::sync_folder;
+/// Locks that keep out only other locks. On Windows, those of `std` also keep other processes from reading the file.
+pub use crate::os::fs::{try_lock, try_lock_shared, unlock};
+
+/// What a file keeps when it is renamed or written, and no copy of it has. Peers store it, so it must outlast a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub inode: u64,
+    /// Tells apart two files that have had the same inode.
+    pub generation: u128,
+}
+
+/// Makes the name of the file at `path` durable.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    sync_folder(&std::path::absolute(path)?.with_file_name(""))
+}

@@ -1,0 +1,50 @@
+use std::fs::{File, TryLockError};
+use std::io;
+pub use std::os::unix::fs::FileExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use crate::fs::Identity;
+
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+/// The generation is the birth time in nanoseconds, or 0 where the file system has none. The device is left out,
+/// since its number can change at any boot.
+pub fn identity(path: &Path) -> io::Result<Identity> {
+    let found = path.metadata()?;
+    let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(Identity { inode: found.ino(), generation: born.unwrap_or_default().as_nanos() })
+}
+
+pub fn names_of(path: &Path) -> io::Result<u64> {
+    Ok(path.metadata()?.nlink())
+}
+
+pub fn link_folder(target: &Path, link: &Path) -> io::Result<()> {
+    std::os::unix::fs::symlink(target, link)
+}
+
+pub fn free_bytes(path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_bavail * disk.f_frsize)
+}
+
+pub fn lock_folder(folder: &Path) -> io::Result<File> {
+    let folder = File::open(folder)?;
+    folder.lock().map(|()| folder)
+}
+
+pub fn try_lock(file: &File) -> Result<(), TryLockError> {
+    file.try_lock()
+}
+
+pub fn try_lock_shared(file: &File) -> Result<(), TryLockError> {
+    file.try_lock_shared()
+}
+
+pub fn unlock(file: &File) -> io::Result<()> {
+    file.unlock()
+}
