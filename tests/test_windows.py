@@ -28,6 +28,13 @@ PROCESS_PRNG = """
 #include <ntsecapi.h>
 __declspec(dllexport) BOOL WINAPI ProcessPrng(PBYTE bytes, SIZE_T count) { return RtlGenRandom(bytes, count); }
 """
+# Wine's `taskkill` has its victim exit with 0, where that of Windows gives 1.
+KILL = """
+#include <windows.h>
+int main(int count, char **ids) {
+    while (*++ids) if (!TerminateProcess(OpenProcess(PROCESS_TERMINATE, 0, atoi(*ids)), 1)) return 1;
+}
+"""
 
 
 class Wine:
@@ -48,7 +55,7 @@ class Wine:
     def spawn(self, words, output=None):
         folder = self.drive if self.drive.exists() else None
         streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
-        return subprocess.Popen(["wine", *words], env=self.environment, cwd=folder, **streams)
+        return subprocess.Popen(["wine", *words], env=self.environment, cwd=folder, umask=0o022, **streams)
 
     def run(self, *words, code=0):
         return self.call(EXE, *words, code=code)
@@ -71,7 +78,7 @@ class Wine:
         return (self.drive / folder / "lock").read_text().strip()
 
     def kill(self, *folders):
-        self.call("taskkill", "/f", *(word for folder in folders for word in ["/pid", self.process_id(folder)]))
+        self.call("kill.exe", *map(self.process_id, folders))
 
     def log(self, folder):
         return (self.drive / folder / "peer.log").read_text()
@@ -86,10 +93,10 @@ def wine(tmp_path_factory):
     prefix = tmp_path_factory.mktemp("wine")
     wine = Wine(prefix)
     wine.call("wineboot", "--init")
-    library = wine.drive / "windows/system32/bcryptprimitives.dll"
-    if not library.exists():
-        build = ["x86_64-w64-mingw32-gcc", "-shared", "-x", "c", "-", "-o", library]
-        subprocess.run(build, input=PROCESS_PRNG, text=True, check=True)
+    for name, source, flags in [("bcryptprimitives.dll", PROCESS_PRNG, ["-shared"]), ("kill.exe", KILL, [])]:
+        if not (path := wine.drive / "windows/system32" / name).exists():
+            build = ["x86_64-w64-mingw32-gcc", *flags, "-x", "c", "-", "-o", path]
+            subprocess.run(build, input=source, text=True, check=True)
     yield wine
     shutil.rmtree(wine.drive / "windows")
 
@@ -145,10 +152,11 @@ def test_the_demo_runs_on_windows(wine):
 
 
 def test_secrets_are_made_private_and_refused_once_they_are_not(wine):
-    """Wine turns an access list into a Unix mode, and a mode into a list."""
+    """Wine turns an access list into a Unix mode, and a mode into a list. It takes the user's group for the user."""
     wine.run("card", "acme", "--root", "acme.root", "--dir", "firm/acme", "--listen", "127.0.0.1:7401")
     for name in ["acme.root", "firm", "firm/acme", "firm/acme/secrets.toml"]:
-        assert (wine.drive / name).stat().st_mode & 0o077 == 0, name
+        assert (wine.drive / name).stat().st_mode & 0o007 == 0, name
+    assert (wine.drive / "firm/acme/never-voted").stat().st_mode & 0o004, "an ordinary file is open to all"
     (wine.drive / "firm/acme/secrets.toml").chmod(0o644)
     assert re.search("other users can open .* run `icacls", wine.run("peer", "--dir", "firm/acme", code=1))
 

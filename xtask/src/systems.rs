@@ -36,7 +36,7 @@ pub fn add_jobs(root: &Path, jobs: &mut Vec<Job>, skipped: &mut Vec<String>) -> 
     let windows = cargo(&format!("build --locked --profile cheap --target {WINDOWS}"));
     let mut macos = cargo(&format!("check --locked --profile cheap --target {MACOS}"));
     // Nothing is linked, so the libraries' C need not be compiled, which would take Apple's SDK.
-    macos.envs(["CC", "AR"].map(|tool| (format!("{tool}_{}", MACOS.replace('-', "_")), "true")));
+    macos.envs(["CC", "CXX", "AR"].map(|tool| (format!("{tool}_{}", MACOS.replace('-', "_")), "true")));
     let mut install = Command::new("sh");
     install.args(["-c", INSTALL]).arg(target(root));
     let mut packages = Command::new(std::env::current_exe()?);

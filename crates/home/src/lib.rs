@@ -481,6 +481,11 @@ fn stored_in(data: &Path) -> Result<Vec<PathBuf>> {
 
 /// Takes `dir` for this process, until the system lets go of it when the process ends.
 pub fn lock(dir: &Path) -> Result<()> {
+    hold(dir).map(std::mem::forget)
+}
+
+/// Takes `dir` until the result is dropped. Windows may refuse to remove the folder meanwhile.
+pub fn hold(dir: &Path) -> Result<File> {
     let path = dir.join("lock");
     let opened = OpenOptions::new().create(true).truncate(false).write(true).open(&path);
     let mut file = opened.with_context(|| format!("cannot open {}", path.display()))?;
@@ -490,8 +495,7 @@ pub fn lock(dir: &Path) -> Result<()> {
     })?;
     // The id is padded and written in place, so that a peer on a full disk can still start.
     _ = file.write_all(format!("{:<10}", std::process::id()).as_bytes());
-    std::mem::forget(file);
-    Ok(())
+    Ok(file)
 }
 
 /// The id of the process that runs from `dir` now.

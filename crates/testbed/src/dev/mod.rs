@@ -124,6 +124,7 @@ pub struct Federation {
     dir: PathBuf,
     processes: Processes,
     _claims: Claims,
+    _lock: fs::File,
 }
 
 pub async fn run(args: &Args) -> Result<()> {
@@ -166,21 +167,21 @@ impl Federation {
         Self::resume(args, Self::found(args).await?).await
     }
 
-    /// Returns the federation's folder, locked, and any ports that were chosen for it. This may wait for another machine.
-    async fn found(args: &Args) -> Result<(PathBuf, Claims)> {
+    /// Returns the federation's folder, its lock, and any ports that were chosen for it. This may wait for another machine.
+    async fn found(args: &Args) -> Result<(PathBuf, fs::File, Claims)> {
         let dir = std::path::absolute(&args.dir)?;
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
         ensure!(!Home::at(&dir).exists(), "{} is one peer's folder: choose another --dir", dir.display());
-        home::lock(&dir)?;
+        let lock = home::hold(&dir)?;
         let mut claims = Claims::default();
         // Only a federation that has run has this list, and one that has run is never founded over.
         if !dir.join("genesis").exists() && !dir.join("peers.json").exists() {
             found::found(args, &dir, &mut claims).await?;
         }
-        Ok((dir, claims))
+        Ok((dir, lock, claims))
     }
 
-    async fn resume(args: &Args, (dir, mut claims): (PathBuf, Claims)) -> Result<Self> {
+    async fn resume(args: &Args, (dir, lock, mut claims): (PathBuf, fs::File, Claims)) -> Result<Self> {
         let genesis = Arc::new(home::read_genesis(&dir)?);
         found::check_flags(args, &dir, &genesis)?;
 
@@ -212,7 +213,7 @@ impl Federation {
         // The folders on other machines cannot be seen from here, and may hold bookings that these lack.
         let vouched = if machines == 1 { vouch_for_copies(&peers, &genesis) } else { BTreeSet::new() };
         let processes = Processes::default();
-        let mut federation = Self { genesis, peers, dir, processes, _claims: claims };
+        let mut federation = Self { genesis, peers, dir, processes, _lock: lock, _claims: claims };
         let started = federation.peers.iter_mut().try_for_each(|peer| {
             let mut command = peer.command.clone();
             command.extend(vouched.contains(&peer.name).then(|| "--trust-disk".into()));
