@@ -3,35 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use proofs::CertifiedHeader;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Core, until};
-use crate::fresh::demand::Urgency;
-use crate::fresh::lease::{Clocks, Leases};
+use crate::client::Core;
+use crate::state::demand::Urgency;
+use crate::state::lease::{Clocks, Leases, Recency};
+use crate::wait::until;
 use crate::{Client, Fate, Lease};
 
 /// Timers stop while a machine sleeps, so the clocks are polled.
 const RENEWAL_POLL: Duration = Duration::from_secs(5);
-
-pub struct Recency {
-    leases: Mutex<Leases>,
-    used: Notify,
-    /// A simulated client's machine boots when the client starts, by Tokio's clock.
-    simulated_boot: Option<Instant>,
-}
-
-impl Recency {
-    pub fn new(is_simulated: bool) -> Self {
-        Self {
-            leases: Mutex::default(),
-            used: Notify::new(),
-            simulated_boot: is_simulated.then(Instant::now),
-        }
-    }
-}
 
 impl Client {
     /// Whether the client has a lease. It renews one in the background for an hour from this call.

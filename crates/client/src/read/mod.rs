@@ -1,18 +1,16 @@
 //! Reads and listings. Each is of one certified height, no lower than the client was when it began. One that
 //! names no height, or a `min_height` of 0, is also proved fresh.
 
+pub mod admit;
 pub mod census;
-pub mod coalesce;
 pub mod filter;
-pub mod forward;
 pub mod history;
 pub mod keepers;
-pub mod key_material;
 pub mod rebuild;
+pub mod registry;
 pub mod rewind;
 pub mod scan;
 pub mod shard;
-pub mod snapshot;
 pub mod watch;
 
 use std::collections::BTreeMap;
@@ -31,11 +29,12 @@ pub use protocol::wire::keeper::At;
 use protocol::wire::keeper::{Answer, Query};
 use tokio::time::Instant;
 
-use crate::client::{Core, persist};
+use crate::ask::{EXCUSES_MAX, GRACE, Pace};
+use crate::client::Core;
 use crate::rpc::allowances::ReadKind;
-use crate::rpc::ask::{EXCUSES_MAX, GRACE, Pace};
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;
+use crate::wait::persist;
 use crate::{Client, Error, Trouble};
 
 #[derive(Clone, Debug)]
