@@ -608,7 +608,7 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
         let mut file = private::create_new(&draft)?;
         file.write_all(bytes)?;
         file.sync_all()?;
-        fs::rename(&draft, path)?;
+        system::fs::rename(&draft, path)?;
         sync_name(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))

@@ -15,6 +15,8 @@ pub use crate::os::fs::link_folder;
 pub use crate::os::fs::lock_folder;
 /// How many hard links a file has.
 pub use crate::os::fs::names_of;
+/// Renames a file, in place of any that has the new name.
+pub use crate::os::fs::rename;
 /// Makes the names in a folder durable: those that were created, renamed or removed.
 pub use crate::os::fs::sync_folder;
 /// Locks that keep out only other locks. On Windows, those of `std` also keep other processes from reading the file.

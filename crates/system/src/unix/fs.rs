@@ -1,3 +1,4 @@
+pub use std::fs::rename;
 use std::fs::{File, TryLockError};
 use std::io;
 pub use std::os::unix::fs::FileExt;

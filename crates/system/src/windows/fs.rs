@@ -4,9 +4,10 @@ use std::os::windows::fs::{FileExt as _, OpenOptionsExt};
 use std::os::windows::io::AsRawHandle;
 use std::path::Path;
 use std::ptr::null_mut;
+use std::time::{Duration, Instant};
 
 use winapi_util::file::Information;
-use windows_sys::Win32::Foundation::ERROR_LOCK_VIOLATION;
+use windows_sys::Win32::Foundation::{ERROR_ACCESS_DENIED, ERROR_LOCK_VIOLATION, ERROR_SHARING_VIOLATION};
 use windows_sys::Win32::Storage::FileSystem::{
     FILE_FLAG_BACKUP_SEMANTICS, GetDiskFreeSpaceExW, LOCKFILE_EXCLUSIVE_LOCK, LOCKFILE_FAIL_IMMEDIATELY,
     LockFileEx, UnlockFile,
@@ -62,6 +63,20 @@ impl Write for At<'_> {
 /// A folder opens only with this flag, and only a handle that may write can be flushed.
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::options().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(folder)?.sync_all()
+}
+
+/// A virus scanner or an indexer may have either file open for a moment, and Windows refuses meanwhile.
+pub fn rename(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
+    let in_use = [ERROR_ACCESS_DENIED, ERROR_SHARING_VIOLATION].map(|code| Some(code as i32));
+    let deadline = Instant::now() + Duration::from_secs(2);
+    loop {
+        match std::fs::rename(&from, &to) {
+            Err(error) if in_use.contains(&error.raw_os_error()) && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            renamed => return renamed,
+        }
+    }
 }
 
 fn information(path: &Path) -> io::Result<Information> {
