@@ -85,6 +85,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
+| [windows-and-packages](decisions/windows-and-packages.md) | What Windows needed beyond compiling, what Wine can show, and what the packages cost CI |
 
 ## Bugs
 

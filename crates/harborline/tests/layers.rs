@@ -103,7 +103,8 @@ fn only_the_system_crate_names_an_operating_system() {
             let text = fs::read_to_string(&path).unwrap();
             let shipped = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
             let shipped = shipped.trim_end_matches("#[cfg(target_os = \"linux\")]\n");
-            let words = ["std::os::", "rustix", "(unix)", "(windows)", "target_os"];
+            let words =
+                ["std::os::", "rustix", "cfg(unix", "cfg!(unix", "not(unix", "(windows)", "target_os"];
             let lines = shipped.lines().filter(|line| words.iter().any(|word| line.contains(word)));
             found.extend(lines.map(|line| format!("{name}: {line}")));
         }

@@ -21,14 +21,7 @@ pub use crate::os::fs::rename;
 pub use crate::os::fs::sync_folder;
 /// Locks that keep out only other locks. On Windows, those of `std` also keep other processes from reading the file.
 pub use crate::os::fs::{try_lock, try_lock_shared, unlock};
-
-/// What a file keeps when it is renamed or written, and no copy of it has. Peers store it, so it must outlast a reboot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Identity {
-    pub inode: u64,
-    /// Tells apart two files that have had the same inode.
-    pub generation: u128,
-}
+pub use crate::types::Identity;
 
 /// Makes the name of the file at `path` durable.
 pub fn sync_name(path: &Path) -> io::Result<()> {

@@ -10,6 +10,7 @@ mod os;
 pub mod private;
 pub mod process;
 pub mod service;
+mod types;
 
 /// The time since the machine booted. Unlike `Instant`, this clock runs while the machine sleeps.
 pub use os::since_boot;

@@ -18,18 +18,10 @@ pub use crate::os::process::replace_with;
 pub use crate::os::process::run_main;
 /// Sends a [`Signal`] to the process that has an id.
 pub use crate::os::process::signal;
+pub use crate::types::Signal;
 
 /// Whether [`Signal::Pause`] and [`Signal::Resume`] work.
 pub const CAN_PAUSE: bool = cfg!(unix);
-
-#[derive(Clone, Copy, Debug)]
-pub enum Signal {
-    /// Asks for an orderly stop.
-    Stop,
-    Kill,
-    Pause,
-    Resume,
-}
 
 /// Ctrl-C and [`Signal::Stop`], which both ask for an orderly stop.
 pub struct Signals(StopRequests);

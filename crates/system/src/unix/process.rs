@@ -6,7 +6,7 @@ use std::process::{Command, ExitCode};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, kill_process, setrlimit};
 use tokio::signal::unix::{self, SignalKind};
 
-use crate::process::Signal;
+use crate::types::Signal;
 
 /// macOS reports no hard limit, and refuses a soft one above this.
 const OPEN_MAX: u64 = 10_240;

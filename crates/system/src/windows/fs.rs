@@ -15,7 +15,7 @@ use windows_sys::Win32::Storage::FileSystem::{
 use windows_sys::Win32::System::IO::OVERLAPPED;
 
 use super::{succeeded, wide};
-use crate::fs::Identity;
+use crate::types::Identity;
 
 /// Windows bars other processes from the bytes that are locked. So a lock covers one byte that no file reaches, and
 /// this is the high half of its offset.

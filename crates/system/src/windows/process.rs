@@ -17,7 +17,7 @@ use windows_sys::Win32::System::Threading::{
 };
 
 use super::succeeded;
-use crate::process::Signal;
+use crate::types::Signal;
 
 /// The main thread has only 1 or 2 MB.
 pub fn run_main(main: fn() -> ExitCode) -> ExitCode {
