@@ -33,12 +33,21 @@ The commands of first-day.md, runbook.md, recovery.md and membership.md were als
 
 `cargo xtask dist` calls `tar`, `zip`, `dpkg-deb` and `pip wheel`. `cargo-deb` and `cargo-dist` would have to be compiled on every fresh machine, and neither makes all four.
 The tests package the programs that the run has built anyway, and the Python tests now run on the wheel that is packaged.
+The README's commands, from `apt install` to a booked door, took 7 s for a user with no rights and only `/usr/bin` on the path.
 
 ## What it costs
 
 The builds for Windows, macOS and `cargo install` share nothing with the tests' build. They use the profile `cheap`, which optimizes only the cryptography, the allocator and `proofs`, and they run at the lowest priority.
 Four such peers under Wine on three cores still book in 0.2 s.
 
-COSTS
+| job | core-minutes from nothing, in one run on a crowded machine |
+| --- | --- |
+| two standard libraries, before the tests start (about a minute of wall time) | 2 |
+| the build for Windows, with the procedural macros that the next two share | 15 |
+| the type check for macOS | 5.5 |
+| `cargo install` from git | 12 |
+| packaging, and the three files of tests | about 3, estimated from their wall times |
+
+That is about 1.2 minutes of 32 cores if none were idle. A whole run with these jobs was not timed.
 
 conda-forge has Rust's source but no standard library for MinGW, and Debian's is of Rust 1.63. So `.ci/add-target` compiles it from that source on a machine that has `micromamba`, and asks `rustup` elsewhere.
