@@ -56,6 +56,7 @@ pub use proofs::read::{KeyRange, Watched};
 pub use proofs::row::Row;
 pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::history::Written;
+pub use read::range::NameRange;
 pub use read::watch::{Changes, Displaced, Watch, Witness};
 pub use read::{At, Listing, Rows};
 pub use rpc::meter::{count_fetched, with_has_sent, with_retry_after};
@@ -65,6 +66,7 @@ pub use state::lease::Lease;
 pub use ticket::{BadTicket, Fate, Ticket};
 pub use txn::attempt::{Attempt, Outcome};
 pub use txn::booking::{Booked, Booking, Won};
+pub use txn::condition::{Condition, Conditional, Version};
 pub use txn::idempotency::{
     Evidence, changed_anything, is_marker, leaves, marker_key, stored_result, unnamed_result,
 };

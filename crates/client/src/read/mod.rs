@@ -6,6 +6,7 @@ pub mod census;
 pub mod filter;
 pub mod history;
 pub mod keepers;
+pub mod range;
 pub mod rebuild;
 pub mod registry;
 pub mod rewind;
@@ -80,9 +81,7 @@ impl Client {
 
     /// Every key directly in `folder`.
     pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
-        let at = At::AtLeast(min_height);
-        let (rows, header) = Box::pin(self.sift_pages(folder, None, at, Some)).await?;
-        Ok(Listing { header, rows, next: None })
+        self.list_in(&folder.clone().into(), min_height).await
     }
 
     /// Up to `limit` keys that follow `after`. Ask for later pages at exactly the first one's height, which

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use proofs::body::Body;
-use proofs::read::{ChangesProof, Watched};
+use proofs::read::{ChangesProof, KeyRange, Watched};
 use proofs::row::Row;
 use proofs::transaction::Transaction;
 use proofs::{CertifiedHeader, Height, Key};
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::ask::Pace;
 use crate::client::Core;
 use crate::wait::persist;
-use crate::{At, Client, Errand, Error, Place, Trouble};
+use crate::{At, Client, Errand, Error, NameRange, Place, Trouble};
 
 /// How many old blocks are rebuilt in one step.
 const REBUILT_MAX: u64 = 32;
@@ -36,6 +36,8 @@ const LAG_MAX_MS: i64 = 20_000;
 pub struct Watch {
     client: Client,
     watched: Watched,
+    /// The only keys of a watched folder whose changes are given.
+    only: Option<KeyRange>,
     /// The errand moves this past blocks that change nothing, and the caller past those that it is given.
     progress: Arc<Mutex<Progress>>,
     errand: Errand<Result<(Vec<Displaced>, Progress), Error>>,
@@ -99,7 +101,12 @@ impl Client {
     /// ```
     pub fn watch(&self, watched: Watched, from: impl Into<Place>) -> Watch {
         let progress = Arc::new(Mutex::new(Progress { place: from.into(), ..Progress::default() }));
-        Watch { client: self.clone(), watched, progress, errand: Errand::default() }
+        Watch { client: self.clone(), watched, only: None, progress, errand: Errand::default() }
+    }
+
+    /// Like [`Self::watch`], for the keys of `range`. Keepers prove all of the folder's changes, and the client picks from them.
+    pub fn watch_in(&self, range: &NameRange, from: impl Into<Place>) -> Watch {
+        Watch { only: Some(range.keys()), ..self.watch(Watched::Folder(range.folder().clone()), from) }
     }
 }
 
@@ -134,15 +141,16 @@ impl Watch {
         is_over: impl Fn(Height) -> bool + Send + 'static,
     ) -> Result<Vec<Displaced>, Error> {
         let (core, watched, shared) = (self.client.core.clone(), self.watched.clone(), self.progress.clone());
+        let only = self.only.clone();
         let look = async move {
             loop {
                 let progress = *shared.lock();
-                match core.watch_step(&watched, progress).await? {
-                    (writes, progress) if writes.is_empty() && !is_over(progress.place.height()) => {
-                        *shared.lock() = progress
-                    }
-                    found => return Ok(found),
+                let (mut writes, progress) = core.watch_step(&watched, progress).await?;
+                writes.retain(|write| only.as_ref().is_none_or(|only| only.holds(&write.row.key)));
+                if !writes.is_empty() || is_over(progress.place.height()) {
+                    return Ok((writes, progress));
                 }
+                *shared.lock() = progress;
             }
         };
         let (writes, progress) = self.errand.finish(look).await?;

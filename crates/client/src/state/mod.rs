@@ -1,5 +1,6 @@
 //! What a client remembers between calls. `Core` holds one of each, and none of them knows of `Core`.
 
+pub mod adds;
 pub mod archive;
 pub mod bulk;
 pub mod canvass;

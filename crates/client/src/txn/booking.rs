@@ -1,6 +1,6 @@
-//! What brokers ask for: to book, move and release slots, to add to counters, and to write rows.
+//! What brokers ask for: to book, move and release slots, and to write rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -155,21 +155,21 @@ async fn held(tx: &Tx, keys: &[Key], value: &Value, holder: Option<&Broker>) -> 
     Ok(keys.iter().filter_map(|key| tx.row(key)).filter(is_held).map(|row| row.key).collect())
 }
 
-fn write_all(tx: &Tx, writes: &[(Key, Option<Value>)]) {
+pub(crate) fn write_all(tx: &Tx, writes: &[(Key, Option<Value>)]) {
     writes.iter().for_each(|(key, value)| tx.write(key.clone(), value.clone()));
 }
 
-fn keys_of(writes: &[(Key, Option<Value>)]) -> Vec<Key> {
+pub(crate) fn keys_of(writes: &[(Key, Option<Value>)]) -> Vec<Key> {
     writes.iter().map(|(key, _)| key.clone()).collect()
 }
 
 /// Whether `rows` are what [`write_all`] makes of `writes`.
-fn has_all(rows: &[Row], writes: &[(Key, Option<Value>)]) -> bool {
+pub(crate) fn has_all(rows: &[Row], writes: &[(Key, Option<Value>)]) -> bool {
     let last = BTreeMap::from_iter(writes.iter().map(|(key, value)| (key, value.as_ref())));
     last.into_iter().all(|(key, value)| leaves(rows, key, value))
 }
 
-fn need(holds: bool, otherwise: &'static str) -> Result<(), Error> {
+pub(crate) fn need(holds: bool, otherwise: &'static str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::BadRequest(otherwise)) }
 }
 
@@ -268,41 +268,6 @@ impl Request<'_> {
         };
         let evidence = Evidence { places: &|_| won.keys.clone(), is_borne_out: &is_borne_out };
         self.once(&[("release", won)], &won.keys, &evidence, release).await
-    }
-
-    /// Adds to decimal counters, where an absent one is 0. The result is their new values, or nothing if one
-    /// would have gone below 0, in which case none has changed.
-    pub async fn add(self, deltas: &[(Key, i64)]) -> Result<Done<Option<Vec<i64>>>, Error> {
-        let keys: &Vec<_> = &deltas.iter().map(|(key, _)| key.clone()).collect();
-        let distinct = keys.iter().collect::<BTreeSet<_>>().len();
-        need(distinct == keys.len().max(1), "name at least one counter, and each only once")?;
-        let add = |tx: Tx| async move {
-            let sum = |((key, delta), value): (&(Key, i64), Option<Value>)| {
-                let count = value.map_or(Some(0), |value| value.to_string().parse::<i64>().ok());
-                count
-                    .and_then(|count| count.checked_add(*delta))
-                    .ok_or_else(|| Error::NotACounter { key: key.clone() })
-            };
-            let sums: Vec<_> =
-                deltas.iter().zip(tx.get_all(keys).await?).map(sum).collect::<Result<_, _>>()?;
-            if sums.iter().any(|sum| *sum < 0) {
-                return Ok(vec![None]);
-            }
-            for (key, sum) in keys.iter().zip(&sums) {
-                tx.put(key.clone(), Value::new(sum.to_string())?);
-            }
-            Ok(vec![Some(sums)])
-        };
-        let is_borne_out = |sums: &Option<Vec<i64>>, rows: &[Row]| {
-            let is_left =
-                |(key, sum): (_, &i64)| leaves(rows, key, Value::new(sum.to_string()).ok().as_ref());
-            Some(
-                sums.as_ref()
-                    .is_none_or(|sums| sums.len() == keys.len() && keys.iter().zip(sums).all(is_left)),
-            )
-        };
-        let evidence = Evidence { places: &|_| Vec::new(), is_borne_out: &is_borne_out };
-        self.once(&[("add", deltas)], keys, &evidence, add).await
     }
 
     /// Writes without reading. `None` deletes. Any number of brokers can put to one open key in the same block.

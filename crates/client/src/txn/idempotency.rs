@@ -125,9 +125,8 @@ impl Request<'_> {
                         Vec::from_iter(namer(tx.clone()).await?.into_iter().map(MarkerPlace::marker))
                     }
                     None => {
-                        let spellings = name.spellings(broker.client.may_have_old_rows()).into_iter().rev();
-                        let places = spellings.map(|spelling| marker_key(broker_name, &spelling));
-                        places.map(|place| Ok(Marker::new(place?, forms))).collect::<Result<_, Error>>()?
+                        let places = marker_keys(&broker.client, broker_name, name)?;
+                        places.into_iter().map(|place| Marker::new(place, forms)).collect()
                     }
                 };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
@@ -344,6 +343,11 @@ pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
     Ok(Key::new(&format!("@{broker}{}{folder}/{rest}", Key::MARKERS))?)
 }
 
+/// Each place where that marker may lie, by the spellings of `name`. A new marker goes in the first.
+pub(crate) fn marker_keys(client: &Client, broker: &str, name: &RequestKey) -> Result<Vec<Key>, Error> {
+    name.spellings(client.may_have_old_rows()).iter().rev().map(|spelling| marker_key(broker, spelling)).collect()
+}
+
 /// The result in a marker's `value`, whichever request stored it.
 pub fn stored_result<T: BorshDeserialize>(value: &Value) -> Option<T> {
     codec::decode(value.as_bytes().get(DIGEST_BYTES..)?).ok()
@@ -359,6 +363,23 @@ fn marker_row(tx: &Tx, nth: usize, key: &Key) -> Option<Row> {
     if nth == 0 { tx.row(key) } else { tx.closed_marker(key) }
 }
 
+/// Whether none of the `places` of a request's marker, which have been fetched, was ever written. The transaction then
+/// conflicts with any other call under that request key.
+pub(crate) fn are_unused(tx: &Tx, places: &[Key]) -> bool {
+    places.iter().enumerate().all(|(nth, key)| marker_row(tx, nth, key).is_none())
+}
+
+/// Ends the request that has this `form` with `result`, if `tx` commits. The same `tx` must have found `marker` unused.
+pub(crate) fn store_result(
+    tx: &Tx,
+    marker: &Key,
+    form: &impl BorshSerialize,
+    result: &impl BorshSerialize,
+) -> Result<(), Error> {
+    tx.put(marker.clone(), Marker::new(marker.clone(), &[form]).holding(result)?);
+    Ok(())
+}
+
 /// These let one transaction carry out several requests that have keys.
 impl MarkerPlace {
     /// Where a new marker goes, of the `places` that a [`Namer`] gave, unless any of them has ever been written. The
@@ -366,15 +387,13 @@ impl MarkerPlace {
     pub async fn unused(tx: &Tx, places: Vec<Self>) -> Result<Option<Self>, Error> {
         let keys = Vec::from_iter(places.iter().map(|place| place.key.clone()));
         tx.fetch(keys.iter()).await?;
-        let is_unused = keys.iter().enumerate().all(|(nth, key)| marker_row(tx, nth, key).is_none());
+        let is_unused = are_unused(tx, &keys);
         Ok(places.into_iter().next().filter(|_| is_unused))
     }
 
     /// Ends the request with `result`, if `tx` commits. The same `tx` must have found this place [unused](Self::unused).
     pub fn store(self, tx: &Tx, result: &impl BorshSerialize) -> Result<(), Error> {
-        let marker = self.marker();
-        tx.put(marker.key.clone(), marker.holding(result)?);
-        Ok(())
+        store_result(tx, &self.key, &("offer", &self.forms[0]), result)
     }
 
     fn marker(self) -> Marker {

@@ -4,6 +4,8 @@ pub mod actions;
 pub mod attempt;
 pub mod booking;
 pub mod chase;
+pub mod condition;
+pub mod counter;
 pub mod fate;
 pub mod idempotency;
 pub mod marker;

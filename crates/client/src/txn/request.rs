@@ -11,6 +11,7 @@ use proofs::{Height, Key, PeerKey, Position, SecretKey};
 use tokio::time::{Instant, sleep};
 
 use crate::flow::admission::OVERLOADED;
+use crate::state::adds::AddQueues;
 use crate::ticket::PendingTransaction;
 use crate::txn::marker::{Namer, Refusal};
 use crate::txn::signer::Pen;
@@ -31,6 +32,7 @@ pub struct Broker {
     pub(crate) client: Client,
     pub(crate) pen: Arc<Pen>,
     pub(crate) key: PeerKey,
+    pub(crate) adds: Arc<AddQueues>,
 }
 
 /// Set any options, and then say what is to be done.
@@ -80,7 +82,7 @@ struct Staleness {
 impl Client {
     pub fn broker(&self, secret: SecretKey) -> Broker {
         self.core.reader.read_as(&secret);
-        Broker { client: self.clone(), key: secret.peer_key(), pen: Arc::new(Pen::new(secret)) }
+        Broker { client: self.clone(), key: secret.peer_key(), pen: Arc::new(Pen::new(secret)), adds: Arc::default() }
     }
 }
 
@@ -171,6 +173,12 @@ impl<'a> Request<'a> {
     /// of that height or a later one, and is not proved fresh. 0 names no height.
     pub fn min_height(self, min_height: Height) -> Self {
         Self { min_height, ..self }
+    }
+
+    /// Whether it asks for nothing that needs a transaction of its own. A request key does not.
+    pub(crate) fn has_default_options(&self) -> bool {
+        let reads_as_usual = !self.must_be_fresh && !self.needs_lease && self.min_height == Height(0);
+        reads_as_usual && self.namer.is_none() && self.attempts.is_none() && !self.is_literal && self.think.is_zero()
     }
 
     /// The one loop that retries a request. Under a request key, a transaction that is refused leaves no marker, so
