@@ -6,6 +6,7 @@ Nothing that a peer says is taken on trust: the Rust client inside this package 
 from .answers import Booking, Done, Receipt, Row, Rows
 from .broker import Broker, Transaction, Watch, connect
 from .errors import (
+    Changed,
     Conflict,
     Denied,
     HarborlineError,
@@ -24,6 +25,7 @@ __all__ = [
     "Appointment",
     "Booking",
     "Broker",
+    "Changed",
     "Conflict",
     "Denied",
     "Dock",

@@ -1,7 +1,7 @@
 """What the calls return. All of it has been proved against a certified block."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Generic, TypeVar
 
@@ -33,6 +33,8 @@ class Row(Dated):
     """The broker that wrote it."""
     written_at: int
     """The height of the block that it was written in."""
+    version: str = field(default="", compare=False, repr=False)
+    """For the `only_if` of `Broker.write`. Every write to the key changes it, and so does a restore."""
 
     @property
     def text(self) -> str | None:

@@ -145,21 +145,69 @@ class Broker:
         """Those of `keys` that have a value, as of one block. The answer has its `block_time` even if none has."""
         return _rows(self._core.get(tuple(keys), self._least(min_height, fresh), False))
 
-    def list(self, folder: str, *, min_height: int = 0, fresh: bool = False) -> Rows:
-        """Every key directly in `folder`, in order."""
-        return _rows(self._core.list(folder, self._least(min_height, fresh)))
+    def get_versioned(self, key: str) -> tuple[bytes | None, str]:
+        """The key's newest value and its version. Unlike `get`, this gives an absent key's version too."""
+        return self._core.get_versioned(key)
+
+    def list(
+        self,
+        folder: str,
+        *,
+        prefix: str = "",
+        start: str = "",
+        end: str | None = None,
+        min_height: int = 0,
+        fresh: bool = False,
+    ) -> Rows:
+        """The keys directly in `folder` whose names begin with `prefix`, from `start` up to but not including `end`.
+
+        A key's name is what follows its last slash. Names are in the order of their UTF-8 bytes.
+        """
+        return _rows(self._core.list(folder, (prefix, start, end), self._least(min_height, fresh)))
 
     def _least(self, min_height: int, fresh: bool) -> int:
         return self._core.fresh_from(min_height) if fresh else min_height
 
-    def watch(self, path: str, *, after: str | int | None = None) -> Watch:
+    def watch(
+        self, path: str, *, prefix: str = "", start: str = "", end: str | None = None, after: str | int | None = None
+    ) -> Watch:
         """Follows a key, or the keys directly in a folder with its final slash, from just after a place or from now.
+
+        `prefix`, `start` and `end` narrow a folder as they do for `list`.
 
         The watch raises `Invalid` if a recovery or a restore has left that place out: then list afresh. In a federation
         that began with either, it does so for a bare height too, which may be of the log before.
         """
         place = self.place() if after is None else str(after)
-        return Watch(self._core.watch(path, place), place)
+        return Watch(self._core.watch(path, (prefix, start, end), place), place)
+
+    def write(
+        self,
+        writes: Mapping[str, Value | None],
+        *,
+        only_if: Mapping[str, str | None] | None = None,
+        request_key: str | None = None,
+    ) -> Receipt:
+        """Makes all of `writes`, where None deletes, or else none of them.
+
+        It raises `Changed` unless each key of `only_if` is still at that version, however long ago that was read. None
+        in place of a version means that the key must hold no value.
+        """
+        values = {key: None if new is None else _bytes(new) for key, new in writes.items()}
+        return Receipt(*self._core.write(values, dict(only_if or {}), request_key))
+
+    def add(self, key: str, delta: int = 1, *, request_key: str | None = None) -> Done[int]:
+        """Adds to a counter, which starts at 0, and returns its new value. It raises `Refused` rather than go below 0.
+
+        Threads that add to one counter through one connection share transactions, and so do not conflict.
+        """
+        done = self.add_all({key: delta}, request_key=request_key)
+        return Done(done.value[key], done.receipt)
+
+    def add_all(self, deltas: Mapping[str, int], *, request_key: str | None = None) -> Done[dict[str, int]]:
+        """Like `add`, for several counters, all or nothing."""
+        counts, saved = self._core.add(dict(deltas), request_key)
+        return Done(counts, Receipt(*saved))
 
     def book(
         self,

@@ -49,6 +49,14 @@ class Refused(NotSaved):
     """It does not fit what is stored: an edit would strand an appointment, say, or a cancelled one cannot move."""
 
 
+class Changed(NotSaved):
+    """`key` did not meet the condition of a write."""
+
+    def __init__(self, message: str, key: str) -> None:
+        super().__init__(message, key)
+        self.key = key
+
+
 class Conflict(NotSaved):
     """What it read kept changing until its patience ran out."""
 

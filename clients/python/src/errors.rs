@@ -6,6 +6,7 @@ use client::{Ending, Error};
 use pyo3::{PyErr, import_exception};
 
 import_exception!(harborline.errors, NotSaved);
+import_exception!(harborline.errors, Changed);
 import_exception!(harborline.errors, Conflict);
 import_exception!(harborline.errors, Denied);
 import_exception!(harborline.errors, Invalid);

@@ -7,20 +7,26 @@ mod freight;
 mod transaction;
 mod waiter;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use client::{Booked, Booking, Broker, Client, Config, Done, Error, Fate, Place, Request, Ticket, Won};
+use client::{
+    Booked, Booking, Broker, Client, Condition, Conditional, Config, Done, Error, Fate, NameRange, Place,
+    Request, Ticket, Won,
+};
 use proofs::read::Watched;
 use proofs::{CertifiedHeader, Folder, Genesis, Height, Key, Position, SecretKey, Value, codec};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::errors::{NotFound, NotSaved, invalid};
+use crate::errors::{Changed, NotFound, NotSaved, Refused, invalid};
 use crate::waiter::Waiter;
 
-/// A key, its value, the broker that wrote it, and the height at which it did.
-type Row = (String, Option<Vec<u8>>, String, u64);
+/// A key, its value, the broker that wrote it, the height at which it did, and its version.
+type Row = (String, Option<Vec<u8>>, String, u64, String);
+/// A prefix, a start and an end.
+type Bounds = (String, String, Option<String>);
 /// A height, its place, rows that were proved there, and that block's date in Unix milliseconds.
 type Rows = (u64, String, Vec<Row>, u64);
 /// A height, the place in that block, and whether an earlier call had saved it.
@@ -118,21 +124,26 @@ impl Connection {
         })
     }
 
-    fn list(&self, py: Python, folder: &str, min_height: u64) -> PyResult<Rows> {
-        let (client, folder) = (self.broker.client(), Folder::new(folder).map_err(invalid)?);
+    fn get_versioned(&self, py: Python, key: &str) -> PyResult<(Option<Vec<u8>>, String)> {
+        let (client, keys) = (self.broker.client(), [parse_key(key)?]);
+        let proven = self.waiter.call(py, client.get(&keys, Height(0)))?.rows.remove(0);
+        Ok((proven.value().map(bytes), client.version(proven.key(), proven.row()).to_string()))
+    }
+
+    fn list(&self, py: Python, folder: &str, bounds: Bounds, min_height: u64) -> PyResult<Rows> {
+        let (client, range) = (self.broker.client(), parse_range(folder, &bounds)?);
         self.waiter.call(py, async {
-            let listing = client.list(&folder, Height(min_height)).await?;
+            let listing = client.list_in(&range, Height(min_height)).await?;
             name_writers(client, client.place(&listing.header), listing.rows).await
         })
     }
 
-    fn watch(&self, path: &str, after: &str) -> PyResult<Watch> {
-        let watched = match path.ends_with('/') {
-            true => Watched::Folder(Folder::new(path).map_err(invalid)?),
-            false => Watched::Key(parse_key(path)?),
+    fn watch(&self, path: &str, bounds: Bounds, after: &str) -> PyResult<Watch> {
+        let (client, after) = (self.broker.client().clone(), parse_place(after)?);
+        let watch = match path.ends_with('/') || bounds != Bounds::default() {
+            true => client.watch_in(&parse_range(path, &bounds)?, after),
+            false => client.watch(Watched::Key(parse_key(path)?), after),
         };
-        let client = self.broker.client().clone();
-        let watch = client.watch(watched, parse_place(after)?);
         Ok(Watch {
             waiter: self.waiter,
             watch,
@@ -141,6 +152,44 @@ impl Connection {
             naming: Default::default(),
             given: None,
         })
+    }
+
+    fn write(
+        &self,
+        py: Python,
+        writes: BTreeMap<String, Option<Vec<u8>>>,
+        only_if: BTreeMap<String, Option<String>>,
+        request_key: Option<&str>,
+    ) -> PyResult<Option<Saved>> {
+        let (request, writes) = (self.request(request_key), parse_writes(writes)?);
+        if only_if.is_empty() {
+            return Ok(saved(&self.waiter.call(py, request.put(&writes))?));
+        }
+        let condition = |(key, version): (&String, &Option<String>)| {
+            Ok((parse_key(key)?, Condition::parse(version.as_deref()).map_err(errors::raise)?))
+        };
+        let conditions = only_if.iter().map(condition).collect::<PyResult<_>>()?;
+        let done = self.waiter.call(py, request.put_if(&conditions, &writes))?;
+        match &done.value {
+            Conditional::Saved => Ok(saved(&done)),
+            Conditional::Unmet(key) => {
+                Err(Changed::new_err((Conditional::unmet_words(key, &conditions), key.to_string())))
+            }
+        }
+    }
+
+    fn add(
+        &self,
+        py: Python,
+        deltas: BTreeMap<String, i64>,
+        request_key: Option<&str>,
+    ) -> PyResult<(BTreeMap<String, i64>, Option<Saved>)> {
+        let parsed: Vec<_> =
+            deltas.iter().map(|(key, delta)| Ok((parse_key(key)?, *delta))).collect::<PyResult<_>>()?;
+        let done = self.waiter.call(py, self.request(request_key).add(&parsed))?;
+        let too_low = || Refused::new_err("Not added: a counter would have gone below 0. Nothing changed.");
+        let (saved, counts) = (saved(&done), done.value.ok_or_else(too_low)?);
+        Ok((deltas.into_keys().zip(counts).collect(), saved))
     }
 
     /// Which choice was booked, if any; where that was saved; and the height that the choices were last read at.
@@ -153,13 +202,10 @@ impl Connection {
         replaces: Option<(Vec<String>, Vec<u8>)>,
         request_key: Option<&str>,
     ) -> PyResult<(Option<usize>, Option<Saved>, Option<u64>)> {
-        let write = |(key, value): (String, Option<Vec<u8>>)| {
-            Ok((parse_key(&key)?, value.as_deref().map(parse_value).transpose()?))
-        };
         let booking = Booking {
             any_of: any_of.iter().map(|keys| parse_keys(keys)).collect::<PyResult<_>>()?,
             value: parse_value(value)?,
-            also: also.into_iter().map(write).collect::<PyResult<_>>()?,
+            also: parse_writes(also)?,
             replaces: replaces.map(|(keys, value)| won(&keys, &value)).transpose()?,
         };
         let mut attempts = Vec::new();
@@ -255,7 +301,14 @@ async fn name_writers(client: &Client, place: Place, rows: Vec<proofs::row::Row>
     let mut named = Vec::new();
     for row in rows {
         let writer = client.broker_name(row.writer.broker).await?.to_string();
-        named.push((row.key.to_string(), row.value.as_ref().map(bytes), writer, row.position.height.0));
+        let version = client.version(&row.key, Some(&row)).to_string();
+        named.push((
+            row.key.to_string(),
+            row.value.as_ref().map(bytes),
+            writer,
+            row.position.height.0,
+            version,
+        ));
     }
     Ok((place.height().0, place.to_string(), named, client.block_time(place.height()).await?.0))
 }
@@ -278,6 +331,20 @@ fn parse_key(text: &str) -> PyResult<Key> {
 
 fn parse_keys(texts: &[String]) -> PyResult<Vec<Key>> {
     texts.iter().map(|text| parse_key(text)).collect()
+}
+
+fn parse_range(folder: &str, (prefix, start, end): &Bounds) -> PyResult<NameRange> {
+    NameRange::new(Folder::new(folder).map_err(invalid)?, prefix, start, end.as_deref())
+        .map_err(errors::raise)
+}
+
+fn parse_writes(
+    writes: impl IntoIterator<Item = (String, Option<Vec<u8>>)>,
+) -> PyResult<Vec<(Key, Option<Value>)>> {
+    let write = |(key, value): (String, Option<Vec<u8>>)| {
+        Ok((parse_key(&key)?, value.as_deref().map(parse_value).transpose()?))
+    };
+    writes.into_iter().map(write).collect()
 }
 
 fn parse_value(bytes: &[u8]) -> PyResult<Value> {

@@ -10,6 +10,9 @@ pub fn head(bytes: &[u8]) -> bool {
     let is_query = |uri: Uri| {
         _ = Query::<crate::calendar::Subscriber>::try_from_uri(&uri);
         _ = Query::<crate::reads::Since>::try_from_uri(&uri);
+        if let (Ok(bounds), Ok(folder)) = (Query::<crate::range::Bounds>::try_from_uri(&uri), "a/".parse()) {
+            _ = bounds.within(folder);
+        }
         Query::<::freight::Search>::try_from_uri(&uri).is_ok()
     };
     let is_token = |value| crate::grant::bearer(&HeaderMap::from_iter([(AUTHORIZATION, value)])).is_some();

@@ -27,6 +27,7 @@ mod memory;
 mod metrics;
 mod once;
 mod parameters;
+pub mod range;
 mod reads;
 mod refusal;
 mod rules;
@@ -245,6 +246,7 @@ impl Gateway {
             value: row.and_then(|row| row.value.as_ref()).map(Into::into),
             writer: row.map(|row| self.broker_name(row.writer.broker)),
             written_at: row.map(|row| row.position.height.0),
+            version: self.client.get().map(|client| client.version(key, row).to_string()).unwrap_or_default(),
         }
     }
 }
@@ -270,6 +272,7 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(webhooks::resume_webhook))
         .routes(routes!(calendar::calendar))
         .routes(routes!(writes::transact))
+        .routes(routes!(writes::add))
         .routes(routes!(writes::book))
         .routes(routes!(writes::move_booking))
         .routes(routes!(writes::release))

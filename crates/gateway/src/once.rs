@@ -34,4 +34,8 @@ impl Once {
         let key = key.map(str::to_owned);
         Ok(Self { key })
     }
+
+    pub fn name<'a>(&'a self, request: client::Request<'a>) -> client::Request<'a> {
+        self.key.iter().fold(request, |request, key| request.key(key))
+    }
 }

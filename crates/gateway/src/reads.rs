@@ -15,6 +15,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 
+use super::range::Bounds;
 use super::refusal::Refusal;
 use super::shapes::{self, Block, Listing, Reading, Status, Stuck};
 use super::{Gateway, Reply, Shared};
@@ -279,17 +280,18 @@ pub async fn key(
     Ok(Json(Reading { row, height: height.0, federation: gateway.config.genesis.id().to_string() }))
 }
 
-/// The keys that lie directly in a folder.
+/// The keys that lie directly in a folder, or a range of them.
 #[utoipa::path(
     get,
     path = "/v1/folders/{*folder}",
-    params(("folder" = String, Path, example = "dock/ORD-17/2027-01-04/"), Page),
+    params(("folder" = String, Path, example = "dock/ORD-17/2027-01-04/"), Page, Bounds),
     responses((status = 200, description = "One page, proved complete", body = Listing))
 )]
 pub async fn folder(
     State(gateway): Shared,
     Path(folder): Path<String>,
     Query(page): Query<Page>,
+    Query(bounds): Query<Bounds>,
 ) -> Reply<Listing> {
     let (folder, after) = (Folder::new(&folder)?, page.after.as_deref().map(shapes::key).transpose()?);
     if after.as_ref().is_some_and(|after| !folder.holds(after)) {
@@ -299,13 +301,14 @@ pub async fn folder(
         ));
     }
     let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
-    let list = async |client: &Client, at| client.page(&folder, after.as_ref(), at, limit).await;
+    let range = bounds.within(folder)?;
+    let list = async |client: &Client, at| client.page_in(&range, after.as_ref(), at, limit).await;
     let listing = gateway.read(Fresh { min_height: page.min_height, height: page.height }, list).await?;
     gateway.meet_writers(&listing.rows).await?;
     Ok(Json(Listing {
         height: listing.header.height.0,
         federation: gateway.config.genesis.id().to_string(),
-        covers: shapes::covers(&folder),
+        covers: shapes::covers(&range),
         rows: listing.rows.iter().map(|row| gateway.row(&row.key, Some(row))).collect(),
         next: listing.next.map(|key| key.to_string()),
     }))

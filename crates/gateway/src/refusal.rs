@@ -53,9 +53,9 @@ impl From<BadKey> for Refusal {
 
 impl From<client::Error> for Refusal {
     fn from(error: client::Error) -> Self {
-        use client::Error::{KeyReused, TooNew};
+        use client::Error::{KeyReused, NotACounter, TooNew};
         match error.ending() {
-            _ if matches!(error, KeyReused { .. } | TooNew { .. }) => {
+            _ if matches!(error, KeyReused { .. } | NotACounter { .. } | TooNew { .. }) => {
                 Self(StatusCode::CONFLICT, error.to_string())
             }
             Ending::Invalid => Self::bad(error),

@@ -29,8 +29,8 @@ pub fn add_to(document: &mut Value) {
     let either = path(format!("{NAMING}*"), "");
     let choices = json!({"minItems": 1, "maxItems": CHOICES_MAX, "items": {"type": "array", "minItems": 1, "items": key}});
     let reads_or_not = json!({"anyOf": [
-        {"required": ["read_height"], "properties": {"read_height": {"type": "integer"}}},
-        {"required": ["writes"], "properties": {"reads": {"maxItems": 0}, "writes": {"minProperties": 1}}},
+        {"required": ["read_height"], "properties": {"read_height": {"type": "integer"}, "if": {"maxProperties": 0}}},
+        {"required": ["writes"], "properties": {"reads": {"maxItems": 0}, "writes": {"minProperties": 1}, "read_height": {"type": "null"}}},
     ]});
     let words = json!({"pattern": r"[^\s\x85]", "maxLength": 200});
     let (doors, slot) = (json!({"minItems": 1, "maxItems": 256}), json!({"multipleOf": 5}));
@@ -41,6 +41,9 @@ pub fn add_to(document: &mut Value) {
         ("Transaction", reads_or_not),
         ("Transaction/properties/reads", json!({"items": either})),
         ("Transaction/properties/writes", json!({"propertyNames": key})),
+        ("Transaction/properties/if", json!({"propertyNames": key})),
+        ("Condition", json!({"pattern": "^[0-9a-f]{32}$"})),
+        ("Addition/properties/add", json!({"propertyNames": key, "minProperties": 1})),
         ("Booking/properties/any_of", choices.clone()),
         ("Booking/properties/also", json!({"propertyNames": key})),
         ("Held/properties/keys", json!({"items": key})),
@@ -103,6 +106,10 @@ pub fn add_to(document: &mut Value) {
             Some("key" | "after") => key.clone(),
             Some("folder") => folder.clone(),
             Some("path") => either.clone(),
+            Some(bound @ ("prefix" | "start" | "end")) => {
+                let pattern = format!("^{NAMING}{}$", if bound == "end" { "+" } else { "*" });
+                json!({"type": "string", "pattern": pattern, "maxLength": Key::BYTES_MAX})
+            }
             Some("ticket") => {
                 json!({"type": "string", "pattern": "^[0-9a-fA-F]{64}@[0-9]{1,19}@[0-9a-fA-F]{8}$"})
             }

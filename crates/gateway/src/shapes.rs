@@ -5,7 +5,7 @@ use std::fmt;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use proofs::{Folder, Key, Value};
+use proofs::{Key, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -135,6 +135,10 @@ pub struct Row {
     pub writer: Option<String>,
     /// The height at which it did so.
     pub written_at: Option<u64>,
+    /// For a transaction's `if`. Every write to the key changes it, and so does a restore.
+    #[serde(default)]
+    #[schema(required)]
+    pub version: String,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -180,7 +184,7 @@ pub struct Displaced {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
-    /// The height that `reads` were read at. Without it, `writes` are made whatever the keys hold now.
+    /// The height that `reads` were read at. Without it or `if`, `writes` are made whatever the keys hold now.
     #[serde(default, deserialize_with = "freight::whole_or_none")]
     pub read_height: Option<u64>,
     /// The `federation` that came with `read_height`. If it is not this one, the answer is 409. So it is without one,
@@ -190,8 +194,43 @@ pub struct Transaction {
     /// Keys, and folders (which end in a slash), that must not have changed since.
     #[serde(default)]
     pub reads: Vec<String>,
+    /// In place of `reads` and `read_height`: the `version` that each of these keys must still be at, however long ago it was
+    /// read, or null if the key must hold no value. Otherwise the result is `skipped`, and the outcome is `conflict`.
+    #[serde(default, rename = "if", skip_serializing_if = "BTreeMap::is_empty")]
+    pub conditions: BTreeMap<String, Condition>,
     #[serde(default)]
     pub writes: BTreeMap<String, Write>,
+}
+
+/// A key's `version`, or null for a key that holds no value.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Condition(pub Option<String>);
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Addition {
+    /// What to add to each counter, all or nothing. A counter is a key that holds a whole number in decimal, or is absent and
+    /// so 0. If one would go below 0, the result is `skipped`.
+    pub add: BTreeMap<String, Delta>,
+}
+
+/// A whole number, which may be negative.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "serde_json::Number")]
+pub struct Delta(pub i64);
+
+/// JSON Schema counts 1.0 as an integer.
+impl TryFrom<serde_json::Number> for Delta {
+    type Error = String;
+
+    fn try_from(number: serde_json::Number) -> Result<Self, String> {
+        let is_exact =
+            |float: &f64| float.fract() == 0.0 && float.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64;
+        let whole = number.as_i64().or_else(|| number.as_f64().filter(is_exact).map(|float| float as i64));
+        whole
+            .map(Self)
+            .ok_or_else(|| format!("{number} is not a whole number that fits in 64 bits with a sign"))
+    }
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -252,6 +291,12 @@ pub struct Answer {
     /// be read, this is absent and `message` says so.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub current: Vec<Row>,
+    /// For an addition that is `done`, each counter's value just after it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub counts: BTreeMap<String, i64>,
+    /// For a transaction that is `skipped`, a key that did not meet its `if`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmet: Option<String>,
 }
 
 /// Only `booked` and `done` saved anything, and only `unknown` still might.
@@ -283,7 +328,23 @@ pub enum Outcome {
 impl Answer {
     pub fn new(result: Ending, outcome: Outcome, message: String) -> Self {
         let (id, ticket, height, index, root, choice, holders, repeat, current) = Default::default();
-        Self { result, message, id, outcome, ticket, height, index, root, choice, holders, repeat, current }
+        let (counts, unmet) = Default::default();
+        Self {
+            result,
+            message,
+            id,
+            outcome,
+            ticket,
+            height,
+            index,
+            root,
+            choice,
+            holders,
+            repeat,
+            current,
+            counts,
+            unmet,
+        }
     }
 
     pub fn unknown(message: String) -> Self {
@@ -335,8 +396,8 @@ impl fmt::Display for Row {
 }
 
 /// Folders lie in different shards, and nothing lists those beneath one.
-pub fn covers(folder: &Folder) -> String {
-    format!("This covers the keys directly in {folder}, and none in the folders beneath it.")
+pub fn covers(range: &client::NameRange) -> String {
+    format!("This covers {range}, and none in the folders beneath it.")
 }
 
 pub fn key(text: &str) -> Result<Key, Refusal> {
@@ -353,6 +414,17 @@ pub fn writes(writes: BTreeMap<String, Write>) -> Result<Vec<(Key, Option<Value>
         Ok((key(&text)?, value.map(Content::into_value).transpose()?))
     };
     writes.into_iter().map(write).collect()
+}
+
+pub fn conditions(given: BTreeMap<String, Condition>) -> Result<BTreeMap<Key, client::Condition>, Refusal> {
+    let condition = |(text, Condition(version)): (String, Condition)| {
+        Ok((key(&text)?, client::Condition::parse(version.as_deref())?))
+    };
+    given.into_iter().map(condition).collect()
+}
+
+pub fn deltas(addition: &Addition) -> Result<Vec<(Key, i64)>, Refusal> {
+    addition.add.iter().map(|(text, Delta(delta))| Ok((key(text)?, *delta))).collect()
 }
 
 #[cfg(test)]

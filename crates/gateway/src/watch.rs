@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Extension, Path, Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::sse::{Event, KeepAlive, Sse};
-use client::{At, Client};
+use client::{At, Client, NameRange};
 use futures::{Stream, StreamExt, stream};
-use proofs::read::Watched;
 use proofs::row::Row;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height, Key};
@@ -19,6 +18,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::body::Room;
 use super::cursor::{Ids, Start, event};
 use super::memory::hold;
+use super::range::Bounds;
 use super::refusal::Refusal;
 use super::shapes::{self, Changes, Displaced, Problem};
 use super::{Gateway, Shared};
@@ -30,6 +30,11 @@ const QUIET_CHECK: Duration = Duration::from_secs(2);
 const HOLDINGS_TIME_MAX: Duration = Duration::from_secs(5);
 const LOOK_UPS_AT_ONCE: usize = 16;
 const SEEN_MAX: usize = 10_000;
+
+enum Watched {
+    Key(Key),
+    Range(NameRange),
+}
 
 struct Follower {
     gateway: Arc<Gateway>,
@@ -44,7 +49,7 @@ struct Follower {
     room: Room,
 }
 
-/// Follow a key, or the keys directly in a folder.
+/// Follow a key, the keys directly in a folder, or a range of them.
 ///
 /// A `changes` event holds `Changes`, which may be none, and its id is where to resume. Before it comes a `displaced` event, which holds
 /// `Displaced`, for each of this broker's rows that another broker has written over. An `error` event holds a
@@ -55,6 +60,7 @@ struct Follower {
     params(
         ("path" = String, Path, description = "A key, or a folder with its final slash", example = "dock/ORD-17/2027-01-04/"),
         Start,
+        Bounds,
         ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")
     ),
     responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
@@ -63,17 +69,21 @@ pub async fn watch(
     State(gateway): Shared,
     Path(path): Path<String>,
     Query(start): Query<Start>,
+    Query(bounds): Query<Bounds>,
     Extension(room): Extension<Room>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let watched = if path.ends_with('/') {
-        Watched::Folder(Folder::new(&path)?)
-    } else {
+        Watched::Range(bounds.within(Folder::new(&path)?)?)
+    } else if bounds.is_empty() {
         Watched::Key(shapes::key(&path)?)
+    } else {
+        let why = "a prefix, a start or an end needs a folder: end the path with a slash";
+        return Err(Refusal(StatusCode::CONFLICT, why.into()));
     };
     let (client, (from, doubt)) = (gateway.client().await?, start.height(&gateway, &headers).await?);
 
-    let covers = if let Watched::Folder(folder) = &watched { Some(shapes::covers(folder)) } else { None };
+    let covers = if let Watched::Range(range) = &watched { Some(shapes::covers(range)) } else { None };
     let first =
         event("changes", Changes { height: from.0, covers, rows: Vec::new() }).id(Ids::of(&gateway).at(from));
     let holdings = async {
@@ -87,7 +97,11 @@ pub async fn watch(
     let holdings = timeout(HOLDINGS_TIME_MAX, holdings).await.ok().flatten();
     let (unsure_to, mut held) = holdings.unwrap_or((Height(u64::MAX), BTreeMap::new()));
     held.retain(|_, row| row.position.height <= from);
-    let (watch, seen) = (client.watch(watched, client.vouched_place(from)), BTreeSet::new());
+    let (place, seen) = (client.vouched_place(from), BTreeSet::new());
+    let watch = match watched {
+        Watched::Key(key) => client.watch(client::Watched::Key(key), place),
+        Watched::Range(range) => client.watch_in(&range, place),
+    };
     let follower = Follower { watch, held, unsure_to, seen, told: from, room, gateway: gateway.clone() };
     follower.pay()?;
     let later = stream::unfold(Some(follower), async |follower| {
@@ -121,11 +135,10 @@ async fn held_at(
             read.rows[0].row().cloned().into_iter().for_each(keep);
             read.header.height
         }
-        Watched::Copies { .. } => unreachable!("a path names a key or a folder"),
-        Watched::Folder(folder) => {
+        Watched::Range(range) => {
             let mut after = None;
             loop {
-                let page = client.page(folder, after.as_ref(), at, usize::MAX).await?;
+                let page = client.page_in(range, after.as_ref(), at, usize::MAX).await?;
                 page.rows.into_iter().for_each(&mut keep);
                 (at, after) = (At::Exactly(page.header.height), page.next);
                 if after.is_none() {

@@ -3,8 +3,10 @@
 use axum::Json;
 use axum::extract::{Extension, Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use client::{Attempt, BadTicket, Booked, Broker, Done, Error, Fate, Place, Request, Ticket, Won};
-use proofs::outcome::{Denial, Searched, Verdict};
+use client::{
+    Attempt, BadTicket, Booked, Broker, Conditional, Done, Error, Fate, Place, Request, Ticket, Won,
+};
+use proofs::outcome::{Denial, Receipt, Searched, Verdict};
 use proofs::transaction::Read;
 use proofs::{FederationId, Folder, Genesis, Hash, Height, Key, Position};
 use protocol::recovery::{inherited, search_inherited};
@@ -13,7 +15,7 @@ use super::body::Body;
 use super::grant::{Grant, Scope};
 use super::once::Once;
 use super::refusal::Refusal;
-use super::shapes::{self, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
+use super::shapes::{self, Addition, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
 use super::standing::Standing;
 use super::{Gateway, Reply, Shared};
 
@@ -24,7 +26,7 @@ struct Call {
     attempts: Vec<Attempt>,
 }
 
-/// Write keys, all or none, if nothing that was read has changed.
+/// Write keys, all or none, if nothing that was read has changed or if keys are at given versions.
 #[utoipa::path(post, path = "/v1/transactions", params(Once), request_body = Transaction, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn transact(
     State(gateway): Shared,
@@ -38,7 +40,24 @@ pub async fn transact(
     let reads = body.reads.iter().map(read).collect::<Result<Vec<_>, Refusal>>()?;
     let writes = shapes::writes(body.writes)?;
     check_writable(&by, writes.iter().map(|(key, _)| key))?;
+    let conditions = shapes::conditions(body.conditions)?;
+    if !conditions.is_empty() && (body.read_height.is_some() || !reads.is_empty()) {
+        return Err(Refusal::bad("`if` takes the place of `reads` and `read_height`: give only one kind"));
+    }
     let mut call = Call::new(&gateway, &headers).await?;
+    if !conditions.is_empty() {
+        let done = Box::pin(call.request().put_if(&conditions, &writes)).await;
+        let tell = |ending, answer: Answer| match ending {
+            Conditional::Saved => answer.says(Ending::Done, "Saved".into()),
+            // What committed under a request key only stored this answer, and a caller may go by `outcome` alone.
+            Conditional::Unmet(key) => Answer {
+                unmet: Some(key.to_string()),
+                repeat: answer.repeat,
+                ..Answer::new(Ending::Skipped, Outcome::Conflict, Conditional::unmet_words(&key, &conditions))
+            },
+        };
+        return call.answer(done, tell).await;
+    }
     let done = match body.read_height {
         Some(height) => {
             let read_at = read_place(&gateway.config.genesis, Height(height), body.federation.as_deref());
@@ -48,6 +67,33 @@ pub async fn transact(
         None => return Err(Refusal::bad("say at what height the reads were made, in read_height")),
     };
     call.answer(done, |(), answer| answer.says(Ending::Done, "Saved".into())).await
+}
+
+/// Add to counters, all or none. Concurrent additions through one gateway share a transaction.
+#[utoipa::path(post, path = "/v1/additions", params(Once), request_body = Addition, responses((status = 200, description = "What became of it", body = Answer)))]
+pub async fn add(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    headers: HeaderMap,
+    Body(body): Body<Addition>,
+) -> Reply<Answer> {
+    let deltas = shapes::deltas(&body)?;
+    check_writable(&by, deltas.iter().map(|(key, _)| key))?;
+    let call = Call::new(&gateway, &headers).await?;
+    // A request that records its attempts shares no transaction.
+    let done = call.once.name(call.broker.request()).add(&deltas).await;
+    let tell = |counts: Option<Vec<i64>>, answer: Answer| match counts {
+        Some(counts) => {
+            let answer = Answer { counts: body.add.into_keys().zip(counts).collect(), ..answer };
+            let each = Vec::from_iter(answer.counts.iter().map(|(key, count)| format!("{key} to {count}")));
+            answer.says(Ending::Done, format!("Brought {}", each.join(" and ")))
+        }
+        None => {
+            let message = "Not added: a counter would have gone below 0. Nothing changed.".into();
+            Answer { repeat: answer.repeat, ..Answer::new(Ending::Skipped, Outcome::Refused, message) }
+        }
+    };
+    call.answer(done, tell).await
 }
 
 /// Book the best of some slots that is free.
@@ -300,8 +346,7 @@ impl Call {
     }
 
     fn request(&mut self) -> Request<'_> {
-        let request = self.broker.request().record(&mut self.attempts);
-        self.once.key.iter().fold(request, |request, key| request.key(key))
+        self.once.name(self.broker.request().record(&mut self.attempts))
     }
 
     /// What is known of the last attempt, which `tell` completes if the request ran its course.
@@ -314,8 +359,13 @@ impl Call {
         let mut last = self.attempts.last().and_then(of);
         let error = match done {
             Ok(done) => {
-                let mut answer =
-                    last.unwrap_or_else(|| Answer::new(Ending::Failed, Outcome::Read, String::new()));
+                let unrecorded = || match &done.receipt {
+                    Some(receipt) => {
+                        Answer::new(Ending::Failed, Outcome::Committed, String::new()).with(receipt)
+                    }
+                    None => Answer::new(Ending::Failed, Outcome::Read, String::new()),
+                };
+                let mut answer = last.unwrap_or_else(unrecorded);
                 if let Some(position) = done.position.filter(|_| done.is_repeat) {
                     let header = self.broker.client().header(position.height).await;
                     answer.root = header.ok().map(|header| header.id().root.to_string());
@@ -328,6 +378,9 @@ impl Call {
             }
             Err(error) => error,
         };
+        if let Error::Undecided { ticket } = error {
+            last = Some(Answer::of(ticket, &Fate::Undecided));
+        }
         let (result, outcome) = match (error.ending(), &error) {
             (_, Error::Unsettled { .. }) => return Ok(Json(Answer::unknown(error.to_string()))),
             (_, Error::LostPlace { height }) => return Err(lost(*height, self.once.key.is_some())),
@@ -360,14 +413,18 @@ impl Answer {
             client::Outcome::Refused => Outcome::Refused,
             client::Outcome::Unknown => Outcome::Unknown,
         };
-        let receipt = if let Fate::Included(receipt) = fate { Some(receipt) } else { None };
+        let (id, ticket) = (Some(ticket.id.to_string()), Some(ticket.to_string()));
+        let answer = Self { id, ticket, ..Self::new(Ending::Unknown, outcome, String::new()) };
+        if let Fate::Included(receipt) = fate { answer.with(receipt) } else { answer }
+    }
+
+    fn with(self, receipt: &Receipt) -> Self {
         Self {
-            id: Some(ticket.id.to_string()),
-            ticket: Some(ticket.to_string()),
-            height: receipt.map(|receipt| receipt.position().height.0),
-            index: receipt.map(|receipt| receipt.position().index),
-            root: receipt.map(|receipt| receipt.header().id().root.to_string()),
-            ..Self::new(Ending::Unknown, outcome, String::new())
+            id: Some(receipt.id().to_string()),
+            height: Some(receipt.position().height.0),
+            index: Some(receipt.position().index),
+            root: Some(receipt.header().id().root.to_string()),
+            ..self
         }
     }
 

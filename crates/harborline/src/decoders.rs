@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use gateway::decoders::head;
 use gateway::json::parse as from_slice;
-use gateway::shapes::{self, Booking, Held, Move, Transaction};
+use gateway::shapes::{self, Addition, Booking, Held, Move, Transaction};
 use gateway::tokens::NewToken;
 use gateway::webhooks::NewWebhook;
 use operator::import::lines;
@@ -22,8 +22,11 @@ pub fn body(bytes: &[u8]) -> bool {
     from_slice(bytes).is_ok_and(held)
         | from_slice(bytes).is_ok_and(|body: Move| choices(&body.any_of) & held(body.from))
         | from_slice(bytes).is_ok_and(|body: Transaction| {
-            body.reads.iter().all(is_read) & shapes::writes(body.writes).is_ok()
+            body.reads.iter().all(is_read)
+                & shapes::writes(body.writes).is_ok()
+                & shapes::conditions(body.conditions).is_ok()
         })
+        | from_slice(bytes).is_ok_and(|body: Addition| shapes::deltas(&body).is_ok())
         | from_slice(bytes).is_ok_and(|Booking { any_of, value, also, replaces }| {
             choices(&any_of)
                 & value.into_value().is_ok()

@@ -33,7 +33,8 @@ impl Client {
         keep: impl Fn(Row) -> Option<T>,
     ) -> Result<(Vec<T>, Height), Error> {
         let range = between.map(|(after, before)| NameRange::strictly_between(after, before));
-        let (kept, header) = self.sift_pages(&range.unwrap_or_else(|| folder.clone().into()), at, keep).await?;
+        let (kept, header) =
+            self.sift_pages(&range.unwrap_or_else(|| folder.clone().into()), at, keep).await?;
         Ok((kept, header.height))
     }
 

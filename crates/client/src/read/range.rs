@@ -22,7 +22,8 @@ impl NameRange {
     /// nothing out.
     pub fn new(folder: Folder, prefix: &str, start: &str, end: Option<&str>) -> Result<Self, Error> {
         let is_name = |text: &str| {
-            text.len() <= Key::BYTES_MAX && !text.contains(|each: char| each == '/' || each.is_ascii_control())
+            text.len() <= Key::BYTES_MAX
+                && !text.contains(|each: char| each == '/' || each.is_ascii_control())
         };
         if ![prefix, start].into_iter().chain(end).all(is_name) {
             return Err(Error::BadRequest(
@@ -31,7 +32,9 @@ impl NameRange {
             ));
         }
         if end == Some("") {
-            return Err(Error::BadRequest("the range's end is empty, and no name comes before that: leave the end out"));
+            return Err(Error::BadRequest(
+                "the range's end is empty, and no name comes before that: leave the end out",
+            ));
         }
         Ok(Self { folder, prefix: prefix.into(), start: start.into(), end: end.map(Into::into) })
     }
@@ -116,16 +119,22 @@ impl Client {
         let rest = after.into_iter().fold(range.clone(), NameRange::after);
         let (Listing { header, mut rows, mut next }, keys) = (self.first_rows(&rest, at).await?, rest.keys());
         rows.retain(|row| row.value.is_some() && keys.holds(&row.key));
-        if rows.len() > limit.max(1) {
-            rows.truncate(limit.max(1));
+        let limit = limit.max(1);
+        if rows.len() > limit {
+            rows.truncate(limit);
             next = rows.last().map(|row| row.key.clone());
         }
-        Ok(Listing { header: self.core.report(header).await?, rows, next: next.filter(|key| rest.goes_past(key)) })
+        Ok(Listing {
+            header: self.core.report(header).await?,
+            rows,
+            next: next.filter(|key| rest.goes_past(key)),
+        })
     }
 
     /// As many of the first rows of `range` as fit in one proof. Tombstones and the range's neighbours may be among them.
     async fn first_rows(&self, range: &NameRange, at: At) -> Result<Listing, Error> {
-        let (core, scan) = (&self.core, &Scan::new(vec![(range.keys(), None)]).expect("one range is in order"));
+        let (core, scan) =
+            (&self.core, &Scan::new(vec![(range.keys(), None)]).expect("one range is in order"));
         let page = |at, deadline| async move {
             let ((header, (proven, _)), mut ranges) = (core.scan_once(scan, at, deadline).await?, Vec::new());
             let (rest, rows) = (proven.add_to(&mut ranges), ranges.remove(0).rows);
@@ -135,7 +144,8 @@ impl Client {
             At::AtLeast(height) => self.admit(range.folder.hash(), height, page).await,
             At::Exactly(height) | At::Preferably(height) => {
                 let (before, deadline) = (range.key_before(), core.deadline());
-                let rewind = || core.rewind_page(&range.folder, before.as_ref(), height, usize::MAX, deadline);
+                let rewind =
+                    || core.rewind_page(&range.folder, before.as_ref(), height, usize::MAX, deadline);
                 core.or_rewound(page(at, deadline), rewind).await
             }
         }

@@ -24,7 +24,10 @@ pub struct WaitingAdd {
 
 pub enum Reply {
     Ended(Counts, Option<Receipt>),
-    Failed { error: Error, has_sent: bool },
+    Failed {
+        error: Error,
+        has_sent: bool,
+    },
     /// No batch has made the add, and none will.
     GoAlone,
 }

@@ -47,18 +47,28 @@ impl FromStr for Version {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let version = u128::from_str_radix(text, 16).ok().map(Self).filter(|it| it.to_string() == text);
-        version.ok_or(Error::BadRequest("a version has 32 hexadecimal digits: copy all of one that a read gave"))
+        version
+            .ok_or(Error::BadRequest("a version has 32 hexadecimal digits: copy all of one that a read gave"))
     }
 }
 
 impl Condition {
-    /// What to tell a person whose write was not made because `key` did not meet this.
-    pub fn unmet_by(self, key: &Key) -> String {
-        let why = match self {
-            Self::At(_) => "is not at that version, as after any write or a restore",
-            Self::Absent => "holds a value",
+    /// From a version's text. With none, the key must be absent.
+    pub fn parse(version: Option<&str>) -> Result<Self, Error> {
+        version.map_or(Ok(Self::Absent), |text| text.parse().map(Self::At))
+    }
+}
+
+impl Conditional {
+    /// What to tell a person whose write was not made because of `key`.
+    pub fn unmet_words(key: &Key, conditions: &BTreeMap<Key, Condition>) -> String {
+        let why = match conditions.get(key) {
+            Some(Condition::Absent) => "held a value",
+            _ => "was not at that version, as after any write to it or a restore",
         };
-        format!("Not saved: {key} {why}. Nothing changed. Read it again.")
+        format!(
+            "Not saved: {key} {why}. Nothing changed. Read it again, and give a new try a new request key."
+        )
     }
 }
 

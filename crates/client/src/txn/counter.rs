@@ -70,7 +70,9 @@ impl Broker {
         name: Option<RequestKey<'_>>,
     ) -> Result<Option<Done<Counts>>, Error> {
         let markers = match name {
-            Some(name) => marker_keys(&self.client, &self.client.broker_name(self.id().await?).await?, &name)?,
+            Some(name) => {
+                marker_keys(&self.client, &self.client.broker_name(self.id().await?).await?, &name)?
+            }
             None => Vec::new(),
         };
         let (reply, mut replied) = oneshot::channel();
@@ -82,7 +84,9 @@ impl Broker {
         let reply = loop {
             match timeout(self.client.core.config.patience / 4, &mut replied).await {
                 Ok(reply) => break reply.map_err(|_| Error::unsettled("this program is stopping"))?,
-                Err(_) if self.adds.withdraw(keys, number) => return Err(OVERLOADED).inspect_err(note_refusal),
+                Err(_) if self.adds.withdraw(keys, number) => {
+                    return Err(OVERLOADED).inspect_err(note_refusal);
+                }
                 Err(_) => {}
             }
         };
@@ -162,9 +166,13 @@ impl Batch {
         for (number, add) in self.adds {
             let reply = match (&ran, self.results.remove(&number)) {
                 (Ok(done), Some(sums)) => Reply::Ended(sums, done.receipt.clone()),
-                (Ok(_) | Err(Error::Undecided { .. }), None) => {
+                (Ok(_), None) => {
                     left.insert(number, add);
                     continue;
+                }
+                // The transaction that may yet commit does not have this add.
+                (Err(Error::Undecided { ticket }), None) => {
+                    Reply::Failed { error: Error::Stale { height: ticket.read_height }, has_sent }
                 }
                 (Err(error), _) => match error.ending() {
                     Ending::Denied | Ending::Invalid if !add.markers.is_empty() => Reply::GoAlone,
@@ -190,7 +198,9 @@ async fn read_counts(tx: &Tx, keys: &[Key]) -> Result<Vec<Option<i64>>, Error> {
 
 fn sums(counts: &[Option<i64>], deltas: &[(Key, i64)]) -> Result<Counts, Error> {
     let sum = |((key, delta), count): (&(Key, i64), &Option<i64>)| {
-        count.and_then(|count| count.checked_add(*delta)).ok_or_else(|| Error::NotACounter { key: key.clone() })
+        count
+            .and_then(|count| count.checked_add(*delta))
+            .ok_or_else(|| Error::NotACounter { key: key.clone() })
     };
     let sums: Vec<_> = deltas.iter().zip(counts).map(sum).collect::<Result<_, _>>()?;
     Ok(sums.iter().all(|sum| *sum >= 0).then_some(sums))

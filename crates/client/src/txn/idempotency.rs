@@ -345,7 +345,11 @@ pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
 
 /// Each place where that marker may lie, by the spellings of `name`. A new marker goes in the first.
 pub(crate) fn marker_keys(client: &Client, broker: &str, name: &RequestKey) -> Result<Vec<Key>, Error> {
-    name.spellings(client.may_have_old_rows()).iter().rev().map(|spelling| marker_key(broker, spelling)).collect()
+    name.spellings(client.may_have_old_rows())
+        .iter()
+        .rev()
+        .map(|spelling| marker_key(broker, spelling))
+        .collect()
 }
 
 /// The result in a marker's `value`, whichever request stored it.

@@ -82,7 +82,12 @@ struct Staleness {
 impl Client {
     pub fn broker(&self, secret: SecretKey) -> Broker {
         self.core.reader.read_as(&secret);
-        Broker { client: self.clone(), key: secret.peer_key(), pen: Arc::new(Pen::new(secret)), adds: Arc::default() }
+        Broker {
+            client: self.clone(),
+            key: secret.peer_key(),
+            pen: Arc::new(Pen::new(secret)),
+            adds: Arc::default(),
+        }
     }
 }
 
@@ -178,7 +183,11 @@ impl<'a> Request<'a> {
     /// Whether it asks for nothing that needs a transaction of its own. A request key does not.
     pub(crate) fn has_default_options(&self) -> bool {
         let reads_as_usual = !self.must_be_fresh && !self.needs_lease && self.min_height == Height(0);
-        reads_as_usual && self.namer.is_none() && self.attempts.is_none() && !self.is_literal && self.think.is_zero()
+        reads_as_usual
+            && self.namer.is_none()
+            && self.attempts.is_none()
+            && !self.is_literal
+            && self.think.is_zero()
     }
 
     /// The one loop that retries a request. Under a request key, a transaction that is refused leaves no marker, so

@@ -3,6 +3,8 @@
 mod allowances;
 mod answers;
 mod batchers;
+mod conditions;
+mod counters;
 mod doors;
 mod evicting;
 mod forwarding;
@@ -14,6 +16,7 @@ mod joining;
 mod lagging;
 mod lateness;
 mod lists;
+mod ranges;
 mod reads;
 mod referrals;
 mod request_keys;

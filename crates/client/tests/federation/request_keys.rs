@@ -33,7 +33,7 @@ fn refusal(id: AskId, why: Cannot) -> Vec<Message> {
 }
 
 /// The client's keepers stay at `height` until it has sent a transaction.
-fn lag(wire: &Wire, height: Height) {
+pub fn lag(wire: &Wire, height: Height) {
     let mut stuck = Some(height);
     wire.tamper(move |_, mut message| {
         match &mut message {
@@ -47,7 +47,7 @@ fn lag(wire: &Wire, height: Height) {
     });
 }
 
-async fn delete(broker: &Broker, name: &str) -> Height {
+pub async fn delete(broker: &Broker, name: &str) -> Height {
     broker.request().put(&[(key(name), None)]).await.unwrap().position.unwrap().height
 }
 

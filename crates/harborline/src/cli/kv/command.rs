@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use gateway::range::Bounds;
 use proofs::{Folder, Key, Value};
 
 use super::{How, HowFresh, HowOnce};
@@ -11,10 +12,21 @@ Exit codes:
   0  done
   1  an error; this command saved nothing
   2  a mistake in the command, which saved nothing
-  3  taken, no longer yours to release or move, or proved by `outcome` not to be saved
+  3  taken, no longer yours to release or move, a condition unmet, a counter too low, or proved by `outcome` not to be saved
   4  undecided: it may still be saved, so look up its ticket, or run it again under its request key, before booking elsewhere
   5  denied; nothing was saved
   6  done in part, as its message says: `book-csv` booked only some rows, or a later step of a command failed";
+
+#[derive(Debug, clap::Args)]
+#[group(multiple = false)]
+pub struct OnlyIf {
+    /// Only if the key is still at this version, which `get` printed, however long ago
+    #[arg(long, value_name = "VERSION")]
+    pub if_version: Option<client::Version>,
+    /// Only if the key holds no value
+    #[arg(long)]
+    pub if_absent: bool,
+}
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -30,20 +42,36 @@ pub enum Command {
     List {
         folder: Folder,
         #[command(flatten)]
+        bounds: Bounds,
+        #[command(flatten)]
         how: HowFresh,
     },
-    /// Write a key, whatever it holds now
+    /// Write a key, whatever it holds now or on a condition
     #[command(after_help = "Example:\n  harborline put @b0/loads/L123/carrier 'Acme Freight'")]
     Put {
         key: Key,
         value: Value,
         #[command(flatten)]
+        only_if: OnlyIf,
+        #[command(flatten)]
         how: HowOnce,
     },
-    /// Delete a key, whatever it holds now
+    /// Delete a key, whatever it holds now or on a condition
     #[command(after_help = "Example:\n  harborline delete @b0/loads/L123/carrier")]
     Delete {
         key: Key,
+        #[command(flatten)]
+        only_if: OnlyIf,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Add to a counter, which starts at 0 and never goes below that
+    #[command(after_help = "Example:\n  harborline add @b0/counts/pallets 4 --request-key L123")]
+    Add {
+        key: Key,
+        /// A whole number, which may be negative
+        #[arg(default_value_t = 1, allow_negative_numbers = true)]
+        delta: i64,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -103,6 +131,8 @@ pub enum Command {
         /// Start with the changes after this height, or from where a watch said that it had ended [default: now]
         #[arg(long)]
         from: Option<String>,
+        #[command(flatten)]
+        bounds: Bounds,
         #[command(flatten)]
         how: How,
     },

@@ -16,12 +16,14 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use gateway::dates::with_block_time;
 use gateway::history::{History, Written};
+use gateway::range::Bounds;
 use gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
 use operator::remote::{Remote, Unsettled, Whose, under_key};
 use operator::terminal::printable;
 use proofs::{Folder, Key, Time, Value};
 use serde::Serialize;
 
+use self::command::OnlyIf;
 pub use self::command::{Command, EXIT_CODES};
 
 #[derive(Debug, clap::Args)]
@@ -62,18 +64,29 @@ pub fn run(command: Command) -> ExitCode {
     let split = |keys: &String| keys.split(',').map(|key| key.trim().to_owned()).collect();
     let slot = |key: &Key, and: &[Key]| [key].into_iter().chain(and).map(Key::to_string).collect();
     let held = |key, and, value: &Value| shapes::Held { keys: slot(key, and), value: value.into() };
-    let put = |key: &Key, value: Option<&Value>| {
+    let put = |key: &Key, value: Option<&Value>, only_if: &OnlyIf| {
         let writes = [(key.to_string(), shapes::Write(value.map(Into::into)))].into();
-        shapes::Transaction { read_height: None, federation: None, reads: Vec::new(), writes }
+        let version = only_if.if_version.map(|version| version.to_string());
+        let condition =
+            (version.is_some() || only_if.if_absent).then(|| (key.to_string(), shapes::Condition(version)));
+        let conditions = condition.into_iter().collect();
+        shapes::Transaction { read_height: None, federation: None, reads: Vec::new(), conditions, writes }
     };
     match &command {
         Command::Get { key, how } => how.run(|gateway| {
             let reading: Reading = gateway.get(&format!("/v1/keys/{key}"), &[])?;
-            how.show(&reading, format!("{} (proved at height {})", reading.row, reading.height))
+            let code = how.show(&reading, format!("{} (proved at height {})", reading.row, reading.height))?;
+            if !how.json && !reading.row.version.is_empty() {
+                warn!("Its version is {}.", reading.row.version);
+            }
+            Ok(code)
         }),
-        Command::List { folder, how } => how.run(|gateway| list(gateway, folder, how)),
-        Command::Put { key, value, how } => how.write("/v1/transactions", &put(key, Some(value))),
-        Command::Delete { key, how } => how.write("/v1/transactions", &put(key, None)),
+        Command::List { folder, bounds, how } => how.run(|gateway| list(gateway, folder, bounds, how)),
+        Command::Put { key, value, only_if, how } => how.write("/v1/transactions", &put(key, Some(value), only_if)),
+        Command::Delete { key, only_if, how } => how.write("/v1/transactions", &put(key, None, only_if)),
+        Command::Add { key, delta, how } => {
+            how.write("/v1/additions", &shapes::Addition { add: [(key.to_string(), shapes::Delta(*delta))].into() })
+        }
         Command::Book { key, value, and, or, how } => {
             let any_of = [slot(key, and)].into_iter().chain(or.iter().map(split));
             let (any_of, value) = (any_of.collect(), value.into());
@@ -87,7 +100,7 @@ pub fn run(command: Command) -> ExitCode {
             let any_of = to.iter().map(split).collect();
             how.write("/v1/moves", &shapes::Move { from: held(key, and, value), any_of })
         }
-        Command::Watch { path, from, how } => how.run(|gateway| watch(gateway, path, from.clone(), how)),
+        Command::Watch { path, from, bounds, how } => how.run(|gateway| watch(gateway, path, from.clone(), bounds, how)),
         Command::Outcome { ticket, how } => how.run(|gateway| {
             let answer: Answer = gateway.get(&format!("/v1/outcomes/{ticket}"), &[])?;
             // A script must not take a peer that is down for proof that nothing was saved.
@@ -209,12 +222,12 @@ impl HowOnce {
     }
 }
 
-fn list(gateway: &Remote, folder: &Folder, how: &How) -> Result<ExitCode> {
+fn list(gateway: &Remote, folder: &Folder, bounds: &Bounds, how: &How) -> Result<ExitCode> {
     let path = format!("/v1/folders/{folder}");
-    let mut all: Listing = gateway.get(&path, &[])?;
+    let mut all: Listing = gateway.get(&path, &bounds.query())?;
     while let Some(after) = all.next.take() {
-        let page: Listing =
-            gateway.get(&path, &[("after", Some(after)), ("height", Some(all.height.to_string()))])?;
+        let next = vec![("after", Some(after)), ("height", Some(all.height.to_string()))];
+        let page: Listing = gateway.get(&path, &[bounds.query(), next].concat())?;
         all.rows.extend(page.rows);
         all.next = page.next;
     }
@@ -253,8 +266,8 @@ fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
     how.show(&all, words)
 }
 
-fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> Result<ExitCode> {
-    let query = [("from", from)];
+fn watch(gateway: &Remote, path: &str, from: Option<String>, bounds: &Bounds, how: &How) -> Result<ExitCode> {
+    let query = [bounds.query(), vec![("from", from)]].concat();
     let events = BufReader::new(gateway.follow(&format!("/v1/watch/{path}"), &query)?);
     let (mut event, mut resume) = (String::new(), String::new());
     for line in events.lines().map_while(Result::ok) {
