@@ -17,8 +17,13 @@ SETTLING = 5  # Seconds after that in which a refusal is still forgiven
 TIMED = ("P7/false-conflicts", "P16/", "P24/dropped", "P24/late-", "P24/slow-recovery", "P40/", "P41/silent", "P48/", "P60/")
 
 
+def without_version(entry):
+    """A row's version is opaque, so the log does not say what it should be. cases/conditions_amid_faults.py tests versions."""
+    return {word: value for word, value in entry.items() if word != "version"} if "written_at" in entry else entry
+
+
 def load(path):
-    return [json.loads(line) for line in (lzma.open if path.suffix == ".xz" else open)(path)]
+    return [json.loads(line, object_hook=without_version) for line in (lzma.open if path.suffix == ".xz" else open)(path)]
 
 
 class Checker:

@@ -18,6 +18,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/additions": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Add to counters, all or none. Concurrent additions through one gateway share a transaction. */
+        post: operations["add"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/appointment-batches": {
         parameters: {
             query?: never;
@@ -492,7 +509,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The keys that lie directly in a folder. */
+        /** The keys that lie directly in a folder, or a range of them. */
         get: operations["folder"];
         put?: never;
         post?: never;
@@ -822,7 +839,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Write keys, all or none, if nothing that was read has changed. */
+        /** Write keys, all or none, if nothing that was read has changed or if keys are at given versions. */
         post: operations["transact"];
         delete?: never;
         options?: never;
@@ -855,7 +872,7 @@ export interface paths {
             cookie?: never;
         };
         /**
-         * Follow a key, or the keys directly in a folder.
+         * Follow a key, the keys directly in a folder, or a range of them.
          * @description A `changes` event holds `Changes`, which may be none, and its id is where to resume. Before it comes a `displaced` event, which holds
          *     `Displaced`, for each of this broker's rows that another broker has written over. An `error` event holds a
          *     `Problem` and ends the stream. A `notice` holds one too, and does not.
@@ -942,10 +959,23 @@ export interface paths {
 export type webhooks = Record<string, never>;
 export interface components {
     schemas: {
+        Addition: {
+            /**
+             * @description What to add to each counter, all or nothing. A counter is a key that holds a whole number in decimal, or is absent and
+             *     so 0. If one would go below 0, the result is `skipped`.
+             */
+            add: {
+                [key: string]: components["schemas"]["Delta"];
+            };
+        };
         /** @description What became of a request to write. */
         Answer: {
             /** @description Which of `any_of` was booked, from 0. */
             choice?: number | null;
+            /** @description For an addition that is `done`, each counter's value just after it. */
+            counts?: {
+                [key: string]: number;
+            };
             /**
              * @description For a repeated booking or move that no longer stands whole, each of its keys as it is now. If the keys could not
              *     be read, this is absent and `message` says so.
@@ -971,6 +1001,8 @@ export interface components {
             root?: string | null;
             /** @description For `/v1/outcomes`, which can settle an `unknown` later. Under an `Idempotency-Key` an `unknown` has none. */
             ticket?: string | null;
+            /** @description For a transaction that is `skipped`, a key that did not meet its `if`. */
+            unmet?: string | null;
         };
         /** @description One of this broker's appointments, or a visitor's at one of its facilities. */
         Appointment: {
@@ -1310,10 +1342,17 @@ export interface components {
             /** @description A time, or the first day that is closed. A time with no offset is read by the facility's clocks. */
             start: string;
         };
+        /** @description A key's `version`, or null for a key that holds no value. */
+        Condition: string | null;
         /** @description A value of at most 16 KiB: a string if it is UTF-8, and otherwise its bytes in base64. */
         Content: string | {
             base64: string;
         };
+        /**
+         * Format: int64
+         * @description A whole number, which may be negative.
+         */
+        Delta: number;
         /** @description Another broker wrote over a key that this broker held. */
         Displaced: {
             now: components["schemas"]["Row"];
@@ -1436,6 +1475,8 @@ export interface components {
             holders: string[];
             /** @description Whether it was saved, why, and what to do next, in words. */
             message: string;
+            /** @description How many that broker still has that are neither over nor marked. */
+            remaining?: number | null;
             /** @description Whether an earlier request had done it already: one with the same `Idempotency-Key`, or else an identical booking. */
             repeat: boolean;
             result: components["schemas"]["Ending"];
@@ -1937,6 +1978,8 @@ export interface components {
         Row: {
             key: string;
             value?: components["schemas"]["Content"] | null;
+            /** @description For a transaction's `if`. Every write to the key changes it, and so does a restore. */
+            version: string;
             /** @description The broker that last wrote or deleted the key. Null if none ever did. */
             writer?: string | null;
             /**
@@ -2193,8 +2236,15 @@ export interface components {
              */
             federation?: string | null;
             /**
+             * @description In place of `reads` and `read_height`: the `version` that each of these keys must still be at, however long ago it was
+             *     read, or null if the key must hold no value. Otherwise the result is `skipped`, and the outcome is `conflict`.
+             */
+            if?: {
+                [key: string]: components["schemas"]["Condition"];
+            };
+            /**
              * Format: int64
-             * @description The height that `reads` were read at. Without it, `writes` are made whatever the keys hold now.
+             * @description The height that `reads` were read at. Without it or `if`, `writes` are made whatever the keys hold now.
              */
             read_height?: number | null;
             /** @description Keys, and folders (which end in a slash), that must not have changed since. */
@@ -2203,8 +2253,10 @@ export interface components {
                 [key: string]: components["schemas"]["Write"];
             };
         } | {
+            if?: unknown;
             read_height: number;
         } | {
+            read_height?: null;
             reads?: unknown;
             writes: unknown;
         };
@@ -2315,6 +2367,66 @@ export interface operations {
                 };
                 content: {
                     "text/plain": string;
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    add: {
+        parameters: {
+            query?: never;
+            header?: {
+                /**
+                 * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
+                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
+                 *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
+                 *     double quotes, and cannot be empty.
+                 */
+                "Idempotency-Key"?: string | null;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Addition"];
+            };
+        };
+        responses: {
+            /** @description What became of it */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Answer"];
                 };
             };
             /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
@@ -4259,6 +4371,12 @@ export interface operations {
                 after?: string;
                 /** @description The most rows to return. A page may end sooner. */
                 limit?: number;
+                /** @description Only the keys whose names start with this. A key's name is what follows its last slash */
+                prefix?: string;
+                /** @description Only this name and later ones, in the order of their UTF-8 bytes */
+                start?: string;
+                /** @description Only the names before this one */
+                end?: string;
                 /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */
                 fresh?: boolean;
             };
@@ -5537,6 +5655,12 @@ export interface operations {
             query?: {
                 /** @description Start with the changes after this event's id, or after this height. Without it, start now. */
                 from?: string;
+                /** @description Only the keys whose names start with this. A key's name is what follows its last slash */
+                prefix?: string;
+                /** @description Only this name and later ones, in the order of their UTF-8 bytes */
+                start?: string;
+                /** @description Only the names before this one */
+                end?: string;
             };
             header?: {
                 /** @description Takes the place of `from` */

@@ -41,6 +41,32 @@ describe("real peers", { timeout: 600_000 }, () => {
     assert(isCurrent, "src/schema.ts is stale: run `npm run generate` in clients/typescript");
   });
 
+  test("adds count once, one conditional write wins, and a range is listed and followed", async () => {
+    const many = <T>(count: number, call: (nth: number) => Promise<T>) =>
+      Promise.all(Array.from({ length: count }, (_, nth) => call(nth)));
+    const [folder, key] = ["dock/plain/", "dock/plain/count"];
+    const added = await many(200, (nth) =>
+      ok(
+        owner.POST("/v1/additions", { body: { add: { [key]: 1 } }, headers: { "Idempotency-Key": `add ${nth >> 1}` } }),
+      ),
+    );
+    assert.equal(new Set(added.map(({ counts }) => counts?.[key])).size, 100);
+
+    const query = { prefix: "c" };
+    const { rows, height } = await ok(owner.GET("/v1/folders/{folder}", { params: { path: { folder }, query } }));
+    assert.equal(rows.map(({ value }) => value).join(), "100");
+    const body = { if: { [key]: rows[0]?.version ?? null }, writes: { [key]: null, [`${folder}other`]: "x" } };
+    const written = await many(4, () => ok(owner.POST("/v1/transactions", { body })));
+    assert.deepEqual(written.map(({ result }) => result).sort(), ["done", "skipped", "skipped", "skipped"]);
+
+    const params = { path: { path: folder }, query: { ...query, from: String(height) } };
+    for await (const event of owner.follow("/v1/watch/{path}", { params })) {
+      if (event.event !== "changes" || event.data.rows.length === 0) continue;
+      assert.equal(event.data.rows.map((row) => row.key).join(), key);
+      break;
+    }
+  });
+
   test("the routes that get keys, and those that stream, are the document's", async () => {
     const streams: Record<keyof Streams, true> = {
       "/v1/appointment-changes": true,
