@@ -137,6 +137,7 @@ def test_after_a_restore_no_old_version_is_met_and_no_add_counts_again(federatio
         (400, "POST /v1/transactions", {"if": {"dock/d/a": ""}, "writes": {"dock/d/a": "x"}}, "32 hexadecimal"),
         (400, "POST /v1/transactions", {"if": {"dock/d/a": None}}, "nothing to write"),
         (400, "POST /v1/transactions", {"if": {"dock/d/a": None}, "read_height": 1}, "only one kind"),
+        (400, "POST /v1/transactions", {"if": {}, "writes": {"dock/d/a": "x"}}, "names no key"),
         (400, "POST /v1/additions", {"add": {}}, "at least one counter"),
         (400, "POST /v1/additions", {"add": {"dock/d/a": 1.5}}, "not a whole number"),
         (400, "POST /v1/additions", {"add": {"dock/d/a": 2**63}}, "not a whole number"),

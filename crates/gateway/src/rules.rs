@@ -29,7 +29,7 @@ pub fn add_to(document: &mut Value) {
     let either = path(format!("{NAMING}*"), "");
     let choices = json!({"minItems": 1, "maxItems": CHOICES_MAX, "items": {"type": "array", "minItems": 1, "items": key}});
     let reads_or_not = json!({"anyOf": [
-        {"required": ["read_height"], "properties": {"read_height": {"type": "integer"}, "if": {"maxProperties": 0}}},
+        {"required": ["read_height"], "properties": {"read_height": {"type": "integer"}, "if": {"type": "null"}}},
         {"required": ["writes"], "properties": {"reads": {"maxItems": 0}, "writes": {"minProperties": 1}, "read_height": {"type": "null"}}},
     ]});
     let words = json!({"pattern": r"[^\s\x85]", "maxLength": 200});
@@ -41,7 +41,7 @@ pub fn add_to(document: &mut Value) {
         ("Transaction", reads_or_not),
         ("Transaction/properties/reads", json!({"items": either})),
         ("Transaction/properties/writes", json!({"propertyNames": key})),
-        ("Transaction/properties/if", json!({"propertyNames": key})),
+        ("Transaction/properties/if", json!({"propertyNames": key, "minProperties": 1})),
         ("Condition", json!({"pattern": "^[0-9a-f]{32}$"})),
         ("Addition/properties/add", json!({"propertyNames": key, "minProperties": 1})),
         ("Booking/properties/any_of", choices.clone()),

@@ -196,8 +196,8 @@ pub struct Transaction {
     pub reads: Vec<String>,
     /// In place of `reads` and `read_height`: the `version` that each of these keys must still be at, however long ago it was
     /// read, or null if the key must hold no value. Otherwise the result is `skipped`, and the outcome is `conflict`.
-    #[serde(default, rename = "if", skip_serializing_if = "BTreeMap::is_empty")]
-    pub conditions: BTreeMap<String, Condition>,
+    #[serde(default, rename = "if", skip_serializing_if = "Option::is_none")]
+    pub conditions: Option<BTreeMap<String, Condition>>,
     #[serde(default)]
     pub writes: BTreeMap<String, Write>,
 }
@@ -416,11 +416,17 @@ pub fn writes(writes: BTreeMap<String, Write>) -> Result<Vec<(Key, Option<Value>
     writes.into_iter().map(write).collect()
 }
 
-pub fn conditions(given: BTreeMap<String, Condition>) -> Result<BTreeMap<Key, client::Condition>, Refusal> {
+pub fn conditions(
+    given: Option<BTreeMap<String, Condition>>,
+) -> Result<BTreeMap<Key, client::Condition>, Refusal> {
+    // JavaScript leaves out a key whose version is undefined, which must not make the write unconditional.
+    if given.as_ref().is_some_and(BTreeMap::is_empty) {
+        return Err(Refusal::bad("`if` names no key: give each key a version or null, or leave `if` out"));
+    }
     let condition = |(text, Condition(version)): (String, Condition)| {
         Ok((key(&text)?, client::Condition::parse(version.as_deref())?))
     };
-    given.into_iter().map(condition).collect()
+    given.into_iter().flatten().map(condition).collect()
 }
 
 pub fn deltas(addition: &Addition) -> Result<Vec<(Key, i64)>, Refusal> {

@@ -56,7 +56,7 @@ async fn every_mix_of_bounds_gives_the_names_that_lie_within_them() {
 async fn a_range_goes_on_past_a_whole_proof_of_tombstones_and_is_rewound_if_no_keeper_has_its_height() {
     let federation = Federation::start().await;
     let (broker, wire) = federation.broker(0);
-    let row = |n: u32| (key(&format!("dock/d/{n:04}")), (n < 100 || n >= 4400).then(|| value("x")));
+    let row = |n: u32| (key(&format!("dock/d/{n:04}")), (!(100..4400).contains(&n)).then(|| value("x")));
     for writes in Vec::from_iter((0..5000).map(row)).chunks(1000) {
         broker.request().put(writes).await.unwrap();
     }

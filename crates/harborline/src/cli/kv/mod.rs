@@ -69,7 +69,7 @@ pub fn run(command: Command) -> ExitCode {
         let version = only_if.if_version.map(|version| version.to_string());
         let condition =
             (version.is_some() || only_if.if_absent).then(|| (key.to_string(), shapes::Condition(version)));
-        let conditions = condition.into_iter().collect();
+        let conditions = condition.map(|condition| [condition].into());
         shapes::Transaction { read_height: None, federation: None, reads: Vec::new(), conditions, writes }
     };
     match &command {
