@@ -43,7 +43,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [schemes](testing/schemes.md), [simulated-load](testing/simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [proxies](decisions/proxies.md), [one-fair-queue](decisions/one-fair-queue.md) | Submitting through three members of the pool, and sharing the mempool and the payload among brokers |
 | [many-clients](decisions/many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
-| [admission](decisions/admission.md), [admit-once](decisions/admit-once.md) | Servers say what they admit, a request is admitted or refused once, and a refusal says when to come back |
+| [admission](decisions/admission.md), [admit-once](decisions/admit-once.md), [after-an-overload](decisions/after-an-overload.md) | Servers say what they admit, a request is admitted or refused once, and a refusal says when to come back |
 | [repeats-in-an-overload](decisions/repeats-in-an-overload.md) | What thousands of clients repeated kept an overload up, and why refusals still outlast one |
 | [limiter](decisions/limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](testing/attacks.md) | What a stranger and a rogue broker could do, and the porch |
@@ -69,9 +69,12 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [vector-pairing](decisions/vector-pairing.md) | Where a member's time for an empty block goes, what causes page faults, and why a pairing three times as fast was turned down |
 | [quiet-peers](decisions/quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](decisions/sheaves.md) | One signature for several of a busy key's bookings |
+| [fold-bytes](decisions/fold-bytes.md) | Compressed witnesses, and fewer spare copies of each |
 | [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |
 | [one-round-of-reads](decisions/one-round-of-reads.md) | A booking at a new facility in two proofs: sealing keys by the header, and a keeper that follows the deed |
 | [hedging-at-members](decisions/hedging-at-members.md) | What a lying, silent or cold keeper costs a forwarded read |
+| [a-cold-booking](measurements/a-cold-booking.md) | Pairings, questions and wake-ups when a gateway books once a second |
+| [bulk-reads](decisions/bulk-reads.md) | What a day's list must read, and how thousands at once are paced |
 | [a-shard-at-the-peak](measurements/a-shard-at-the-peak.md) | Folds, proofs and keepers' work for each appointment in a full shard, and preloading 500 million keys |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
@@ -82,7 +85,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [a-seats-time](measurements/a-seats-time.md) | The index of pages in flat buckets |
 | [governance](decisions/governance.md) | Resolutions among 3,000 firms, leaving, one invitation for many laptops, and standby voters |
 | [a-members-cost-for-each-appointment](measurements/a-members-cost-for-each-appointment.md), [relay-groups](decisions/relay-groups.md) | Deciding on several cores, smaller deltas, and relays for each group of seats |
-| [deciding-ahead](decisions/deciding-ahead.md), [a-member-at-large-blocks](measurements/a-member-at-large-blocks.md) | Deciding a block before its proposal, a cheaper index of pages, and fewer spare shreds |
+| [deciding-ahead](decisions/deciding-ahead.md), [a-member-at-large-blocks](measurements/a-member-at-large-blocks.md) | Deciding a block before its proposal, a cheaper index of pages, and why fewer spare shreds lost |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
@@ -130,6 +133,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 **Catching up**
 
 - [Three peers of sixteen could sign a landmark](bugs/membership/forged-landmark.md)
+- [Enrolled keys were told that they were revoked](bugs/membership/revoked-by-a-restart.md)
 - [A genesis with brokers hidden](bugs/membership/hidden-brokers.md)
 - [A peer leapt with no proof that the new log extended its own](bugs/membership/untied-leap.md)
 - [A stranger could keep a peer from catching up](bugs/membership/stranger-as-guide.md)
@@ -158,6 +162,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A keeper waited for the same silent fellow for every new shard](bugs/storage/silent-fellow.md)
 - [A keeper freed a shard on a registry from before its start](bugs/storage/rows-freed-on-an-old-registry.md)
 - [One keeper held up every shard's first snapshot](bugs/archive/snapshots-held-up.md)
+- [First snapshots filled the machines of an idle federation](bugs/archive/snapshots-at-full-pace.md)
 - [A peer with new keys was taken to hold what the old one did](bugs/archive/new-keys-empty-disk.md)
 - [A revoked peer was switched off while it was still needed](bugs/archive/retired-too-soon.md)
 - [Liars and a few dead peers stopped the archive for good](bugs/archive/few-dead-places-beside-liars.md)
@@ -312,6 +317,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)
 - [The documents said what was no longer so](testing/documents.md)
 - [The checks of earlier commits](testing/earlier-checks.md)
+- [The outside check before the release, and 882db9df's guides](testing/outside-check-before-the-release.md)
 - [Fault tests that had been eased](testing/eased-tests.md)
 - [The simulation waited for a route that no one had signed](testing/route-never-signed.md)
 - [A broker that gave up its stake stopped signing landmarks](testing/stakeless-witness.md)
