@@ -27,6 +27,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |
 | [range-reads](decisions/range-reads.md), [views-by-replay](decisions/views-by-replay.md) | A page of claims in one round trip, and lists, feeds and receipts that replay it |
+| [plain-keys](decisions/plain-keys.md) | Ranges, versions that do not expire, and adds that share a transaction |
 | [storage](decisions/storage.md) | A keeper's rows on disk |
 | [durability](decisions/durability.md) | The journal and the shelf |
 | [links](decisions/links.md) | TLS over TCP, with lanes |
