@@ -68,3 +68,9 @@ At 4,000 the rest were refused because the driver's token had too many connectio
 - **Found by reading:** in a stall, adds that a batch had put off went from batch to batch, and waited out a patience in each. They now fail with the first.
 - **Held:** one request key sent twice through each of two clients; callers that stop waiting; lost receipts; stale keepers; a keeper that proves a narrower range; 216 mixes of bounds;
   a whole proof of tombstones; a recovery that loses a write; a restore that drops a tombstone; and the three `*_amid_faults` cases of the outside check.
+
+## What was tried against it
+
+**A rewound range could page for ever.** Its page begins shortly before the range, and began there again each time. With over 1,000 names between, it never reached the range. A page now begins after the last one's end.
+
+These held, by reading: an add is in one transaction that can commit at a time, and is told only of the attempt that had it. A condition's keys are named as read, also where they are overwritten.

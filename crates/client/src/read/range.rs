@@ -117,7 +117,8 @@ impl Client {
             return self.page(&range.folder, after, at, limit).await;
         }
         let rest = after.into_iter().fold(range.clone(), NameRange::after);
-        let (Listing { header, mut rows, mut next }, keys) = (self.first_rows(&rest, at).await?, rest.keys());
+        let (Listing { header, mut rows, mut next }, keys) =
+            (self.first_rows(&rest, after, at).await?, rest.keys());
         rows.retain(|row| row.value.is_some() && keys.holds(&row.key));
         let limit = limit.max(1);
         if rows.len() > limit {
@@ -131,8 +132,9 @@ impl Client {
         })
     }
 
-    /// As many of the first rows of `range` as fit in one proof. Tombstones and the range's neighbours may be among them.
-    async fn first_rows(&self, range: &NameRange, at: At) -> Result<Listing, Error> {
+    /// As many of the first rows of `range` as fit in one proof. Tombstones and the range's neighbours may be among them,
+    /// but no key up to `after`, where the last page ended.
+    async fn first_rows(&self, range: &NameRange, after: Option<&Key>, at: At) -> Result<Listing, Error> {
         let (core, scan) =
             (&self.core, &Scan::new(vec![(range.keys(), None)]).expect("one range is in order"));
         let page = |at, deadline| async move {
@@ -143,7 +145,7 @@ impl Client {
         match at {
             At::AtLeast(height) => self.admit(range.folder.hash(), height, page).await,
             At::Exactly(height) | At::Preferably(height) => {
-                let (before, deadline) = (range.key_before(), core.deadline());
+                let (before, deadline) = (range.key_before().max(after.cloned()), core.deadline());
                 let rewind =
                     || core.rewind_page(&range.folder, before.as_ref(), height, usize::MAX, deadline);
                 core.or_rewound(page(at, deadline), rewind).await

@@ -7,7 +7,7 @@ use proofs::Height;
 use protocol::Message;
 use protocol::wire::{Answer, Cannot, Query, keeper};
 
-use crate::harness::{Federation, key, put, value};
+use crate::harness::{Federation, Wire, key, put, value};
 
 fn range(prefix: &str, start: &str, end: Option<&str>) -> Result<NameRange, Error> {
     NameRange::new("dock/d/".parse().unwrap(), prefix, start, end)
@@ -19,6 +19,7 @@ async fn paged(client: &Client, range: &NameRange, height: Height, limit: usize)
         let page = client.page_in(range, after.as_ref(), At::Exactly(height), limit).await.unwrap();
         assert!(page.rows.len() <= limit);
         names.extend(page.rows.iter().map(|row| row.key.name().to_owned()));
+        assert!(page.next.is_none() || page.next > after, "the listing is stuck at {after:?}");
         after = page.next;
         if after.is_none() {
             return names;
@@ -67,6 +68,11 @@ async fn a_range_goes_on_past_a_whole_proof_of_tombstones_and_is_rewound_if_no_k
 
     let later = [(key("dock/d/4450"), None), (key("dock/d/0200"), Some(value("x")))];
     broker.request().put(&later).await.unwrap();
+    refuse_scans(&wire);
+    assert_eq!(paged(broker.client(), &range, listing.header.height, 60).await, wanted);
+}
+
+fn refuse_scans(wire: &Wire) {
     wire.tamper(|_, mut message| {
         if let Message::Answer { answer: answer @ Answer::Keeper(keeper::Answer::Scan(_)), .. } = &mut message
         {
@@ -74,7 +80,18 @@ async fn a_range_goes_on_past_a_whole_proof_of_tombstones_and_is_rewound_if_no_k
         }
         vec![message]
     });
-    assert_eq!(paged(broker.client(), &range, listing.header.height, 60).await, wanted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewound_range_is_reached_though_over_a_page_of_names_come_just_before_it() {
+    let federation = Federation::start().await;
+    let ((broker, wire), row) = (federation.broker(0), |n| (key(&format!("dock/d/a{n}")), Some(value("x"))));
+    for writes in Vec::from_iter((0..1100).map(row)).chunks(1000) {
+        broker.request().put(writes).await.unwrap();
+    }
+    let height = put(&broker, "dock/d/b1", "x").await;
+    refuse_scans(&wire);
+    assert_eq!(paged(broker.client(), &range("b", "", None).unwrap(), height, 60).await, ["b1"]);
 }
 
 #[tokio::test(start_paused = true)]
