@@ -51,7 +51,7 @@ Among 20,000 gateways each books once in 2 s. These causes were found by reading
 | --- | --- |
 | Its estimate of a receipt's time is of 16 samples, which is half a minute. Until then each transaction was sent twice, and its proxy marked silent | While its proxies all set limits, a receipt gets 3 s |
 | Time alone earned a hedge every 2 s, which is one for each booking. A hedged read goes to another keeper, often over a new link | Time then earns only a resend |
-| A late or busy proxy was replaced every 4 to 20 s | None is, while any brings receipts |
+| A late or busy proxy was replaced every 4 to 20 s | One a minute is, while the client's transactions get receipts |
 | One lapse ranked a proxy behind every batcher, so the next question about the log opened a link | A member that has never answered ranks as one with a lapse |
 | Each forwarded read's answer brought an allowance | Only receipts and rejections do |
 
@@ -69,6 +69,17 @@ A new client starts with a window of 256, and each receipt adds two. We chose 25
 
 Each driver asked for up to 256 lists at once, and dropped all at the first that took 60 s. It now starts with eight, adds one for each answer within 2 s, and takes one away for any slower answer or refusal.
 It gives up on an overloaded gateway only when no list at all has been answered for ten minutes.
+
+## What was tried against it
+
+**Three lying proxies could keep a client for ever.** They had only to set limits, answer "busy", and send receipts every 20 s. Those could be of anyone's transactions, so none of the client's had to reach the log.
+Only receipts of its own count now. That alone would still let liars keep it on a trickle, so proxies are also spared for no more than a minute at a time. In a real overload a client then dials about once in 80 s, where it once did in 12 s.
+
+These held, by reading:
+
+- Every transaction passes through `see_through`, on its caller's task. The exceptions are proofs of freshness and notes of strandings, which are no part of a request, and shared additions, which hand the flag back.
+- The driver's checker is no less strict. A request that was `unknown` and is now `failed` must be absent from the read-back.
+- Slow start only delays, and a spreadsheet books a bounded number of rows at once.
 
 ## What is left
 

@@ -4,7 +4,8 @@
 //!   its clients or gain any by splitting its stake.
 //! - One that fails is tried last at once. It is replaced later, one at a time and at a random moment, so no event that
 //!   all clients see makes them dial together.
-//! - While all of them say that they are overloaded, none is replaced for being late or busy, since any other would be too.
+//! - While all of them say that they are overloaded, only one a minute is replaced for being late or busy. Any other
+//!   would be too, unless these are lying.
 //! - One that stays in the next pool is kept. The others' successors are greeted ahead of the epoch's edge.
 
 use std::sync::Arc;
@@ -36,6 +37,8 @@ const DIAL_GAP: std::ops::Range<Duration> = Duration::from_secs(4)..Duration::fr
 const STRANDED_GAP: Duration = Duration::from_millis(250);
 /// A failure is remembered for this long, where there is no other member to turn to.
 const FAILURE_SPELL: Duration = Duration::from_secs(60);
+/// How long proxies that all claim an overload are spared, before another member is tried.
+const SPARED_MAX: Duration = Duration::from_secs(60);
 /// Links close after ten idle minutes.
 const WARM_SPELL: Duration = Duration::from_secs(300);
 /// A member that was absent when its pool was drawn is this many times less likely to be chosen.
@@ -102,7 +105,10 @@ struct State {
     dial_at: Option<Instant>,
     /// When a stranded client may next replace a proxy, and how often it has since its last receipt.
     stranded: (Instant, u32),
+    /// With the time of the last receipt of one of this client's own transactions.
     confirmed_bytes: (f64, Instant),
+    /// When an overload first spared a proxy, since the last draw.
+    spared_since: Option<Instant>,
     /// The batchers that were last asked for, and the same after the proxies.
     order: Option<(Arc<PeerRanking>, Arc<PeerRanking>)>,
     random: ChaCha12Rng,
@@ -121,6 +127,7 @@ impl Proxies {
             dial_at: None,
             stranded: (Instant::now(), 0),
             confirmed_bytes: (0.0, Instant::now()),
+            spared_since: None,
             order: None,
             random: ChaCha12Rng::from_seed(seed),
         }))
@@ -340,16 +347,17 @@ impl State {
     /// takes part in the draw, or one lapse of an honest member with most of the stake would hand its slot to a liar.
     fn replace_worst(&mut self, remotes: &Remotes, may_stay: bool) -> Option<&mut Slot> {
         let failed = self.slots.iter().enumerate().filter_map(|(at, slot)| Some((at, slot.failure?.0)));
-        // Proxies that bring no receipt at all may all be lying.
-        let serves = |slot: &Slot| slot.answered_at.is_some_and(|at| at.elapsed() < DIAL_GAP.end);
-        let least = if self.are_overloaded() && self.slots.iter().any(serves) {
-            Failure::Silent
-        } else {
-            Failure::Unhelpful
-        };
-        let (place, _) = failed
-            .filter(|(_, failure)| *failure >= least)
-            .min_by_key(|(_, failure)| std::cmp::Reverse(*failure))?;
+        let (place, failure) = failed.min_by_key(|(_, failure)| std::cmp::Reverse(*failure))?;
+        // A liar can send receipts of anyone's transactions, so only this client's own count.
+        let is_served = self.confirmed_bytes.1.elapsed() < DIAL_GAP.end;
+        if failure < Failure::Silent
+            && is_served
+            && self.are_overloaded()
+            && self.spared_since.get_or_insert_with(Instant::now).elapsed() < SPARED_MAX
+        {
+            return None;
+        }
+        self.spared_since = None;
         let (old, mut taken) = (self.slots[place].remote.key, self.keys());
         taken.retain(|key| !may_stay || *key != old);
         let contact = self.draw(&self.pool.clone(), None, &taken)?;

@@ -99,24 +99,35 @@ async fn proxies_that_fail_are_tried_last_at_once_and_replaced_one_at_a_time_and
     assert_eq!(closed, failed.into());
 }
 
-#[tokio::test(start_paused = true)]
-async fn overloaded_proxies_are_not_replaced_for_being_busy_unless_none_brings_receipts() {
+/// Whether a client still has its first proxies once they have all said for that many `seconds` that they are overloaded.
+/// They send receipts all along, which are of its own transactions only if they `confirm` some.
+async fn keeps_overloaded_proxies(seconds: u32, confirm: bool) -> bool {
     use protocol::wire::{Allowance, Window};
-    for brings_receipts in [true, false] {
-        let (genesis, remotes) = (found(&[(1, 1); 200]), Remotes::new(Hash::ZERO));
-        let proxies = client(&remotes, genesis.pool(), 0);
-        let first = keys(&proxies);
-        for _ in 0..60 {
-            for (proxy, _) in proxies.all() {
-                proxy.grant(Service::Writes).receive(Instant::now(), Allowance::Shedding(Window::of(0.1)));
-                proxies.note_failure(&proxy.key, Failure::Busy);
-                brings_receipts.then(|| proxies.note_answer(&proxy.key));
-            }
-            proxies.tend(&remotes, genesis.pool(), None);
-            advance(Duration::from_secs(1)).await;
+    let (genesis, remotes) = (found(&[(1, 1); 200]), Remotes::new(Hash::ZERO));
+    let proxies = client(&remotes, genesis.pool(), 0);
+    let first = keys(&proxies);
+    for _ in 0..seconds {
+        for (proxy, _) in proxies.all() {
+            proxy.grant(Service::Writes).receive(Instant::now(), Allowance::Shedding(Window::of(0.1)));
+            proxies.note_failure(&proxy.key, Failure::Busy);
+            proxies.note_answer(&proxy.key);
         }
-        assert_eq!(keys(&proxies) == first, brings_receipts);
+        confirm.then(|| proxies.note_receipt(None, 100));
+        proxies.tend(&remotes, genesis.pool(), None);
+        advance(Duration::from_secs(1)).await;
     }
+    keys(&proxies) == first
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_proxies_are_not_replaced_for_being_busy_unless_they_confirm_nothing() {
+    assert!(keeps_overloaded_proxies(60, true).await);
+    assert!(!keeps_overloaded_proxies(60, false).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn proxies_cannot_keep_a_client_by_claiming_an_overload_and_confirming_a_trickle() {
+    assert!(!keeps_overloaded_proxies(120, true).await);
 }
 
 #[tokio::test(start_paused = true)]
