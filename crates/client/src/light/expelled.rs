@@ -13,8 +13,12 @@ impl Client {
         let (core, deadline) = (&self.core, self.core.deadline());
         if let Some(count) = header.expelled {
             if core.known.expelled.read().len() < count as usize {
-                let registry = Box::pin(self.known_registry(Topic::Expelled)).await?;
-                core.known.expelled.write().extend(registry.expelled());
+                let learn = || async {
+                    let registry = Box::pin(self.known_registry(Topic::Expelled)).await?;
+                    core.known.expelled.write().extend(registry.expelled());
+                    Ok::<_, Error>(())
+                };
+                Box::pin(core.known.expelled_asked.get((header.height, ()), learn, |()| false)).await?;
             }
             return Ok(core.known.expelled.read().contains(&broker));
         }

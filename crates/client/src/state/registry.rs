@@ -6,6 +6,8 @@ use parking_lot::{Mutex, RwLock};
 use proofs::registry::{Name, Namespace, Registry};
 use proofs::{BrokerId, CertifiedHeader, Genesis, Hash, Header, Height, PeerKey, Writer};
 
+use crate::state::coalesce::Coalesced;
+
 /// What the registry last said of each broker that was asked about. It serves for headers that do not count expulsions.
 pub struct Memberships(pub Mutex<BTreeMap<BrokerId, Membership>>);
 
@@ -25,6 +27,8 @@ pub struct Known {
     pub brokers: RwLock<BTreeMap<BrokerId, (Name, PeerKey)>>,
     /// Every broker that had been expelled by some height.
     pub expelled: RwLock<BTreeSet<BrokerId>>,
+    /// The questions about those that are under way.
+    pub expelled_asked: Coalesced<(), ()>,
     /// Only this client's own signers are looked up.
     pub signers: RwLock<BTreeMap<PeerKey, Writer>>,
 }
@@ -67,7 +71,7 @@ impl Memberships {
 impl Known {
     pub fn new(genesis: &Genesis) -> Self {
         let namespaces = RwLock::new(genesis.registry().namespaces().to_vec());
-        let (brokers, expelled, signers) = Default::default();
-        Self { namespaces, brokers, expelled, signers }
+        let (brokers, expelled, expelled_asked, signers) = Default::default();
+        Self { namespaces, brokers, expelled, expelled_asked, signers }
     }
 }

@@ -247,8 +247,11 @@ async fn one_question_tells_of_all_expulsions_and_no_proof_can_leave_one_out() {
         client.fresh_height().await.unwrap();
         let header = client.tip();
         queries.lock().clear();
-        for broker in 0..16 {
+        let check = async |broker| {
             assert_eq!(client.is_expelled(BrokerId(broker), &header).await, Ok(expected.contains(&broker)));
+        };
+        for _ in 0..2 {
+            futures::future::join_all((0..16).map(&check)).await;
         }
         assert_eq!(queries.lock().iter().filter(|query| matches!(query, Query::Registry(_))).count(), 1);
     }
