@@ -58,6 +58,28 @@ These are three alternate runs, and every one listed all 2,400.
 
 Each gateway used to dial 63 of the 80 peers. The changes were measured only together: the fewer reads account for the messages, and they and the pacing for the handshakes.
 
+## What was tried against it
+
+**Admitted lists starved each other.** Records were read 512 at a time, and such a read needs all of its shards at one height, under one deadline. With queries waiting for turns, answers were of many heights and most were asked for again.
+A bulk read now asks each shard by itself. These are virtual times, through a new gateway while blocks keep coming:
+
+| lists, appointments in each, round trip | before | now |
+| --- | --- | --- |
+| 12, 320, 300 ms | 35 s | 28 s |
+| 16, 800, 200 ms | 60 s | 35 s |
+| 30, 320, 300 ms | an error after 72 s | 69 s |
+| 32, 840, 200 ms | an error after 69 s | 69 s |
+
+So the 32 queries in flight bound a distant gateway to 100 or 160 reads a second for all of its lists.
+
+**A new client asked for the expelled brokers once for each broker in a list**, all at once. Callers at one height now share the question.
+
+These held, by reading:
+
+- A proof of the expelled must show as many accounts as its header counts, at the client's height or later. No rule takes an expulsion back. A genesis header has no count, so seats count afresh after a recovery, a restore or the switch from version 1.
+- A kept record is only ever a first value, and says nothing of a claim's state. Moves, pages and plans are read for every list.
+- A link's writer takes a pending wake-up before it looks at its queues, so none is lost. No query holds a turn for over 2 s, so turns cannot deadlock.
+
 ## What is left
 
 - It has not been run among 20,000 peers.

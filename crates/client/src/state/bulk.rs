@@ -17,7 +17,7 @@ use crate::flow::admission::{Admission, Servers};
 use crate::flow::controller::Limit;
 use crate::rpc::meter::note_refusal;
 
-const QUERIES_AT_ONCE: usize = 32;
+pub const QUERIES_AT_ONCE: usize = 32;
 /// A query gives up its turn after this long, so that a silent shard cannot hold up the reads of other shards.
 const TURN_MAX: Duration = Duration::from_secs(2);
 const USUAL_LIMIT: Limit = Limit { window: 32.0, ..Limit::NONE };

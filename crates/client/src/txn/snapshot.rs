@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::rpc::meter::note_fetched;
+use crate::state::bulk::{QUERIES_AT_ONCE, is_bulk};
 use crate::state::scans::Scanned;
 use crate::{At, Client, Error, Tx};
 
@@ -91,6 +92,16 @@ impl Snapshot {
         if let Reader::Within(tx) = &self.0 {
             tx.fetch(keys.iter()).await?;
             return Ok(keys.iter().map(|key| tx.peek(key)).collect());
+        }
+        // A read of several shards needs them all at one height, which keepers may drop while its queries wait for turns.
+        if is_bulk() {
+            let groups = Vec::from_iter(self.core().by_shard(keys).into_iter().map(|(_, places)| places));
+            let parts = Vec::from_iter(groups.iter().map(|places| {
+                let keys = Vec::from_iter(places.iter().map(|place| keys[*place].clone()));
+                Box::pin(async move { Box::pin(self.read(&keys)).await })
+            }));
+            let rows = stream::iter(parts).buffered(QUERIES_AT_ONCE).try_concat().await?;
+            return Ok(unsort(groups.concat(), rows));
         }
         // A rival may decide how many keys there are and how large their values, so no one deadline covers them all. In order
         // of shard, few shards are asked by more than one part.

@@ -14,7 +14,7 @@ use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::{Instant, sleep};
 
 use crate::doors::{DAY, desk_of, time};
-use crate::harness::{Federation, Wire};
+use crate::harness::{Federation, Wire, put};
 
 const FACILITIES: usize = 40;
 
@@ -146,4 +146,31 @@ async fn while_members_are_busy_admitted_lists_wait_and_further_ones_are_told_wh
     assert!(retry_after.is_some() && wait < Duration::from_secs(1));
     assert_eq!(reads.lock().direct, 0);
     assert_eq!(holder.appointments(DAY).await.unwrap().appointments.len(), FACILITIES);
+}
+
+/// The lists take longer than keepers hold a height, since their queries wait for turns.
+#[tokio::test(start_paused = true)]
+async fn long_lists_through_a_new_and_distant_gateway_end_while_the_log_is_busy() {
+    const HOURS: usize = 8;
+    let Scene { federation, holder: (holder, _), .. } = &Scene::start().await;
+    let book = async |nth: usize| {
+        let (id, hour) = (format!("F{}", nth % FACILITIES), 3 + (nth / FACILITIES) as u32);
+        let request = AppointmentRequest::new(&id, &time(60 * hour), 60, &id);
+        holder.book(&request, Some(&nth.to_string())).await.unwrap();
+    };
+    join_all((0..FACILITIES * (HOURS - 1)).map(|nth| Box::pin(book(nth)))).await;
+    let distant = desk_of(&federation.slow_client(|_, _| Duration::from_millis(300)), 1).await;
+    let (rival, _) = federation.broker(2);
+    tokio::spawn(async move {
+        loop {
+            put(&rival, "@b2/a", "x").await;
+        }
+    });
+    for listed in join_all((0..30).map(|_| distant.appointments(DAY))).await {
+        let listed = listed.unwrap().appointments;
+        assert_eq!(
+            listed.iter().filter(|it| it.load.as_ref() == Some(&it.facility)).count(),
+            FACILITIES * HOURS
+        );
+    }
 }
