@@ -10,3 +10,6 @@ Such a member also answered `NotHeld` when it was asked for a key's row of the r
 **The fix.** A member with no registry cannot know, and answers `Behind` in both places. Clients already wait that out.
 
 **What lost.** We first meant to have clients believe only the registry, and not a refusal. That would have moved the same mistake to the second answer. A longer wait in the client would only have made it rarer.
+
+**What was tried against it.** A client waits out `Behind` or `Busy` for only 5 s once any member has said `NotHeld`. So one liar, or one former member, could still disown a key while the others started.
+If most members cannot tell, a question about a key now ends as stale.

@@ -1,7 +1,10 @@
 //! The registry, as a client sees it: a few proved rows at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
+use parking_lot::Mutex;
 use proofs::registry::{Registry, Sharing, Topic};
 use proofs::transaction::Offer;
 use proofs::{CertifiedHeader, Key, Writer};
@@ -44,14 +47,29 @@ impl Core {
                 _ => Ok((registry, header)),
             }
         };
-        let (registry, header) = match self.ask_members(Pace::Prompt, deadline, ask).await {
+        let unable = &Mutex::new(BTreeSet::new());
+        let ask = |from: Arc<Remote>| {
+            let member = from.key;
+            ask(from).inspect_err(move |trouble| match trouble {
+                Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy) => _ = unable.lock().insert(member),
+                _ => _ = unable.lock().remove(&member),
+            })
+        };
+        let found = match self.ask_members(Pace::Prompt, deadline, ask).await {
             // Those who were asked may have left the pool since this client last looked.
             Err(Error::NotHeld) => {
                 self.latest(deadline).await?;
                 self.ask_members(Pace::Prompt, deadline, ask).await
             }
             found => found,
-        }?;
+        };
+        // Callers take "not held" to mean that the key is not enrolled, which a few may say while most cannot tell yet.
+        if matches!((topic, &found), (Topic::Peer(_) | Topic::Place(_), Err(Error::NotHeld)))
+            && self.members().are_most(unable.lock().iter().copied())
+        {
+            return Err(Error::Stale { height: least });
+        }
+        let (registry, header) = found?;
         if let Topic::Account(broker) = topic {
             self.memberships.note(broker, &registry, &header);
         }

@@ -283,3 +283,19 @@ async fn lookups_share_the_blocks_that_they_rebuild() {
     }
     assert!((1..20).contains(&shares.try_iter().count()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_member_cannot_disown_a_key_while_the_others_have_no_registry_yet() {
+    let federation = Federation::start().await;
+    for excuse in [Cannot::Behind(Height(0)), Cannot::Busy] {
+        let (broker, wire) = federation.broker(0);
+        wire.tamper(move |peer, mut message| {
+            if let Message::Answer { answer: answer @ Answer::Registry(..), .. } = &mut message {
+                *answer = Answer::Cannot(if peer == 0 { Cannot::NotHeld } else { excuse });
+            }
+            vec![message]
+        });
+        let answer = broker.may_write().await;
+        assert!(matches!(answer, Err(Error::Stale { .. })), "{answer:?}");
+    }
+}
