@@ -2,6 +2,7 @@
 
 import re
 
+import jsonschema_rs
 import schemathesis
 
 SHEET = "facility,start,minutes,load\nORD-17,2100-01-04 08:00,60,L1\n"
@@ -31,5 +32,10 @@ def malformed_rows_are_invalid(context, response, case):
     if case.meta.generation.mode.is_negative and case.operation.definition.raw["operationId"] == "book_batch" and response.status_code == 200:
         batch = response.json()
         results = [row["result"] for row in batch["rows"]]
+        # A made-up row is invalid anyway, so that excuses nothing else in the request.
+        document = case.operation.schema.raw_schema | {"$ref": "#/components/schemas/BatchRequest"}
+        rest = {name: value for name, value in case.body.items() if name != "appointments" or not isinstance(value, list)}
+        assert jsonschema_rs.is_valid(document, rest), "a batch was accepted that is malformed outside its rows"
         # `offset` and `limit` may leave the malformed row for another request.
-        assert "invalid" in results or len(results) < batch["total"], "a malformed batch was accepted"
+        is_partial = (rest.get("offset") or rest.get("limit")) and len(results) < batch["total"]
+        assert "invalid" in results or is_partial, "a malformed batch was accepted"

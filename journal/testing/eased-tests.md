@@ -68,7 +68,7 @@ and any other honours one for 96 blocks and lags by 32 at most. 882db9df did bet
 
 ## Eased after 7ef6f398
 
-Someone who had written none of these changes read them, and made the replacements. No third reader has seen the replacements.
+Someone who had written none of these changes read them, and made the replacements. A second reader then checked those, as is told below.
 
 | test | as eased | finding | now |
 | --- | --- | --- | --- |
@@ -78,6 +78,15 @@ Someone who had written none of these changes read them, and made the replacemen
 | `test_openapi.py` | Eleven more operations could answer a valid request with 422, and a batch any malformed one with 200 | Six of them have rules that no schema can state. Five had no such reason | A hook makes the requests keep those rules, so only `book_trip` joins the first list, for `book_appointment`'s reason. A malformed batch that gets 200 must have an `invalid` row |
 
 A stall of over 10 s also looks like a liar's leap. Within a stretch, only the rule that a later read is fresh can catch an early confirmation.
+
+| test | the second reader's comparison with 7ef6f398 |
+| --- | --- |
+| The simulation's wait | The distance and the deadline are the same. A peer is roused only after it has come within 8 blocks unaided, and by the input that a keeper gives for a reader, so one that never catches up still fails. What is no longer asked, that unread peers be near all at once, contradicts their resting. By reading only |
+| The checker's dates | With no liars it is the same, since no height is excused. Among liars it excuses only what seats must accept, and the stretch after a stall of 10 s. It cannot be as strict there and pass a correct log. By reading only |
+| `old_names` | Stricter: the restore no longer skips the histories that an export hides, and the leak's expected failure is a plain test. Before any export the first form holds unchanged |
+| `test_openapi.py` | The operations of 7ef6f398 have the same statuses. The check of a malformed batch was nearly empty: a made-up row names no facility, so it is `invalid` whatever else is wrong, and any short answer was excused. Now all but the rows must fit the schema, and only `offset` or `limit` excuses a short answer |
+
+The known issue that `old_names` gained is neither a loss nor a wrong answer. A booking or an eviction there is refused with its cause, and the same test shows that the bookings from before the restore keep their doors.
 
 ## Still eased
 
