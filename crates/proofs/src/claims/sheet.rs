@@ -75,12 +75,13 @@ impl Sheet {
         old: impl IntoIterator<Item = Old>,
     ) -> Self {
         let clipped = |old: Old| Some(Old { area: page.clip(&old.area)?, ..old });
-        let old = Vec::from_iter(old.into_iter().filter_map(clipped));
+        let mut old = Vec::from_iter(old.into_iter().filter_map(clipped));
         let mut accounts = BTreeMap::<_, Account>::new();
         old.iter().for_each(|each| accounts.entry(each.holder).or_default().old += 1);
 
         let inherited = old.iter().filter(|it| it.is_inherited).map(|it| (it.holder, Target::Old(it.tag)));
         let inherited = BTreeSet::from_iter(inherited);
+        old.iter_mut().for_each(|it| it.is_inherited = inherited.contains(&(it.holder, Target::Old(it.tag))));
         let is_void = |entry: &Entry| match entry.fact {
             Fact::Eviction => !inherited.is_empty(),
             Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(_) } => {
@@ -88,11 +89,14 @@ impl Sheet {
             }
             _ => false,
         };
-        let mut counted =
-            Vec::from_iter(entries.into_iter().filter(|entry| entry.page == page && !is_void(entry)));
+        let mut counted = Vec::from_iter(entries.into_iter().filter(|entry| entry.page == page));
         counted.sort_by_key(|entry| entry.position);
         counted.dedup_by_key(|entry| entry.position);
-        counted.retain(|entry| accounts.entry(entry.holder).or_default().count(entry, limits));
+        counted.retain(|entry| entry.fact != Fact::Eviction || !is_void(entry));
+        // A void release uses up room, since keepers count it when they cut a flood short.
+        counted.retain(|entry| {
+            accounts.entry(entry.holder).or_default().count(entry, limits) && !is_void(entry)
+        });
         Self { owner, page, old, counted: counted.into(), limits, accounts }
     }
 

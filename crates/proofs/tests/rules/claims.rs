@@ -152,3 +152,25 @@ fn a_holders_rows_sort_by_position_after_its_evictions_which_sort_newest_first()
         );
     }
 }
+
+fn eviction(target: Target) -> Fact {
+    Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(None) }
+}
+
+/// Keepers cut a flood short after so many rows, whatever those say, and a reader of several pages is shown a few more.
+#[test]
+fn an_owners_void_releases_do_not_make_its_rows_beyond_the_limit_count() {
+    let inherited = [Old { is_inherited: true, ..old(1, 0) }];
+    let void = eviction(Target::Old(inherited[0].tag));
+    let facts = [claim(1), void.clone(), void.clone(), void, eviction(Target::Claim(position(1)))];
+    for shown in 3..=facts.len() {
+        assert_eq!(states(&sheet(&facts[..shown], &inherited)), [State::Standing; 2], "{shown} rows");
+    }
+}
+
+#[test]
+fn every_claim_that_its_owner_cannot_release_says_that_it_is_inherited() {
+    let parts = [Old { is_inherited: true, ..old(1, 0) }, old(1, 1)];
+    let view = sheet(&[eviction(Target::Old(parts[0].tag))], &parts).at(Time(99));
+    assert_eq!(Vec::from_iter(view.live().map(|claim| claim.is_inherited)), [true; 2]);
+}
