@@ -196,8 +196,12 @@ impl Error {
 
     /// The ending of a request that met this trouble, and has not heard from the log how it ends.
     pub fn under_key(self, request_key: Option<&str>) -> Self {
+        if request_key.is_some() { self.in_doubt() } else { self }
+    }
+
+    /// This trouble, as the ending of a request that may have had an effect all the same.
+    pub fn in_doubt(self) -> Self {
         match self {
-            _ if request_key.is_none() => self,
             Self::Unsettled { .. } | Self::Closed => self,
             Self::Undecided { .. } => Self::unsettled("the log has not been seen to decide it"),
             trouble => Self::unsettled(trouble),

@@ -48,7 +48,13 @@ impl Freight {
         };
         let intended = self.write(ask, &BY_CLAIMS, intend).await?.stored(ask)?.0;
         let act = async { self.enact_bar(self.broker_named(broker).await?, is_barred).await };
-        let act = Box::pin(act).map_err(|trouble| trouble.under_key(ask.key()));
+        // An opposite request may have given way to the intent, so it is no longer true that nothing has changed.
+        let act = Box::pin(act).map_err(|trouble| match trouble {
+            Error::Client(trouble) if trouble != client::Error::Refused(Refusal::NoRoom) => {
+                trouble.in_doubt().into()
+            }
+            trouble => trouble.under_key(ask.key()),
+        });
         let Some(key) = key_of_part(request_key, 1)? else {
             return Ok(act.await?.map_or(intended, |receipt| Saved::now((), Some(&receipt))));
         };

@@ -110,19 +110,17 @@ impl Hoard {
             let is_full = rows >= AT_ONCE
                 || guarded.len() + around(*page).count() > GUARDS_MAX
                 || horizon.is_some_and(|horizon| *page >= horizon);
-            let mut is_last = is_full;
+            let mut has_more = is_full;
             let changes = if doomed.is_swept && !is_full {
                 vec![Change::Evict]
             } else {
                 // An appointment across midnight goes whole, or it could be marked between its halves.
                 claims.sort_by_key(|(_, tag)| !begun.contains(tag));
                 claims.truncate(doomed.room);
-                let fit = match is_full {
-                    true => claims.partition_point(|(_, tag)| begun.contains(tag)),
-                    false => AT_ONCE,
-                };
+                let halves = claims.partition_point(|(_, tag)| begun.contains(tag));
+                let fit = halves.max(if is_full { 0 } else { AT_ONCE - rows });
                 let fit = fit.min(AMENDMENTS_MAX.saturating_sub(rows + 1));
-                is_last |= claims.len() > fit;
+                has_more |= claims.len() > fit;
                 claims.truncate(fit);
                 claims.iter().map(|(target, _)| Change::Of(*target, Edit::Release(None))).collect()
             };
@@ -131,8 +129,8 @@ impl Hoard {
                 batch.changes.insert(*page, (*ruled, changes));
             }
             begun.extend(claims.iter().map(|(_, tag)| *tag));
-            if is_last {
-                batch.next = horizon.into_iter().chain([*page]).min();
+            batch.next = batch.next.into_iter().chain(has_more.then_some(*page)).min();
+            if is_full {
                 break;
             }
         }
