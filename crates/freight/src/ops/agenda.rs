@@ -184,7 +184,7 @@ impl Freight {
             }
         };
         let of_claims = ranges.len();
-        if self.era(snapshot) != Era::OnlyClaims && at.is_none_or(|title| title.is_old) {
+        if self.era(snapshot) != Era::OnlyClaims {
             // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.
             ranges
                 .extend(around(days, 2).into_iter().map(|day| old_keys::records_on(self.broker_name(), day)));

@@ -265,3 +265,14 @@ fn no_one_is_told_that_a_door_is_freed_which_was_booked_with_an_earlier_owner() 
     federation.resolve("--remove b4");
     has(&acme.post("/v1/appointments", request("A", "08:00", 15)), json!({"result": "taken"}));
 }
+
+#[test]
+fn a_holders_calendar_at_a_deleted_facility_that_is_made_again_has_its_old_appointment() {
+    let rows = [("b1", old_appointment("b1", '1', "A", &super::in_days(2, "08:00"), 4, 15))];
+    let federation = Federation::with_rows("--peers 2 --shards 2", &rows);
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
+    for at in ["", "?facility=F"] {
+        let calendar = federation.peers[1].download(&format!("/v1/calendar.ics{at}"));
+        assert!(calendar.contains(&"1".repeat(20)), "{at}: {calendar}");
+    }
+}
