@@ -50,6 +50,9 @@ and a laptop could be given a vote only by a new card. So a laptop has a voting 
 - **The two floors multiplied.** After a third of the stake had resigned, the draw needed only two-thirds of the rest. Resigned stake now counts as absent for the draw's floor, until the next resolution.
   The price is that each resignation keeps as much absent stake in its seats. To refuse resignations sooner would only have changed the product.
 - **No one was told that a facility's owner had gone**, by leaving or by expulsion. That now strands its appointments, as an edit that the owner did not note does: views show it, and the holder's program writes the note.
-  Notes by the leaver would have missed expulsions and modified clients. The check costs no read while the broker table is unchanged, unless the owner has no stake. Pallets have no feed, and their holders are still not told.
+  Notes by the leaver would have missed expulsions and modified clients. The check costs no read while the broker table is unchanged, unless the owner has no stake.
+- **Holders of pallets were still not told.** A run's bookings and a repeat's `current_space` now have `stranded`, and the holder's feeds and webhooks tell of it. The poll reads a run only once its owner has gone.
+  A note, as for appointments, would let a new feed stay silent. It was not built: pallets have no revisions to give it a sequence, kiosks and barred holders need the unsaved path anyway, and an owner never returns, so one `webhook-id` names the event.
+  Pallets of version 1 have no copies in their holder's folder, so only their run shows it.
 - **Held, by reading:** two resolutions in a block, the rollback of a failed one, a closed log, recovery and restore, pages that leave a proposal out, standby voters at a switch and as the last voter,
   an invitation's count, forcing and postponing a switch, and version 1's rules.

@@ -145,7 +145,25 @@ class Space:
     repeat: bool = field(default=False, compare=False, repr=False)
     """Whether an earlier request had done what this answers."""
     current: "Space | None" = field(default=None, compare=False)
-    """For a repeat, the space as it is now, if it has since been given back. It then has no pallets."""
+    """For a repeat, the space as it is now, if it has since been stranded or given back. The latter leaves it no pallets."""
+    stranded: str | None = None
+    """Why the pallets will not be carried, once the run's owner has left the federation."""
+
+
+@dataclass(frozen=True)
+class StrandedSpace:
+    """This broker's pallets on a run whose owner has left the federation."""
+
+    height: int
+    trailer: str
+    day: str
+    space: Space
+
+
+class Revisions(Listed[Revision]):
+    """One step of a feed. It may have only `stranded_spaces`, of which a new feed tells again."""
+
+    stranded_spaces: Sequence[StrandedSpace] = ()
 
 
 @dataclass(frozen=True)
@@ -224,10 +242,10 @@ class ChangeFeed:
         """The height of `place`."""
         return int(self._place.partition("@")[0])
 
-    def next(self, timeout: float | None = None) -> Listed[Revision]:
+    def next(self, timeout: float | None = None) -> Revisions:
         """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one."""
         place, changes = self._core.next(self._place, None if timeout is None else timedelta(seconds=timeout))
-        revisions = None if changes is None else _all(Revision, changes, "changes")
+        revisions = None if changes is None else _revisions(changes)
         # This comes after every call, since a signal's handler may raise at any.
         self._place = place
         if revisions is None:
@@ -237,7 +255,7 @@ class ChangeFeed:
     def __iter__(self) -> Self:
         return self
 
-    def __next__(self) -> Listed[Revision]:
+    def __next__(self) -> Revisions:
         return self.next()
 
 
@@ -554,7 +572,8 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
         made["bookings"] = [_make(Space, each) for each in made["bookings"]]
     if kind is Trip:
         made["appointments"] = [_make(Appointment, each) for each in made["appointments"]]
-        made["space"] = made["space"] and _make(Space, made["space"])
+    if made.get("space"):
+        made["space"] = _make(Space, made["space"])
     if made.get("appointment"):
         made["appointment"] = _make(Appointment, made["appointment"])
     return kind(**{each.name: made[each.name] for each in fields(kind) if each.name in made})  # type: ignore[arg-type]
@@ -568,3 +587,10 @@ def _one(kind: type[T], answer: str) -> T:
 def _all(kind: type[T], answer: str, part: str) -> Listed[T]:
     found = json.loads(answer)
     return dated(Listed(_make(kind, each) for each in found[part]), found.get("block_time"))
+
+
+def _revisions(answer: str) -> Revisions:
+    found = json.loads(answer)
+    revisions = Revisions(_make(Revision, each) for each in found["changes"])
+    revisions.stranded_spaces = [_make(StrandedSpace, each) for each in found.get("stranded_spaces", ())]
+    return revisions

@@ -43,6 +43,7 @@ pub use model::plan::{Closure, LoadType, Plan, Rules};
 pub use model::sealing::SealingKey;
 pub use model::week::Hours;
 pub use model::zone::zone_rules_release;
+pub use ops::abandoned::StrandedSpace;
 pub use ops::amending::LoadChanges;
 pub use ops::appointment::{Appointment, AppointmentHistory, Appointments, Revision};
 pub use ops::bars::Barred;

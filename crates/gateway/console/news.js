@@ -4,7 +4,7 @@ import { $, h } from "./dom.js";
 import { announce, listen } from "./live.js";
 import { changeInWords } from "./states.js";
 import { followStranded, listStrandedSoon } from "./stranded.js";
-import { where } from "./time.js";
+import { dayInWords, where } from "./time.js";
 
 const LINES_MAX = 6;
 
@@ -22,11 +22,14 @@ function missed(height) {
   listStrandedSoon();
 }
 
-function heard({ height, changes }) {
+function heard({ height, changes, stranded_spaces: spaces = [] }) {
   told = height;
   for (const { height, appointment } of changes) announce(height, appointment);
-  for (const { kind, appointment } of changes.slice(-LINES_MAX)) {
-    $("news").prepend(h("li", h("b", appointment.load ?? appointment.id), ` was ${changeInWords(kind)}`, h("div.quiet", where(appointment))));
-    $("news").children[LINES_MAX]?.remove();
-  }
+  for (const { kind, appointment } of changes.slice(-LINES_MAX)) tell(appointment, `was ${changeInWords(kind)}`, where(appointment));
+  for (const { trailer, day, space } of spaces.slice(-LINES_MAX)) tell(space, `is stranded, since ${space.stranded}`, `Trailer ${trailer}, ${dayInWords(day)}`);
+}
+
+function tell({ load, id }, what, place) {
+  $("news").prepend(h("li", h("b", load ?? id), ` ${what}`, h("div.quiet", place)));
+  $("news").children[LINES_MAX]?.remove();
 }

@@ -78,13 +78,13 @@ function openRun(trailer, day, how) {
     fill(owners, form(resize, h("div.pair", field("Pallets in all", pallets("size", all, 0)), h("div.row", writeButton("Resize")))));
   }
 
-  function booking({ id, holder, pallets, load }) {
+  function booking({ id, holder, pallets, load, stranded }) {
     const [what, isOwn] = [`${count(pallets, "pallet")}${load ? ` for ${load}` : ""}`, holder === session.broker];
     const giveBack = () => request("DELETE", path + url`/space/${id}`, undefined, { doing: `Giving back ${what}`, done: `Gave back ${what}` });
     const keep = h("button", { type: "button", onclick: () => fill(action, ask).firstChild.focus() }, "Keep them");
     const ask = h("button.link", { onclick: () => fill(action, form(giveBack, h("div.row", keep, writeButton("Give them back")))).querySelector("button").focus() }, "Give back…");
     const action = h("div", isOwn && id && session.mayWrite && ask);
-    return h("li.booking", h("span", h("b", isOwn ? "Yours" : holder), `: ${what}`), action);
+    return h("li.booking", h("span", h("b", isOwn ? "Yours" : holder), `: ${what}`, stranded && [" ", h("span.tag.bad", "Stranded"), ` since ${stranded}`]), action);
   }
 
   function draw(run) {

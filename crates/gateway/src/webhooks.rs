@@ -13,7 +13,7 @@ use axum::extract::{Extension, Path, State};
 use axum::http::{StatusCode, Uri};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use freight::AppointmentChange;
+use freight::{AppointmentChange, AppointmentChanges, StrandedSpace};
 use jiff::Timestamp;
 use proofs::{BlockId, Height, Protocol};
 use serde::{Deserialize, Serialize};
@@ -245,12 +245,19 @@ impl Sender {
             freight.feed(self.to.facility.as_deref(), from).await.map_err(|why| why.to_string())?;
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
-                let changes = batch.map_err(|why| why.to_string())?.changes;
-                if let Some(last) = changes.last() {
-                    self.note_posted(Height(last.height)).await.map_err(|Refusal(_, why)| why)?;
+                let AppointmentChanges { changes, stranded_spaces, .. } =
+                    batch.map_err(|why| why.to_string())?;
+                let heights = changes.iter().map(|it| it.height);
+                if let Some(last) = heights.chain(stranded_spaces.iter().map(|it| it.height)).max() {
+                    self.note_posted(Height(last)).await.map_err(|Refusal(_, why)| why)?;
                 }
                 for change in changes {
                     let message = self.message(&change).await.map_err(|Refusal(_, why)| why)?;
+                    self.deliver(&message).await;
+                    self.pause = PAUSE_MIN;
+                }
+                for space in stranded_spaces {
+                    let message = self.message_of_space(&space).await.map_err(|Refusal(_, why)| why)?;
                     self.deliver(&message).await;
                     self.pause = PAUSE_MIN;
                 }
@@ -353,15 +360,31 @@ impl Sender {
         }
     }
 
+    async fn timestamp(&self, height: Height) -> Result<String, Refusal> {
+        let time = self.gateway.client().await?.block_time(height).await?;
+        Ok(format!("{:.3}", Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX)))
+    }
+
+    /// Pallets are stranded only once, so the post has one id at whatever height a feed finds them.
+    async fn message_of_space(&self, stranded: &StrandedSpace) -> Result<Message, Refusal> {
+        let (genesis, timestamp) =
+            (&self.gateway.config.genesis, self.timestamp(Height(stranded.height)).await?);
+        let id = stranded.space.id.as_deref().unwrap_or_default();
+        Ok(Message {
+            id: format!("{id}-stranded{}", tag(genesis, genesis.id())),
+            body: serde_json::json!({"type": "space.stranded", "timestamp": timestamp, "data": stranded})
+                .to_string(),
+        })
+    }
+
     async fn message(
         &self,
         AppointmentChange { kind, height, appointment, unsaved }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
-        let time = self.gateway.client().await?.block_time(Height(*height)).await?;
-        let timestamp = Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX);
+        let timestamp = self.timestamp(Height(*height)).await?;
         let mut body = serde_json::json!({
             "type": format!("{}.{kind}", if appointment.holder.is_some() { "visit" } else { "appointment" }),
-            "timestamp": format!("{timestamp:.3}"),
+            "timestamp": timestamp,
             "data": {"height": height, "appointment": appointment},
         });
         if *unsaved {

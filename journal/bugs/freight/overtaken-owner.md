@@ -19,7 +19,6 @@ A page with a spared visit gets 512 releases in each transaction, for as long as
 Under a request key that costs one more transaction, for a marker that keeps the counts.
 
 From the sixth attempt on, a move can overtake the eviction. The appointment then keeps its new time, or the part of it that is new, and counts as remaining.
-Neither a facility with over 20,000 rows nor a page with no room for releases has a test.
 
 ## Bars
 
@@ -34,3 +33,21 @@ One sequence number for each owner would have let only one of its bars commit in
 | `Ready`, `Cosign`, `Join` | They have no opposite, and count once |
 | `Move` | A late one does land. The peer compares its entry with its address, and moves again |
 | `Filled` | A late one can vouch for a shard that was since taken away and given back within 64 blocks. Keepers are not trusted, so no answer rests on it |
+
+## What was tried against it
+
+Each of these had a test that failed, and is fixed:
+
+- **Half of an appointment.** A page with over 512 releases ended its transaction at once, so an appointment across midnight lost its first half alone. The next page now gives its halves too.
+- **A bar that "changed nothing".** With no request key, a failed action was a definite failure, though the intent was saved and an opposite request gives way to that and answers "done". It is now unknown.
+- **A restore changed what is [inherited](what-version-1-left.md).** A cell in the same block as the owner's earliest row was inherited only if the deed was doubted, and a restore can add that doubt. An eviction would then be undone after its door was sold again. Such a cell is now always inherited. Only the rule is tested, not a whole restore.
+- **Readers disagreed after 16,384 void releases.** `Sheet` did not count an owner's releases of an inherited cell, and keepers do. A later, true release then reached only the readers that had asked for more rows. Void releases now use up room.
+- **Cells under one id**, of which only some were inherited, could not be released and did not all say so. With over 512 of them, by reading, `evict-all` would never have ended.
+- **A holder's calendar for one facility** lacked its bookings of version 1, if that facility had been deleted and made again.
+
+These held in tests: 10,690 appointments across 400 midnights, with over 20,000 rows, and the repeat of that request; a page with room for three releases; 2,200 releases in one page, which outwait the seats' window;
+a confirmation, an edit and a ruling that arrive after a lapse; and a batch under a daily limit, overtaken by its own broker and by a rival.
+
+These held by reading: a restore starts with no recent bars; a refused resignation leaves no resigned stake; a booking, a day, a receipt and a history all read a page again when a sweep in it is void; and a list takes only its candidates from the holder's copies.
+
+Left: a modified client that fills all 16,384 of its rows on a day that cannot be swept keeps about 32 claims there, since rulings share the owner's rows with releases. The answer counts them as remaining.

@@ -126,9 +126,8 @@ impl Site {
         self.published.as_ref().map_or(&self.title.id, |published| &published.schedule.id)
     }
 
-    /// Why its appointments are stranded, once its owner has left or been expelled.
     pub fn why_abandoned(&self) -> String {
-        format!("the owner of {} is no longer in the federation", self.id())
+        crate::model::title::why_abandoned(self.id())
     }
 
     /// `door` as the owner spells it, if the plan still has it.

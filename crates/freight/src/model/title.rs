@@ -61,11 +61,10 @@ impl Title {
     }
 
     /// Whether a cell or a pallet that was `written` then may be older than this owner's hold on the name. An import from
-    /// version 1 keeps no order, and doubts the deed instead.
+    /// version 1 keeps no order, and doubts the deed instead. Any other doubt is ignored, since a restore can add one.
     pub fn has_inherited(&self, written: Position) -> bool {
         self.since.is_none_or(|(since, is_doubted)| {
-            let order = block(written).cmp(&block(since));
-            order.is_lt() || order.is_eq() && is_doubted
+            block(written) <= block(since) && (since != Position::default() || is_doubted)
         })
     }
 }
@@ -75,6 +74,33 @@ pub fn block(at: Position) -> (Height, u32) {
     (at.height, if at.height == Height(0) { at.index } else { 0 })
 }
 
+/// Why the bookings at a facility or on a trailer are stranded, once its owner has left or been expelled.
+pub fn why_abandoned(id: &Name) -> String {
+    format!("the owner of {id} is no longer in the federation")
+}
+
 pub fn name_of(id: &Name, run: Option<Page>) -> proofs::claims::Name {
     id.of_kind(if run.is_some() { Kind::Trailer } else { Kind::Facility })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise a restore would undo an eviction, after the door had been sold again.
+    #[test]
+    fn a_restore_that_doubts_a_deed_changes_nothing_that_is_inherited() {
+        let id = Name::new("facility", "F").unwrap();
+        let title = Title::unrecorded(id.clone(), Resource { name: name_of(&id, None), owner: BrokerId(0) });
+        let at = |height, index| Position { height: Height(height), index };
+        let before = Title { since: Some((at(7, 1), false)), ..title.clone() };
+        let after = Title { since: Some((at(0, 7), true)), ..title };
+        for (height, index) in [(6, 0), (7, 0), (7, 2), (8, 0)] {
+            assert_eq!(
+                before.has_inherited(at(height, index)),
+                after.has_inherited(at(0, height as u32)),
+                "{height}"
+            );
+        }
+    }
 }

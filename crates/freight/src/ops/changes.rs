@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 
 use crate::model::name::Id;
 use crate::model::old_keys;
+use crate::ops::abandoned::StrandedSpace;
 use crate::ops::follow::Follower;
 use crate::ops::frozen::Recorded;
 use crate::ops::lookup::unsieved;
@@ -45,14 +46,19 @@ pub struct ChangeFeed {
     polls: Polls,
     suspects: Suspects,
     unsaved: Unsaved,
+    stranded_spaces: Vec<StrandedSpace>,
 }
 
 /// Every change after the last batch and up to `height`, in the order of the log.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct AppointmentChanges {
     /// A new feed from here misses nothing and repeats nothing.
     pub height: u64,
     pub changes: Vec<AppointmentChange>,
+    /// This broker's pallets on runs whose owners have left the federation. A new feed tells of them again, until they are
+    /// given back or their day is past.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stranded_spaces: Vec<StrandedSpace>,
 }
 
 /// One change. The appointment's id and sequence together name the change for good, unless it is `unsaved`.
@@ -96,6 +102,7 @@ impl Freight {
             polls,
             suspects,
             unsaved,
+            stranded_spaces: Vec::new(),
         }
     }
 
@@ -231,7 +238,7 @@ impl ChangeFeed {
         self.place().height()
     }
 
-    /// Waits for at least one change.
+    /// Waits for at least one change, or one booking of pallets that is stranded.
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         loop {
             if self.pending.is_none() {
@@ -252,8 +259,9 @@ impl ChangeFeed {
             self.pending = None;
             self.suspects.retain(|_, plan| *plan > to);
             changes.iter().for_each(|change| self.remember(change));
-            if !changes.is_empty() {
-                return Ok(AppointmentChanges { height: to.0, changes });
+            let stranded_spaces = std::mem::take(&mut self.stranded_spaces);
+            if !changes.is_empty() || !stranded_spaces.is_empty() {
+                return Ok(AppointmentChanges { height: to.0, changes, stranded_spaces });
             }
         }
     }
@@ -294,14 +302,17 @@ impl ChangeFeed {
                 return Ok((from, self.watch.next(None).await?));
             }
             let portfolio = self.portfolio().await?;
-            if !self.suspects_by(from.height()).is_empty() {
+            if !self.suspects_by(from.height()).is_empty() || !self.stranded_spaces.is_empty() {
                 return Ok((from, Changes { rows: Vec::new(), to: from }));
             }
             let followed = Arc::new(self.unsaved.keys().chain(self.suspects.keys()).copied().collect());
             let watched = portfolio.watched();
             tokio::select! {
                 biased;
-                suspects = self.polls.next(&portfolio, followed) => self.suspects.extend(suspects),
+                (suspects, spaces) = self.polls.next(&portfolio, followed) => {
+                    self.suspects.extend(suspects);
+                    self.stranded_spaces.extend(spaces);
+                }
                 changes = self.watch.next(Some(watched.clone())) => {
                     let changes = changes?;
                     portfolio.add(&changes.rows);

@@ -1,5 +1,6 @@
 //! Freight's reads and writes.
 
+pub mod abandoned;
 pub mod agenda;
 pub mod amending;
 pub mod appointment;

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Resource};
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Shard, Time};
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::time::{DAY_MINUTES, Minute};
+use crate::ops::abandoned::{BookedRuns, StrandedSpace};
 use crate::ops::frozen::Recorded;
 use crate::ops::story::{Placed, Story};
 use crate::{Error, Freight, State};
@@ -35,6 +36,7 @@ pub struct Portfolio {
     /// The pages of version 1's appointments at facilities that were deleted with their deeds, and may be made again.
     unowned: Mutex<BTreeMap<Label, BTreeSet<Page>>>,
     owners: Mutex<Owners>,
+    runs: BookedRuns,
 }
 
 /// The owners with whom the broker has ever had a claim. They can amend one that is long past, and a feed tells of that too.
@@ -66,25 +68,41 @@ pub struct Polls {
     running: JoinSet<(Option<Shard>, Suspects)>,
     /// The shards that are being polled. `None` stands for a search for owners.
     shards: BTreeSet<Option<Shard>>,
+    /// At most one poll of the broker's trailer runs.
+    of_runs: JoinSet<Vec<StrandedSpace>>,
+}
+
+/// A poll is cancelled only when the runtime shuts down, and has then found nothing.
+fn found_by<T: Default>(poll: Result<T, JoinError>) -> T {
+    match poll {
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        poll => poll.unwrap_or_default(),
+    }
 }
 
 impl Polls {
-    /// Polls until there are suspects. A cancelled call loses none.
-    pub async fn next(&mut self, portfolio: &Arc<Portfolio>, followed: Arc<BTreeSet<Id>>) -> Suspects {
+    /// Polls until there are suspects or stranded pallets. A cancelled call loses none.
+    pub async fn next(
+        &mut self,
+        portfolio: &Arc<Portfolio>,
+        followed: Arc<BTreeSet<Id>>,
+    ) -> (Suspects, Vec<StrandedSpace>) {
         loop {
             tokio::select! {
                 biased;
-                Some(ended) = self.running.join_next() => match ended {
-                    Ok((shard, suspects)) => {
-                        self.shards.remove(&shard);
-                        if !suspects.is_empty() {
-                            return suspects;
-                        }
+                Some(ended) = self.running.join_next() => {
+                    let (shard, suspects) = found_by(ended);
+                    self.shards.remove(&shard);
+                    if !suspects.is_empty() {
+                        return (suspects, Vec::new());
                     }
-                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-                    // The runtime is shutting down.
-                    Err(_) => {}
-                },
+                }
+                Some(ended) = self.of_runs.join_next() => {
+                    let spaces = found_by(ended);
+                    if !spaces.is_empty() {
+                        return (Suspects::new(), spaces);
+                    }
+                }
                 () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => self.begin(portfolio, &followed),
             }
         }
@@ -100,6 +118,10 @@ impl Polls {
                 _ = Box::pin(portfolio.find_former_owners()).await;
                 (None, Suspects::new())
             });
+        }
+        if portfolio.runs.count() > 0 && self.of_runs.is_empty() {
+            let portfolio = portfolio.clone();
+            self.of_runs.spawn(async move { portfolio.runs.poll(&portfolio.freight).await });
         }
         let idle = portfolio.by_shard().into_iter().filter(|(shard, _)| self.shards.insert(Some(*shard)));
         for ((shard, resources), nth) in idle.zip(0..) {
@@ -127,8 +149,8 @@ impl Portfolio {
     /// The claims in the page `first` and later ones, at the height `from` or later.
     async fn read(freight: &Freight, first: Page, from: Height) -> Result<Self, Error> {
         let owners = Owners { are_all_known: first == Page::FIRST, ..Owners::default() }.into();
-        let (facilities, unowned) = Default::default();
-        let portfolio = Self { freight: freight.clone(), facilities, unowned, owners };
+        let (facilities, unowned, runs) = Default::default();
+        let portfolio = Self { freight: freight.clone(), facilities, unowned, owners, runs };
         let (client, height) = (freight.client(), from.max(freight.client().tip().height));
         let own = Copies(freight.broker_id()).own(first..=Page::LAST);
         let add = |row| {
@@ -188,10 +210,11 @@ impl Portfolio {
     /// Adds the claims among `copies`.
     pub fn add(&self, copies: &[Row]) {
         for row in copies {
-            if let Some((resource, Entry { page, fact: Fact::Claim { .. }, .. })) = Entry::parse_copy(row)
-                && resource.name.kind == Kind::Facility
-            {
-                self.hold(resource, [page], row.position.height);
+            if let Some((resource, Entry { page, fact: Fact::Claim { .. }, .. })) = Entry::parse_copy(row) {
+                match resource.name.kind {
+                    Kind::Facility => self.hold(resource, [page], row.position.height),
+                    Kind::Trailer => self.runs.add(resource, page),
+                }
             }
         }
         let (owners, mut writers) =
@@ -237,7 +260,7 @@ impl Portfolio {
             .values()
             .map(|held| FACILITY_BYTES + 2 * size_of::<Page>() * held.pages.len())
             .sum();
-        pages + FACILITY_BYTES * self.unowned.lock().len()
+        pages + FACILITY_BYTES * (self.unowned.lock().len() + self.runs.count())
     }
 
     /// The copies that a feed must fetch.

@@ -18,7 +18,8 @@ use crate::model::convert::page_of;
 use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
-use crate::model::title::Title;
+use crate::model::time::{Minute, Span};
+use crate::model::title::{Title, why_abandoned};
 use crate::ops::load::Load;
 use crate::ops::survey::{counted, header_of, sheets};
 use crate::{Details, Error, Freight};
@@ -71,6 +72,9 @@ pub struct Space {
     pub load: Option<String>,
     #[schema(value_type = Option<Object>)]
     pub details: Option<Details>,
+    /// Why the pallets will not be carried. Present once the owner of a run that is still to come has left the federation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stranded: Option<String>,
 }
 
 /// What is stored as a run's plan, and as its line in the list.
@@ -144,6 +148,11 @@ impl Run {
     }
 }
 
+/// A run has no time zone, so its day is past only once that day has ended everywhere.
+pub fn end_of_run(page: Page) -> Minute {
+    Span::of_claim(page.span()).end.plus(12 * 60)
+}
+
 fn lanes_of(claim: &Claim) -> impl Iterator<Item = Lane> {
     claim.live.iter().flat_map(|area| area.lanes.iter())
 }
@@ -178,7 +187,8 @@ impl Freight {
             lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default().extend(lanes_of(claim));
         }
         let places = Vec::from_iter(lanes.keys().map(|(holder, id)| self.may_open(owner, *holder, *id)));
-        let mut bookings = Vec::new();
+        let (stranded, mut bookings) =
+            (self.why_stranded(&run.trailer, which.page, owner).await?, Vec::new());
         for (load, ((holder, id), lanes)) in self.loads(&places, height).await?.into_iter().zip(lanes) {
             let (id, (load, details)) = (id.map(|id| id.to_string()), Load::split(load));
             bookings.push(Space {
@@ -187,6 +197,7 @@ impl Freight {
                 pallets: lanes.len() as u16,
                 load,
                 details,
+                stranded: stranded.clone(),
             });
         }
         Ok(TrailerRun {
@@ -199,6 +210,18 @@ impl Freight {
             bookings,
             version: self.version_of(run.written.height, &run.pallets),
         })
+    }
+
+    /// See [`Space::stranded`].
+    pub(crate) async fn why_stranded(
+        &self,
+        trailer: &Name,
+        run: Page,
+        owner: BrokerId,
+    ) -> Result<Option<String>, Error> {
+        let is_stranded =
+            self.now() < end_of_run(run) && self.client().is_expelled(owner, &self.client().tip()).await?;
+        Ok(is_stranded.then(|| why_abandoned(trailer)))
     }
 
     /// The claims that have space on `run`. Its lanes are those still held by claims from before it was saved, and then the

@@ -16,12 +16,12 @@ use crate::error::{quoted, require};
 use crate::freight::to_value;
 use crate::model::booked::Booked;
 use crate::model::name::Id;
-use crate::model::time::{Minute, Span};
+use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::load::Load;
 use crate::ops::repeat::Dated;
-use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
+use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, end_of_run, sold};
 use crate::ops::taking::{amend, list};
 use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun};
@@ -70,11 +70,6 @@ impl Which {
     /// What a request key knows the run by.
     pub(crate) fn canonical(&self) -> String {
         old_keys::run_key(&self.trailer, self.page).to_string()
-    }
-
-    /// A run has no time zone, so its day is past only once that day has ended everywhere.
-    fn end(&self) -> Minute {
-        Span::of_claim(self.page.span()).end.plus(12 * 60)
     }
 
     fn past(&self) -> Error {
@@ -198,7 +193,7 @@ impl Freight {
         let mut loads = self.open_loads(sealed).await?.into_iter();
         let bookings = listed.iter().cloned().zip(places).map(|((id, holder, pallets), place)| {
             let (load, details) = Load::split(place.and_then(|_| loads.next()?));
-            Space { id, holder, pallets, load, details }
+            Space { id, holder, pallets, load, details, stranded: None }
         });
         let free = listed.iter().fold(pallets, |left, (.., sold)| left.saturating_sub(*sold));
         Ok(TrailerRun { free, bookings: bookings.collect(), ..shown })
@@ -252,7 +247,14 @@ impl Freight {
 
     pub(crate) fn own_space(&self, id: Id, pallets: u16, load: &Load) -> Space {
         let (load, details) = Load::split(Some(load.clone()));
-        Space { id: Some(id.to_string()), holder: self.broker_name().into(), pallets, load, details }
+        Space {
+            id: Some(id.to_string()),
+            holder: self.broker_name().into(),
+            pallets,
+            load,
+            details,
+            stranded: None,
+        }
     }
 
     /// The answer to a request for pallets that was saved at `height` as booking `id`, with what has become of that since.
@@ -270,7 +272,11 @@ impl Freight {
             return Err(ask.planted());
         }
         let space = |pallets| self.own_space(id, pallets, load);
-        let current = Some(sold(&view) as u16).filter(|left| *left != pallets).map(space);
+        let (left, trailer) =
+            (sold(&view) as u16, survey.run.as_ref().map_or(&which.trailer, |run| &run.trailer));
+        let stranded = self.why_stranded(trailer, which.page, survey.title.resource.owner).await;
+        let stranded = stranded.map_err(|trouble| trouble.under_key(ask.key()))?.filter(|_| left > 0);
+        let current = (left != pallets || stranded.is_some()).then(|| Space { stranded, ..space(left) });
         Ok(Saved { current, ..Saved::earlier(space(pallets), height) })
     }
 
@@ -350,7 +356,11 @@ impl Freight {
                 return Err(none());
             }
             self.check_to_come(which)?;
-            tx.claim(Claims { amendments, deadline: Some(which.end().time()), ..Claims::default() });
+            tx.claim(Claims {
+                amendments,
+                deadline: Some(end_of_run(which.page).time()),
+                ..Claims::default()
+            });
             Ok(Decision::storing((), &()))
         };
         let written = self.write(ask, &BY_CLAIMS, body).await;
@@ -385,6 +395,6 @@ impl Freight {
     }
 
     fn check_to_come(&self, which: &Which) -> Result<(), Error> {
-        if self.now() < which.end() { Ok(()) } else { Err(which.past()) }
+        if self.now() < end_of_run(which.page) { Ok(()) } else { Err(which.past()) }
     }
 }

@@ -268,7 +268,7 @@ pub async fn follow(
         let feed = next.is_ok().then_some((feed, room));
         Some((next, feed))
     });
-    let (ids, first) = (Ids::of(&gateway), AppointmentChanges { height: from.0, changes: Vec::new() });
+    let (ids, first) = (Ids::of(&gateway), AppointmentChanges { height: from.0, ..Default::default() });
     let events = stream::iter([Ok(first)]).chain(later).map(move |next| match next {
         Ok(changes) => event("changes", &changes).id(ids.at(Height(changes.height))),
         Err(error) => event("error", Problem { error }),

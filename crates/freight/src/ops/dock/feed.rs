@@ -93,7 +93,7 @@ impl VisitFeed {
             let changes = self.telling.finish(self.dock.clone().revisions(rows)).await?;
             self.pending = None;
             if !changes.is_empty() {
-                return Ok(AppointmentChanges { height, changes });
+                return Ok(AppointmentChanges { height, changes, ..Default::default() });
             }
         }
     }

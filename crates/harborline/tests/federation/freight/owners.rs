@@ -5,8 +5,9 @@ use proofs::claims::{Claims, Kind, Name, Page, Publication};
 use proofs::codec::List;
 use serde_json::{Value, json};
 
+use super::restoring::{add_webhook, take};
 use super::{DAY, columns, plan, wish, with};
-use crate::harness::{Federation, Peer, has};
+use crate::harness::{Federation, Peer, eventually, has};
 
 /// The page of [`DAY`].
 pub fn page() -> Page {
@@ -196,4 +197,63 @@ fn an_appointment_is_stranded_in_its_holders_lists_feed_and_calendar_when_the_ow
     assert!(barred.download("/v1/calendar.ics").replace("\r\n ", "").contains(&why("Left")));
     let day = acme.get(&format!("/v1/facilities/Left/day?day={day}"));
     assert_eq!(columns(&day["holdings"], &["stranded"]), json!([[why("Left")], [why("Left")]]));
+}
+
+/// The ids and the bodies of the next posts that a webhook's `receiver` gets, in order of id.
+fn posts(receiver: &std::net::TcpListener, count: usize) -> Vec<(String, Value)> {
+    let post = |_| {
+        let request = take(eventually("the webhook calls", || receiver.accept().ok()).0);
+        let id = request.lines().find_map(|line| line.strip_prefix("webhook-id: ")).unwrap().to_owned();
+        (id, request.split_once("\r\n\r\n").unwrap().1.parse::<Value>().unwrap())
+    };
+    std::collections::BTreeMap::from_iter((0..count).map(post)).into_iter().collect()
+}
+
+#[test]
+fn a_webhook_hears_of_the_doors_and_the_pallets_whose_owner_leaves_or_is_expelled() {
+    let federation = Federation::start("--peers 6 --shards 2");
+    let [acme, stayer, .., outcast, leaver] = &federation.peers[..] else { panic!() };
+    let book = |name: &str| {
+        acme.once(
+            name,
+            &format!("POST /v1/trailers/{name}/{DAY}/space"),
+            &json!({"pallets": 2, "load": name}),
+        )
+    };
+    let why = |name| format!("the owner of {name} is no longer in the federation");
+    let mut due = Vec::new();
+    for (owner, name) in [(leaver, "Left"), (outcast, "Out"), (stayer, "Stays")] {
+        owner.expect(200, &format!("PUT /v1/facilities/{name}"), plan(&["A"]));
+        owner.expect(200, &format!("PUT /v1/trailers/{name}/{DAY}"), json!({"pallets": 9}));
+        let (door, space) = (acme.appoint(wish(name, "08:00", 60, name)), book(name));
+        due.push(json!([format!("{door}-1"), "appointment.stranded", name, why(name)]));
+        due.push(json!([
+            format!("{}-stranded", space["space"]["id"].as_str().unwrap()),
+            "space.stranded",
+            name,
+            why(name)
+        ]));
+    }
+    due.truncate(4);
+    due.sort_by_key(Value::to_string);
+    book_space(stayer, "Left", 1);
+    let given_back = book_space(acme, "Out", 1)["space"]["id"].as_str().unwrap().to_owned();
+    acme.expect(200, &format!("DELETE /v1/trailers/Out/{DAY}/space/{given_back}"), Value::Null);
+    let (early, _) = add_webhook(acme, "early");
+    federation.out("leave b5 --broker b5");
+    federation.resolve("--remove b4");
+
+    let gist = |(id, post): (String, Value)| {
+        let booking = &post["data"][post["type"].as_str().unwrap().split_once('.').unwrap().0];
+        json!([id, post["type"], booking["load"], booking["stranded"]])
+    };
+    assert_eq!(Vec::from_iter(posts(&early, 4).into_iter().map(gist)), due);
+    due.retain(|post| post[1] == "space.stranded");
+    assert_eq!(Vec::from_iter(posts(&add_webhook(acme, "late").0, 2).into_iter().map(gist)), due);
+
+    let stranded =
+        |name| columns(&acme.get(&format!("/v1/trailers/{name}/{DAY}"))["bookings"], &["stranded"]);
+    assert_eq!([stranded("Out"), stranded("Stays")], [json!([[why("Out")]]), json!([[null]])]);
+    has(&book("Left")["current_space"], json!({"pallets": 2, "stranded": why("Left")}));
+    federation.run(&format!("trailer show Left {DAY}")).says(0, "STRANDED");
 }

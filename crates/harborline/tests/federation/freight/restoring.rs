@@ -17,7 +17,7 @@ use super::{DAY, at, plan, wish};
 use crate::harness::{Federation, Peer, Ran, Running, SLOT, eventually, harborline, has, run};
 
 /// Reads a webhook's request, and answers that it is taken.
-fn take(mut stream: TcpStream) -> String {
+pub(super) fn take(mut stream: TcpStream) -> String {
     stream.set_nonblocking(false).unwrap();
     stream.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
     let mut request = Vec::new();
@@ -79,7 +79,7 @@ fn recover_without<T>(federation: &mut Federation, meanwhile: impl FnOnce() -> T
 }
 
 /// Adds a webhook, and returns its receiver and the height that it starts from.
-fn add_webhook(peer: &Peer, name: &str) -> (TcpListener, u64) {
+pub(super) fn add_webhook(peer: &Peer, name: &str) -> (TcpListener, u64) {
     let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
     receiver.set_nonblocking(true).unwrap();
     let url = format!("http://{}/", receiver.local_addr().unwrap());

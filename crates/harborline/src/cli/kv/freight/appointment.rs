@@ -324,7 +324,14 @@ pub fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> R
         }
         let Some(data) = line.strip_prefix("data: ") else { continue };
         match serde_json::from_str::<AppointmentChanges>(data) {
-            Ok(AppointmentChanges { changes, .. }) => {
+            Ok(AppointmentChanges { changes, stranded_spaces, .. }) => {
+                for each in &stranded_spaces {
+                    let space = super::trailer::space_in_words(&each.space);
+                    how.show(
+                        each,
+                        format!("height {}  {} on {}  {space}", each.height, each.trailer, each.day),
+                    )?;
+                }
                 for change in &changes {
                     how.show(change, format!("height {}  {}", change.height, in_words(&change.appointment)))?;
                 }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use freight::{Capacity, SpaceRequest, TrailerRun, TrailerRuns};
+use freight::{Capacity, Space, SpaceRequest, TrailerRun, TrailerRuns};
 
 use super::{Over, Sealed, listing_on, load_in_words, target, when};
 use crate::cli::kv::{HowFresh, HowOnce};
@@ -102,9 +102,14 @@ fn in_words(run: &TrailerRun) -> String {
         "{trailer} on {day}, owned by {owner}, has {free} of its {pallets} pallets free. This is version {version}."
     );
     for space in bookings {
-        let load = load_in_words(space.load.as_deref(), space.details.as_ref());
-        let id = space.id.as_deref().unwrap_or("(no id)");
-        words += &format!("\n{id}  {} pallets  {}{load}", space.pallets, space.holder);
+        words += &format!("\n{}", space_in_words(space));
     }
     words
+}
+
+pub fn space_in_words(space: &Space) -> String {
+    let load = load_in_words(space.load.as_deref(), space.details.as_ref());
+    let id = space.id.as_deref().unwrap_or("(no id)");
+    let stranded = space.stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
+    format!("{id}  {} pallets  {}{load}{stranded}", space.pallets, space.holder)
 }
