@@ -2241,7 +2241,7 @@ export interface components {
              */
             if?: {
                 [key: string]: components["schemas"]["Condition"];
-            };
+            } | null;
             /**
              * Format: int64
              * @description The height that `reads` were read at. Without it or `if`, `writes` are made whatever the keys hold now.
@@ -2253,7 +2253,7 @@ export interface components {
                 [key: string]: components["schemas"]["Write"];
             };
         } | {
-            if?: unknown;
+            if?: null;
             read_height: number;
         } | {
             read_height?: null;
