@@ -90,6 +90,23 @@ The power loss came only after the load, by our slip, and no edge was crossed. *
 
 Seats now decide a block before its proposal, which the simulation says needs spare cores. Does that hold where each machine's seats share cores with 200 gateways? Would it if seats went first, or with crews of one? We use the same machines.
 
+A first attempt was lost, since 13 drivers needed over the 35 s that we gave them to make facilities. Both later histories passed, with 1,595,565 and 963,195 commits. This build sent fewer spare shreds than the present code does.
+
+| 261b2de9, with churn | offered | seconds | booked | p50 | p99 | KB each | cores: members, others | median machine | begun before the proposal | mean round |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| crews of two | 8,000 | 20 | 7,462 | 0.59 | 0.88 | 251 | 132, 115 | 47% | 79% | 0.20 |
+| | 12,000 | 25 | 11,100 | 1.1 | 1.8 | 234 | 168, 148 | 57% | 22% | 0.27 |
+| | 12,000 | 25 | 11,666 | 1.0 | 1.7 | 244 | 175, 146 | 61% | 33% | 0.26 |
+| the same, other peers at niceness 10 | 16,000 | 25 | 11,871 | 2.5 | 5% refused | 237 | 175, 161 | 63% | 8% | 0.40 |
+| | 20,000 | 20 | 13,691 | 2.5 | 21% refused | 231 | 178, 167 | 64% | 7% | 0.47 |
+| crews of one | 10,000 | 15 | 9,220 | 0.59 | 0.90 | 198 | 127, 124 | 48% | | 0.20 |
+| | 14,000 | 20 | 12,451 | 1.3 | 40 | 211 | 156, 165 | 61% | | 0.26 |
+| | 18,000 | 20 | 13,007 | 2.6 | 6% refused | 205 | 155, 170 | 61% | | 0.43 |
+| | 23,000 | 12 | 14,274 | 2.7 | 20% refused | 189 | 150, 169 | 60% | | 0.48 |
+
+Questions about the registry fell from 79,000 a second to 3,000, and an overload no longer lowers the rate. Lowering the other peers' priority showed no clear gain, and crews of one gain a few percent.
+Past 10,000 a second, payloads swung between 155 and 7,045 transactions from one block to the next, and few blocks were decided ahead. Checking one transaction then took 20 to 24 µs by the clock, against 15.
+
 ## The next bottlenecks
 
 1. **A round lengthens before the machines fill.** Near 12,000 a second the busiest machines are at 85 to 95% and the median at 60%. A member's one worker checks, decides and codes in turn. Give voters more threads, and spread them evenly.
