@@ -1071,6 +1071,11 @@ export interface components {
              * @description A new feed from here misses nothing and repeats nothing.
              */
             height: number;
+            /**
+             * @description This broker's pallets on runs whose owners have left the federation. A new feed tells of them again, until they are
+             *     given back or their day is past.
+             */
+            stranded_spaces?: components["schemas"]["StrandedSpace"][];
         };
         /** @description Every state that an appointment has been in. */
         AppointmentHistory: {
@@ -2063,6 +2068,8 @@ export interface components {
             load?: string | null;
             /** Format: int32 */
             pallets: number;
+            /** @description Why the pallets will not be carried. Present once the owner of a run that is still to come has left the federation. */
+            stranded?: string | null;
         };
         /** @description What a broker asks of a run. */
         SpaceRequest: {
@@ -2160,6 +2167,17 @@ export interface components {
             stuck?: components["schemas"]["Stuck"] | null;
             /** @description What is wrong with this peer itself, such as a full disk. */
             trouble?: string | null;
+        };
+        /** @description Pallets that this broker has on a run whose owner is no longer in the federation. */
+        StrandedSpace: {
+            day: string;
+            /**
+             * Format: int64
+             * @description The certified height that was read.
+             */
+            height: number;
+            space: components["schemas"]["Space"];
+            trailer: string;
         };
         Stuck: {
             /** @description Those of them that are up, and do not vote because their data is old, lost or a copy. */
