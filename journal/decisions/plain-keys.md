@@ -1,6 +1,6 @@
 # Ranges, conditions and counters on plain keys
 
-Someone who used 882db9df as they would etcd met three walls. A list or a watch took a whole folder. A conditional write failed after 64 blocks, though nothing had changed.
+A trial of 882db9df in place of etcd met three walls. A list or a watch took a whole folder. A conditional write failed after 64 blocks, though nothing had changed.
 Eight HTTP clients added to one counter 5 times a second, since one transaction in a block can change a key. All three are now solved in the client, with no new rule for seats and no new message.
 
 ## Ranges

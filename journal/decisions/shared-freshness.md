@@ -85,7 +85,7 @@ send them from blocks that are only notarized, and as leaders drop the root. Its
 
 ## What was tried against it
 
-A review by someone who did not write it found no stale or wrong answer. These are now tests:
+A reading by a model that did not write it found no stale or wrong answer. These are now tests:
 
 - **A late caller.** With every proof held back for 2 s, each of 60 callers gets a height above its own confirmed write. A reader whose nonces are lost is refused, though an earlier reader's proof arrives while it waits.
 - **The switch of versions.** 149 callers straddle it, and each has a fresh proof within a second. So has a client that last saw version 1.

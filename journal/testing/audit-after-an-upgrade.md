@@ -1,6 +1,6 @@
 # The old reproductions, tried again after an upgrade
 
-**The question.** Do the fixes of misread input, repeats and leaks hold for a federation that began on 882db9df? Someone who wrote none of the fixes tried them at 27ff9273.
+**The question.** Do the fixes of misread input, repeats and leaks hold for a federation that began on 882db9df? A model that wrote none of the fixes tried them at 27ff9273.
 
 **The setup.** 882db9df's `dev` ran four peers with `--epoch-blocks 12`, and saved a facility, an appointment with a quoted request key, a trailer's run and pallets.
 The new program resumed that folder, and the log had switched 22 s after `upgrade ready`. Every request went through HTTP or the command line.

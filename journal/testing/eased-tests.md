@@ -38,7 +38,7 @@ A test of tombstones that end a listing was said to have been dropped. The histo
 
 ## Changed by their authors after dd16e7e4
 
-Each of these had failed before it was changed. Someone who wrote none of them then read them all.
+Each of these had failed before it was changed. A model that wrote none of them then read them all.
 
 | test | the change | finding |
 | --- | --- | --- |
@@ -68,7 +68,7 @@ and any other honours one for 96 blocks and lags by 32 at most. 882db9df did bet
 
 ## Eased after 7ef6f398
 
-Someone who had written none of these changes read them, and made the replacements. No third reader has seen the replacements.
+A model that had written none of these changes read them, and made the replacements. No third reader has seen the replacements.
 
 | test | as eased | finding | now |
 | --- | --- | --- | --- |

@@ -85,7 +85,7 @@ The checker accepts two answers on which the documents are silent: a rival's vie
 
 ## A second reading of the checker
 
-A reader who wrote neither the product nor the checker found four rules too lenient. Five new planted faults passed the checker before these changes, and are caught now.
+A model that wrote neither the product nor the checker found four rules too lenient. Five new planted faults passed the checker before these changes, and are caught now.
 
 | what was accepted | the rule now |
 | --- | --- |

@@ -58,7 +58,7 @@ fn every_link_and_anchor_resolves() {
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
-/// The WAL also tells of tests that have since been replaced.
+/// The journal also tells of tests that have since been replaced.
 #[test]
 fn every_test_that_is_named_outside_the_journal_exists() {
     let mut functions = BTreeSet::new();
@@ -77,4 +77,27 @@ fn every_test_that_is_named_outside_the_journal_exists() {
     }
     assert!(named.len() > 100, "the documents' names were not found");
     assert!(named.is_subset(&functions), "there is no such test: {:#?}", &named - &functions);
+}
+
+#[test]
+fn the_booking_paths_functions_are_in_their_files() {
+    let (mut steps, mut missing) = (0, Vec::new());
+    for row in prose(&root().join("docs/design/booking-path.md")).lines() {
+        let [_, step, file, functions, ..] = Vec::from_iter(row.split('|').map(str::trim))[..] else {
+            continue;
+        };
+        if step.parse::<u32>().is_err() {
+            continue;
+        }
+        steps += 1;
+        let (name, path) = file.trim_matches('`').split_once('/').unwrap();
+        let source = fs::read_to_string(root().join(format!("crates/{name}/src/{path}"))).expect(file);
+        for function in functions.split('`').skip(1).step_by(2).flat_map(|each| each.rsplit("::").next()) {
+            if !['(', '<'].iter().any(|next| source.contains(&format!("fn {function}{next}"))) {
+                missing.push(format!("step {step}: {function}"));
+            }
+        }
+    }
+    assert!(steps > 20, "the page's steps were not found");
+    assert!(missing.is_empty(), "{missing:#?}");
 }

@@ -232,7 +232,7 @@ impl Blocks {
         path
     }
 
-    /// Holds a block, and WALs it ahead of any vote for it.
+    /// Holds a block, and writes it to the WAL ahead of any vote for it.
     pub fn add(&mut self, cx: &mut Context<impl Host>, block: Block) {
         let id = block.state.id;
         if id.height <= self.tip.id.height || (block.runs.is_none() && self.open.contains_key(&id)) {
