@@ -11,6 +11,8 @@ use proofs::{Header, Height, PeerKey, Time};
 use crate::runtime::{Now, Tick, ms};
 use crate::wire::StepTimes;
 
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }
 /// Blocks are at least this far apart, so that a window of 64 is a usable time.
 pub const BLOCK_GAP: Duration = ms(200);
 /// A block's time is this close to every voter's clock.
@@ -74,6 +76,7 @@ pub struct Pacemaker {
     last: (Height, Tick, bool),
     /// A moving average of the time from one proposal to the next, while the log is busy.
     period: Duration,
+    rounds: Lately,
     /// From when a proposal was due until it came.
     pub proposing: Lately,
     /// From a payload's first shred until it was checked.
@@ -125,6 +128,7 @@ impl Default for Pacemaker {
             timeouts: 0,
             last: Default::default(),
             period: BLOCK_GAP,
+ rounds: Lately::default(),
             proposing: Lately::default(),
             spreading: guess(),
             voting: guess(),
@@ -158,6 +162,10 @@ impl Pacemaker {
     /// About how long it takes from sealing a payload until the seats have checked it.
     fn lead(&self) -> Duration {
         self.hop() + self.spreading.usual * 3 / 2
+    }
+    fn pace(&self, mode: u32) -> Duration {
+        let mut v = Vec::from(self.rounds.times.clone()); v.sort();
+        match mode { 0 => self.period, 1 => BLOCK_GAP, 2 => v.get(v.len()/2).copied().unwrap_or_default(), 3 => self.rounds.least, _ => self.rounds.usual }.max(BLOCK_GAP)
     }
 
     pub fn step_times(&self) -> StepTimes {
@@ -211,7 +219,10 @@ impl Pacemaker {
 
     /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
     pub fn forecast(&self, now: Now, round: Timing, ahead: u32) -> Time {
-        backdated(now.wall + (round.due + self.period * ahead).since(now.tick))
+        let p = self.pace(knob!("FP", 0));
+        let mut wait = (round.due + p * ahead).since(now.tick);
+        if knob!("FO", 0) > 0 && ahead > 0 { wait = wait.max(p * (ahead - 1) + self.hop()); }
+        backdated(now.wall + wait + ms(knob!("FS", 0).into()))
     }
 
     /// The first date from `earliest` on that a child of `parent` may have.
@@ -224,22 +235,23 @@ impl Pacemaker {
     /// one would put the blame for the last leader's delay on the next.
     pub fn date(&self, now: Now, parent: &Header, forecast: Option<Time>) -> Time {
         let fresh = Self::date_from(backdated(now.wall), parent);
-        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= self.period / 3;
+        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= (self.period * knob!("TOL", 33) / 100).max((self.spreading.usual * knob!("TS", 0) / 100).min(self.period));
         forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh)
     }
 
     /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its
     /// proposal comes. There is no such time while it is too early to tell.
     pub fn best_seal(&self, round: Timing, ahead: u32) -> Option<Tick> {
-        let rounds_max = if round.is_busy { SEALING_ROUNDS_MAX } else { 0 };
-        (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.lead()))
+        let rounds_max = if round.is_busy { knob!("AH", 2) } else { 0 };
+        (ahead <= rounds_max).then(|| (round.due + self.pace(knob!("SP", 0)) * ahead).minus(self.lead() + self.spreading.usual * knob!("XL", 0) / 100))
     }
 
     /// When a leader seals that payload, whose first part came at `first_part`. The other batchers get a moment to
     /// follow the first. A leader with no part waits until its own round, and a little into that.
     pub fn seal_at(&self, round: Timing, ahead: u32, first_part: Option<Tick>) -> Option<Tick> {
         let filled =
-            first_part.zip(self.best_seal(round, ahead)).map(|(first, best)| best.max(first + self.hop()));
+            first_part.zip(self.best_seal(round, ahead)).map(|(first, best)| best.min(first + self.pace(knob!("WP", 0)) * knob!("W", 10000) / 100).max(first + self.hop())
+ .max((first + self.pace(knob!("WP", 0)) * knob!("MW", 0) / 100).min(best + self.spreading.usual)));
         let last = (ahead == 0).then(|| round.due + if round.is_busy { BLOCK_GAP / 2 } else { IDLE_WAIT });
         filled.into_iter().chain(last).min()
     }
@@ -343,6 +355,7 @@ impl Pacemaker {
         };
         self.timeout = (self.timeout * 15 / 16).max(TIMEOUT_MIN);
         if let Some(took) = took {
+            self.rounds.note(took);
             self.period = ((self.period * 3 + took.min(self.period * 3)) / 4).max(BLOCK_GAP);
         }
     }

@@ -204,7 +204,7 @@ impl Batcher {
     /// The first round whose payload is open. A leader that lied is passed over if the next leader has not, and if
     /// the log is busy, since an idle round would wait for the work.
     fn open_round(&self, schedule: &Schedule) -> Option<(Round, MemberId)> {
-        let rounds = schedule.round().through(schedule.round().plus(ROUNDS_OPEN));
+        let rounds = schedule.round().through(schedule.round().plus(ROUNDS_OPEN - 2 + crate::knob!("AH", 2)));
         let rounds = rounds.filter(|round| !schedule.is_past_closing(*round));
         let mut open = rounds
             .filter(|round| self.sent.get(round).is_none_or(|sent| !sent.is_sealed))

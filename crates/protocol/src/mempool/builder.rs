@@ -333,8 +333,11 @@ impl Builder {
         let folds = self.folds.extract_if(.., |_, each| each.is_current(round)).take(PAYLOAD_FOLDS_MAX);
         let folds = Vec::from_iter(folds.map(|(_, certificate)| certificate));
         let (committee, secret, voting) = (pool.committee(round), cx.me.secret.clone(), cx.me.voting.clone());
+        let (w, ah) = (cx.now.wall.0, round.since(schedule.round()));
+        let f = open.first_part_at.map_or(0, |f| cx.now.tick.since(f).as_millis());
         cx.out.work(Urgency::Now, move || {
             let transactions = open.draft.into_transactions();
+            if crate::knob!("TR", 0) > 0 { println!("S {} {w} {ah} {f} {}", round.0, transactions.len()); }
             let bytes = Payload::encode(
                 committee.pool().federation().id,
                 transactions.iter().map(|each| &**each),
