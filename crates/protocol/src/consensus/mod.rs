@@ -5,5 +5,5 @@
 mod pacemaker;
 mod schedule;
 
-pub use pacemaker::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
+pub use pacemaker::{BLOCK_GAP, CLOCK_SKEW_MAX, Filling, Pacemaker, Progress, SEALING_ROUNDS_MAX, Timing};
 pub use schedule::{LEADER_WARNING_ROUNDS, ROUNDS_AHEAD, Schedule};

@@ -11,8 +11,6 @@ use proofs::{Header, Height, PeerKey, Time};
 use crate::runtime::{Now, Tick, ms};
 use crate::wire::StepTimes;
 
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }
 /// Blocks are at least this far apart, so that a window of 64 is a usable time.
 pub const BLOCK_GAP: Duration = ms(200);
 /// A block's time is this close to every voter's clock.
@@ -25,7 +23,9 @@ const IDLE_WAIT: Duration = ms(800);
 /// A block may be dated this long before it is proposed, so that a late round can be made up for.
 const BACKDATING_MAX: Duration = ms(150);
 /// A payload is sealed at most this many rounds before its own.
-const SEALING_ROUNDS_MAX: u32 = 2;
+pub const SEALING_ROUNDS_MAX: u32 = 3;
+/// The next epoch's first payload is begun at most this many blocks before the closing one.
+const OPENING_BLOCKS_MAX: u32 = 2;
 const TIMEOUT_MIN: Duration = ms(330);
 const TIMEOUT_MAX: Duration = ms(8_000);
 /// The most that slow quorums make a seat wait once a quorum has voted and is split. It is about the longest other wait.
@@ -49,6 +49,16 @@ pub struct Timing {
     pub due: Tick,
     /// Whether the leader must propose when due, with work or without. Every member tells this from the parent.
     pub is_busy: bool,
+}
+
+/// When parts came for a payload that is not sealed yet.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Filling {
+    /// When it got its first transaction.
+    pub first_part_at: Option<Tick>,
+    /// When batchers with over a third of their stake had sent a part. One of those is honest, and so the last payload
+    /// had been sealed.
+    pub opened_at: Option<Tick>,
 }
 
 /// How far a seat has got with its round.
@@ -76,7 +86,8 @@ pub struct Pacemaker {
     last: (Height, Tick, bool),
     /// A moving average of the time from one proposal to the next, while the log is busy.
     period: Duration,
-    rounds: Lately,
+    /// From when a proposal was due until its block was notarized.
+    notarizing: Lately,
     /// From when a proposal was due until it came.
     pub proposing: Lately,
     /// From a payload's first shred until it was checked.
@@ -128,7 +139,7 @@ impl Default for Pacemaker {
             timeouts: 0,
             last: Default::default(),
             period: BLOCK_GAP,
- rounds: Lately::default(),
+            notarizing: Lately::default(),
             proposing: Lately::default(),
             spreading: guess(),
             voting: guess(),
@@ -162,10 +173,6 @@ impl Pacemaker {
     /// About how long it takes from sealing a payload until the seats have checked it.
     fn lead(&self) -> Duration {
         self.hop() + self.spreading.usual * 3 / 2
-    }
-    fn pace(&self, mode: u32) -> Duration {
-        let mut v = Vec::from(self.rounds.times.clone()); v.sort();
-        match mode { 0 => self.period, 1 => BLOCK_GAP, 2 => v.get(v.len()/2).copied().unwrap_or_default(), 3 => self.rounds.least, _ => self.rounds.usual }.max(BLOCK_GAP)
     }
 
     pub fn step_times(&self) -> StepTimes {
@@ -207,7 +214,7 @@ impl Pacemaker {
     /// The likely timing of the next epoch's first round, if `tip` was certified at `moved_at` and is `left` blocks
     /// before the closing one. There is none while it is too early to seal, or the log is idle.
     pub fn opening(&self, moved_at: Tick, tip: &Header, left: u64) -> Option<Timing> {
-        let left = u32::try_from(left).ok().filter(|left| *left <= SEALING_ROUNDS_MAX)?;
+        let left = u32::try_from(left).ok().filter(|left| *left <= OPENING_BLOCKS_MAX)?;
         let due = moved_at + self.period * left;
         (tip.quiet < QUIET_BLOCKS).then_some(Timing { entered_at: due, due, is_busy: true })
     }
@@ -217,12 +224,11 @@ impl Pacemaker {
         opening.due.minus(self.lead() + 2 * self.hop())
     }
 
-    /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
+    /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one. However overdue
+    /// the present round is, those between have yet to be run.
     pub fn forecast(&self, now: Now, round: Timing, ahead: u32) -> Time {
-        let p = self.pace(knob!("FP", 0));
-        let mut wait = (round.due + p * ahead).since(now.tick);
-        if knob!("FO", 0) > 0 && ahead > 0 { wait = wait.max(p * (ahead - 1) + self.hop()); }
-        backdated(now.wall + wait + ms(knob!("FS", 0).into()))
+        let least = ahead.checked_sub(1).map_or(Duration::ZERO, |between| self.hop() + self.period * between);
+        backdated(now.wall + (round.due + self.period * ahead).since(now.tick).max(least))
     }
 
     /// The first date from `earliest` on that a child of `parent` may have.
@@ -235,30 +241,35 @@ impl Pacemaker {
     /// one would put the blame for the last leader's delay on the next.
     pub fn date(&self, now: Now, parent: &Header, forecast: Option<Time>) -> Time {
         let fresh = Self::date_from(backdated(now.wall), parent);
-        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= (self.period * knob!("TOL", 33) / 100).max((self.spreading.usual * knob!("TS", 0) / 100).min(self.period));
+        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= self.period / 3;
         forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh)
     }
 
     /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its
     /// proposal comes. There is no such time while it is too early to tell.
     pub fn best_seal(&self, round: Timing, ahead: u32) -> Option<Tick> {
-        let rounds_max = if round.is_busy { knob!("AH", 2) } else { 0 };
-        (ahead <= rounds_max).then(|| (round.due + self.pace(knob!("SP", 0)) * ahead).minus(self.lead() + self.spreading.usual * knob!("XL", 0) / 100))
+        let rounds_max = if round.is_busy { SEALING_ROUNDS_MAX } else { 0 };
+        (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.lead()))
     }
 
-    /// When a leader seals that payload, whose first part came at `first_part`. The other batchers get a moment to
-    /// follow the first. A leader with no part waits until its own round, and a little into that.
-    pub fn seal_at(&self, round: Timing, ahead: u32, first_part: Option<Tick>) -> Option<Tick> {
-        let filled =
-            first_part.zip(self.best_seal(round, ahead)).map(|(first, best)| best.min(first + self.pace(knob!("WP", 0)) * knob!("W", 10000) / 100).max(first + self.hop())
- .max((first + self.pace(knob!("WP", 0)) * knob!("MW", 0) / 100).min(best + self.spreading.usual)));
+    /// When a leader seals that payload. The other batchers get a moment to follow the first. A leader with no part
+    /// waits until its own round, and a little into that.
+    ///
+    /// A payload stays open for no longer than the quickest of the last rounds took. Otherwise all that arrives during
+    /// a long round would go into one payload, whose round would be long too. See journal/decisions/even-payloads.md.
+    pub fn seal_at(&self, round: Timing, ahead: u32, filling: Filling) -> Option<Tick> {
+        let full = filling.opened_at.map(|at| at + self.notarizing.least.max(BLOCK_GAP));
+        let best = self.best_seal(round, ahead).map(|best| full.map_or(best, |full| full.min(best)));
+        let filled = filling.first_part_at.zip(best).map(|(first, best)| best.max(first + self.hop()));
         let last = (ahead == 0).then(|| round.due + if round.is_busy { BLOCK_GAP / 2 } else { IDLE_WAIT });
         filled.into_iter().chain(last).min()
     }
 
-    /// Whether a message that is sent now should reach a leader `ahead` rounds on before it seals.
-    pub fn is_open(&self, now: Tick, round: Timing, ahead: u32) -> bool {
-        self.best_seal(round, ahead).is_none_or(|best| now + self.hop() < best)
+    /// Whether a message that is sent now should reach a leader `ahead` rounds on before it seals. Leaders may be
+    /// sealing as early as they can if rounds have been late, or if the message `has_missed` one already.
+    pub fn is_open(&self, now: Tick, round: Timing, ahead: u32, has_missed: bool) -> bool {
+        let are_on_time = !has_missed && self.period == BLOCK_GAP;
+        self.best_seal(round, ahead).is_none_or(|best| are_on_time && now + self.hop() < best)
     }
 
     /// When a closing block is proposed again. Once notarized, it is usually certified before that.
@@ -355,7 +366,7 @@ impl Pacemaker {
         };
         self.timeout = (self.timeout * 15 / 16).max(TIMEOUT_MIN);
         if let Some(took) = took {
-            self.rounds.note(took);
+            self.notarizing.note(took);
             self.period = ((self.period * 3 + took.min(self.period * 3)) / 4).max(BLOCK_GAP);
         }
     }
@@ -501,9 +512,48 @@ mod tests {
             let mut pacemaker = Pacemaker::default();
             pacemaker.voting.note(ms(voting));
             pacemaker.spreading.note(ms(spreading));
-            pacemaker.seal_at(round, 1, Some(Tick(ms(900)))).unwrap().0.as_millis()
+            pacemaker
+                .seal_at(round, 1, Filling { first_part_at: Some(Tick(ms(900))), opened_at: None })
+                .unwrap()
+                .0
+                .as_millis()
         };
         assert_eq!([next_is_sealed_at(4, 2), next_is_sealed_at(120, 100)], [1295, 1090]);
-        assert_eq!(Pacemaker::default().seal_at(round, 1, None), None);
+        assert_eq!(Pacemaker::default().seal_at(round, 1, Filling::default()), None);
+    }
+
+    #[test]
+    fn a_payload_stays_open_no_longer_for_a_few_long_rounds_but_does_once_all_are_long() {
+        let (mut pacemaker, at) = (Pacemaker::default(), Tick(ms(1000)));
+        let round = Timing { entered_at: at, due: at, is_busy: true };
+        let filling = Filling { first_part_at: Some(at), opened_at: Some(at) };
+        let mut open_after = |(rounds, took)| {
+            (0..rounds).for_each(|_| pacemaker.notarized(Some(ms(took)), false));
+            assert_eq!(pacemaker.seal_at(round, SEALING_ROUNDS_MAX + 1, filling), None);
+            pacemaker.seal_at(round, SEALING_ROUNDS_MAX, filling).unwrap().since(at).as_millis()
+        };
+        assert_eq!([(9, 150), (8, 600), (1, 600), (1, 250)].map(&mut open_after), [200, 200, 600, 250]);
+    }
+
+    #[test]
+    fn a_message_that_may_miss_an_early_seal_goes_to_a_leader_that_cannot_have_sealed() {
+        let (mut pacemaker, at) = (Pacemaker::default(), Tick(ms(1000)));
+        let round = Timing { entered_at: at, due: at, is_busy: true };
+        let first_open = |pacemaker: &Pacemaker| {
+            [false, true]
+                .map(|has_missed| (0..9).find(|ahead| pacemaker.is_open(at, round, *ahead, has_missed)))
+        };
+        assert_eq!(first_open(&pacemaker), [Some(2), Some(SEALING_ROUNDS_MAX + 1)]);
+        pacemaker.notarized(Some(ms(600)), false);
+        assert_eq!(first_open(&pacemaker), [Some(SEALING_ROUNDS_MAX + 1); 2]);
+    }
+
+    #[test]
+    fn a_forecast_that_is_made_in_an_overdue_round_holds_if_the_next_ones_are_on_time() {
+        let (pacemaker, due) = (Pacemaker::default(), Tick(ms(1000)));
+        let at = |time| Now { tick: Tick(ms(time)), wall: Time(time) };
+        let forecast = pacemaker.forecast(at(1500), Timing { entered_at: due, due, is_busy: true }, 3);
+        let parent = Header { time: Time(1600), ..*Log::busy(1).certified(1) };
+        assert_eq!(pacemaker.date(at(1980), &parent, Some(forecast)), forecast);
     }
 }

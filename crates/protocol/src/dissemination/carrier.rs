@@ -216,11 +216,12 @@ impl Carried {
         if self.certificate.is_none() {
             self.ask(cx, schedule);
         }
+        let has_missed = self.next_try > Round(0);
         // A notarized block may have taken it, and not be certified yet.
         if let Some(certificate) = &self.certificate
             && schedule.parent.as_ref().is_none_or(|parent| parent.table.accepts(&self.result))
-            && let Some(ahead) =
-                (0..ROUNDS_AHEAD).find(|ahead| pacemaker.is_open(cx.now.tick, schedule.timing, *ahead))
+            && let Some(ahead) = (0..ROUNDS_AHEAD)
+                .find(|ahead| pacemaker.is_open(cx.now.tick, schedule.timing, *ahead, has_missed))
             && let Some(leader) = schedule.leader_of(round.plus(ahead))
         {
             let certificate = Box::new(certificate.clone());

@@ -17,7 +17,7 @@ use super::backlog::{Backlog, Pending, QUEUED_PAYLOADS, Room};
 use super::cap::Cap;
 use super::clients::{Client, Waiting, busy};
 use super::{BEHIND_BLOCKS_MAX, Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
-use crate::consensus::Schedule;
+use crate::consensus::{SEALING_ROUNDS_MAX, Schedule};
 use crate::ledger::{Block, State, weight};
 use crate::runtime::{Context, Tick};
 use crate::wire::{PARTS_MAX, Part, Rejection, SeatMessage, Taken};
@@ -27,7 +27,7 @@ use crate::wire::{PARTS_MAX, Part, Rejection, SeatMessage, Taken};
 /// such leader after another.
 const RESTART_WEIGHT: usize = 32 << 10;
 /// How many rounds ahead a part is sent at most.
-const ROUNDS_OPEN: u32 = 3;
+const ROUNDS_OPEN: u32 = SEALING_ROUNDS_MAX + 1;
 
 /// What was sent for one round's payload.
 struct Sent {
@@ -204,7 +204,7 @@ impl Batcher {
     /// The first round whose payload is open. A leader that lied is passed over if the next leader has not, and if
     /// the log is busy, since an idle round would wait for the work.
     fn open_round(&self, schedule: &Schedule) -> Option<(Round, MemberId)> {
-        let rounds = schedule.round().through(schedule.round().plus(ROUNDS_OPEN - 2 + crate::knob!("AH", 2)));
+        let rounds = schedule.round().through(schedule.round().plus(ROUNDS_OPEN));
         let rounds = rounds.filter(|round| !schedule.is_past_closing(*round));
         let mut open = rounds
             .filter(|round| self.sent.get(round).is_none_or(|sent| !sent.is_sealed))

@@ -14,7 +14,7 @@ use proofs::{BrokerId, Epoch, FederationId, Round, Shard, Time};
 use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
 use super::{Host, LIGHT_WEIGHT_MAX};
-use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
+use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
 use crate::dissemination::{Payloads, Sealed};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
@@ -51,7 +51,7 @@ impl CheckedParts {
 #[derive(Default)]
 struct Open {
     draft: Draft,
-    first_part_at: Option<Tick>,
+    filling: Filling,
     /// How many jobs had ended when the time came to seal it.
     due_at_job: Option<u64>,
     /// Whether the block is wanted even if no part comes.
@@ -120,10 +120,17 @@ fn may_reveal_lot(pool: &Pool, latest: &State, round: Round) -> bool {
 }
 
 impl Open {
+    fn filling(&mut self, now: Tick, pool: &Pool) -> Filling {
+        if self.filling.opened_at.is_none() && self.draft.has_honest_part(pool) {
+            self.filling.opened_at = Some(now);
+        }
+        self.filling
+    }
+
     fn add(&mut self, now: Tick, source: Source, candidate: Candidate) {
         self.draft.add(source, candidate);
         if !self.draft.is_empty() {
-            self.first_part_at.get_or_insert(now);
+            self.filling.first_part_at.get_or_insert(now);
         }
     }
 }
@@ -243,9 +250,11 @@ impl Builder {
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
         for (ahead, round) in (0..=ROUNDS_AHEAD).map(|ahead| (ahead, present.plus(ahead))) {
             if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
-                && (pacemaker.seal_at(timing, ahead, open.first_part_at).is_some_and(|at| cx.is_time(at))
+                && (pacemaker
+                    .seal_at(timing, ahead, open.filling(cx.now.tick, schedule.pool()))
+                    .is_some_and(|at| cx.is_time(at))
                     || open.is_wanted
-                        && open.first_part_at.is_none()
+                        && open.filling.first_part_at.is_none()
                         && !has_unchecked
                         && cx.is_time(timing.due))
                 && (ahead == 0
@@ -333,11 +342,8 @@ impl Builder {
         let folds = self.folds.extract_if(.., |_, each| each.is_current(round)).take(PAYLOAD_FOLDS_MAX);
         let folds = Vec::from_iter(folds.map(|(_, certificate)| certificate));
         let (committee, secret, voting) = (pool.committee(round), cx.me.secret.clone(), cx.me.voting.clone());
-        let (w, ah) = (cx.now.wall.0, round.since(schedule.round()));
-        let f = open.first_part_at.map_or(0, |f| cx.now.tick.since(f).as_millis());
         cx.out.work(Urgency::Now, move || {
             let transactions = open.draft.into_transactions();
-            if crate::knob!("TR", 0) > 0 { println!("S {} {w} {ah} {f} {}", round.0, transactions.len()); }
             let bytes = Payload::encode(
                 committee.pool().federation().id,
                 transactions.iter().map(|each| &**each),
@@ -358,6 +364,7 @@ mod tests {
 
     use super::*;
     use crate::ledger::BLOCK_WEIGHT_MAX;
+    use crate::runtime::ms;
 
     /// The schedule of the first round's leader.
     fn leading(log: &Log) -> Schedule {
@@ -478,6 +485,17 @@ mod tests {
         assert!(builder.unchecked.is_empty() && builder.is_behind(cap));
         builder.checked(Tick::default(), CheckedParts { epoch: Epoch(1), parts, folds: Vec::new() });
         assert!(!builder.is_behind(cap));
+    }
+
+    #[test]
+    fn one_batcher_that_sends_too_early_does_not_start_the_time_that_a_payload_stays_open() {
+        let (log, mut open) = (Log::default(), Open::default());
+        let schedule = leading(&log);
+        let opened = [0, 0, 1, 2].into_iter().zip(0..).map(|(batcher, nth)| {
+            open.draft.open_part(MemberId(batcher), nth);
+            open.filling(Tick(ms(nth.into())), schedule.pool()).opened_at
+        });
+        assert_eq!(Vec::from_iter(opened), [None, None, Some(Tick(ms(2))), Some(Tick(ms(2)))]);
     }
 
     #[test]

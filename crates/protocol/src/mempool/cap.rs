@@ -86,8 +86,7 @@ impl Cap {
     }
 
     pub fn limits(&self) -> Limits {
-        let mean = self.blocks.iter().map(|b| b.weight).sum::<usize>() / self.blocks.len().max(1);
- Limits { payload: self.weight.min((mean * crate::knob!("CAP", 100000) as usize / 100).max(if crate::knob!("CAP", 0) == 0 { usize::MAX } else { 700 << 10 })), one_broker: self.one_broker }
+        Limits { payload: self.weight, one_broker: self.one_broker }
     }
 
     /// Whether the last round that had no excuse took over half as long again as an empty one.

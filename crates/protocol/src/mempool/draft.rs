@@ -94,6 +94,12 @@ impl Draft {
         is_new
     }
 
+    /// Whether batchers with over a third of their stake have sent a part.
+    pub fn has_honest_part(&self, pool: &Pool) -> bool {
+        let stake: usize = self.offers.keys().map(|batcher| pool.batcher_stake(*batcher)).sum();
+        3 * stake > pool.batchers_by_stake().len()
+    }
+
     fn share_of(&self, pool: &Pool, batcher: MemberId, is_heavy: bool, cap: usize) -> usize {
         let others = self.offers.iter().filter(|(other, _)| **other != batcher);
         let others =

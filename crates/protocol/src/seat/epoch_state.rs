@@ -517,8 +517,6 @@ impl EpochState {
         let decided = proposed.filter(|it| matches!(it.stage, Stage::Valid(_))).map(|it| it.decided_at);
         let stages =
             [self.turn.parent.map(|(_, at)| at), proposed.map(|it| it.heard_at), decided, self.turn.voted_at];
-        if crate::knob!("TR", 0) > 0 { let [a,b,c] = self.payloads.times(round).map(|t| t.unwrap_or(now)); let m = |t: Option<Tick>| t.unwrap_or(now).since(start).as_millis();
- println!("D {} {} {} {} {} {} {} {} {}", round.0, 100*u32::from(proposed.is_some_and(|it| it.was_foreseen)), b.since(a).as_millis(), c.since(b).as_millis(), m(stages[0]), m(Some(c)), m(stages[1]), m(stages[2]), m(None)); }
         held.duty_times.note(
             (start, now),
             self.payloads.times(round),
@@ -581,7 +579,6 @@ impl EpochState {
             let lot =
                 forecast.map_or_else(|| voting.sign(&self.schedule.committee.vrf_digest()), |it| it.lot);
             let time = held.pacemaker.date(cx.now, state.header(), forecast.map(|it| it.earliest));
-            if crate::knob!("TR", 0) > 0 { println!("P {} {} {} {}", round.0, cx.now.wall.0, time.0, forecast.map_or(0, |f| Pacemaker::date_from(f.earliest, state.header()).0)); }
             let nonces = self.nonces.seal(cx, &self.schedule);
             Some(Content { time, lot, payload, nonces })
         };

@@ -61,14 +61,14 @@ impl Speculation {
             let time = Pacemaker::date_from(earliest, parent.header());
             let inputs = Inputs { parent: parent.id, payload: id, leader, time, lot };
             let mut work = Work::NotStarted;
-            if self.misses.count_ones() <= crate::knob!("MM", MISSES_MAX)
+            if self.misses.count_ones() <= MISSES_MAX
                 && time.since(cx.now.wall) <= CLOCK_SKEW_MAX
                 && may_follow(parent, pool, round, time)
             {
                 let (parent, payload, committee, me) =
                     (parent.clone(), payload.clone(), committee.clone(), schedule.me);
                 let decide = move || inputs.decide(&parent, &payload, &committee, me);
-                cx.out.work(if crate::knob!("NOW", 0) > 0 { Urgency::Now } else { Urgency::Soon }, move || Done::DecidedEarly(Box::new(decide())));
+                cx.out.work(Urgency::Soon, move || Done::DecidedEarly(Box::new(decide())));
                 work = Work::Running;
             }
             self.guesses.insert(round, Guess { inputs, work, confirmed: None });

@@ -103,10 +103,10 @@ impl Costs {
         let (fixed, growing) = match done.seat_work() {
             Some(Work::Checked(count)) => (20.0, count as f64 * (ADMIT_US + SIGNATURE_US)),
             Some(Work::Sealed(bytes)) => (200.0 + bytes as f64 / 1000.0 * CODE_KB_US, 0.0),
-            Some(Work::Rebuilt(count)) => (500.0, count as f64 * (ADMIT_US + SIGNATURE_US / 3.0 + protocol::knob!("CK", 0) as f64)),
+            Some(Work::Rebuilt(count)) => (500.0, count as f64 * (ADMIT_US + SIGNATURE_US / 3.0)),
             Some(Work::Folded(bytes)) => (LONE_SIGNATURE_US, bytes as f64 / 1000.0 * WITNESS_KB_US),
-            Some(Work::Decided(count)) => (PAIRING_US + 3000.0, count as f64 * protocol::knob!("DE", DECIDE_US as u32) as f64),
-            Some(Work::Applied(count)) => (500.0, count as f64 * protocol::knob!("AP", 2) as f64),
+            Some(Work::Decided(count)) => (PAIRING_US + 3000.0, count as f64 * DECIDE_US),
+            Some(Work::Applied(count)) => (500.0, count as f64 * 2.0),
             Some(Work::Counted) => (2.0 * PAIRING_US, 0.0),
             // These check a header's certificate.
             None if urgency == Urgency::Now => (PAIRING_US, 0.0),

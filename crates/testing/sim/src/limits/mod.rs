@@ -131,7 +131,7 @@ impl Machines {
             shards: federation.settings.shards,
             costs: Costs::new(limits.scale),
             machines: (0..limits.machines).map(|_| Machine::default()).collect(),
-            peers: (0..peers).map(|at| { let mut t = Threads::default(); t.noise = at as u64; t.slow = 100 + (at % limits.machines * 37 % 100) as u64 * protocol::knob!("UN", 0) as u64 / 100; t }).collect(),
+            peers: (0..peers).map(|_| Threads::default()).collect(),
             flows: HashMap::new(),
             leaving: Vec::new(),
             travelling: BTreeMap::new(),

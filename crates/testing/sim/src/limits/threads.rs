@@ -59,8 +59,6 @@ pub struct Threads {
     running: [Option<(u64, Task)>; THREADS.len()],
     /// The tasks that are queued or running.
     tasks: usize,
-    pub slow: u64,
-    pub noise: u64,
 }
 
 /// Votes go before bulk, and bulk before clients.
@@ -79,7 +77,7 @@ pub fn rank(message: &Message) -> usize {
 impl Default for Threads {
     fn default() -> Self {
         let queues = std::array::from_fn(|_| std::array::from_fn(|_| (senders(), 0)));
-        Self { queues, running: Default::default(), tasks: 0, slow: 100, noise: 0 }
+        Self { queues, running: Default::default(), tasks: 0 }
     }
 }
 
@@ -149,7 +147,7 @@ impl Threads {
                 Task::Job(life, job) => {
                     let (urgency, done) = (job.urgency(), job.run());
                     (
-                        { self.noise = self.noise.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407); costs.of_job_us(urgency, &done) * self.slow / 100 * (100 + (self.noise >> 33) % (1 + protocol::knob!("JI", 0) as u64)) / 100 },
+                        costs.of_job_us(urgency, &done),
                         Task::Report(Event::HostTask(life, HostTask::Done(done))),
                     )
                 }
