@@ -252,15 +252,21 @@ impl Pacemaker {
         (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.lead()))
     }
 
+    /// When a payload has been open for an eighth longer than the quickest of the last rounds took. Any longer, and all that
+    /// arrives during a long round would go into one payload, whose round would be long too. The eighth drains a backlog.
+    /// The first part may be a liar's, sent early. See journal/decisions/even-payloads.md.
+    fn full_at(&self, first_part: Tick, opened: Tick) -> Tick {
+        let pace = self.notarizing.least.max(BLOCK_GAP);
+        (first_part + pace * 9 / 8).max((opened + pace).minus(self.hop()))
+    }
+
     /// When a leader seals that payload. The other batchers get a moment to follow the first. A leader with no part
     /// waits until its own round, and a little into that.
-    ///
-    /// A payload stays open for no longer than the quickest of the last rounds took. Otherwise all that arrives during
-    /// a long round would go into one payload, whose round would be long too. See journal/decisions/even-payloads.md.
     pub fn seal_at(&self, round: Timing, ahead: u32, filling: Filling) -> Option<Tick> {
-        let full = filling.opened_at.map(|at| at + self.notarizing.least.max(BLOCK_GAP));
-        let best = self.best_seal(round, ahead).map(|best| full.map_or(best, |full| full.min(best)));
-        let filled = filling.first_part_at.zip(best).map(|(first, best)| best.max(first + self.hop()));
+        let filled = filling.first_part_at.zip(self.best_seal(round, ahead)).map(|(first, best)| {
+            let full = filling.opened_at.map_or(best, |opened| self.full_at(first, opened));
+            best.min(full).max(first + self.hop())
+        });
         let last = (ahead == 0).then(|| round.due + if round.is_busy { BLOCK_GAP / 2 } else { IDLE_WAIT });
         filled.into_iter().chain(last).min()
     }
@@ -532,7 +538,9 @@ mod tests {
             assert_eq!(pacemaker.seal_at(round, SEALING_ROUNDS_MAX + 1, filling), None);
             pacemaker.seal_at(round, SEALING_ROUNDS_MAX, filling).unwrap().since(at).as_millis()
         };
-        assert_eq!([(9, 150), (8, 600), (1, 600), (1, 250)].map(&mut open_after), [200, 200, 600, 250]);
+        assert_eq!([(9, 150), (8, 600), (1, 600), (1, 250)].map(&mut open_after), [225, 225, 675, 281]);
+        let after_a_lie = Filling { opened_at: Some(at + ms(400)), ..filling };
+        assert_eq!(pacemaker.seal_at(round, SEALING_ROUNDS_MAX, after_a_lie), Some(at + ms(600)));
     }
 
     #[test]
