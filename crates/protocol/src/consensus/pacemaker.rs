@@ -224,11 +224,9 @@ impl Pacemaker {
         opening.due.minus(self.lead() + 2 * self.hop())
     }
 
-    /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one. However overdue
-    /// the present round is, those between have yet to be run.
+    /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
     pub fn forecast(&self, now: Now, round: Timing, ahead: u32) -> Time {
-        let least = ahead.checked_sub(1).map_or(Duration::ZERO, |between| self.hop() + self.period * between);
-        backdated(now.wall + (round.due + self.period * ahead).since(now.tick).max(least))
+        backdated(now.wall + (round.due + self.period * ahead).since(now.tick))
     }
 
     /// The first date from `earliest` on that a child of `parent` may have.
@@ -554,14 +552,5 @@ mod tests {
         assert_eq!(first_open(&pacemaker), [Some(2), Some(SEALING_ROUNDS_MAX + 1)]);
         pacemaker.notarized(Some(ms(600)), false);
         assert_eq!(first_open(&pacemaker), [Some(SEALING_ROUNDS_MAX + 1); 2]);
-    }
-
-    #[test]
-    fn a_forecast_that_is_made_in_an_overdue_round_holds_if_the_next_ones_are_on_time() {
-        let (pacemaker, due) = (Pacemaker::default(), Tick(ms(1000)));
-        let at = |time| Now { tick: Tick(ms(time)), wall: Time(time) };
-        let forecast = pacemaker.forecast(at(1500), Timing { entered_at: due, due, is_busy: true }, 3);
-        let parent = Header { time: Time(1600), ..*Log::busy(1).certified(1) };
-        assert_eq!(pacemaker.date(at(1980), &parent, Some(forecast)), forecast);
     }
 }
