@@ -1,14 +1,15 @@
 //! What a booking and a block cost on one core, each beside its budget.
 //!
-//!     cargo run --release -p harborline-load --example budgets -- [BOOKINGS_A_BLOCK [SHARDS [AGE [DOORS [CORES]]]]]
+//!     cargo run --release -p harborline-load --example budgets -- [BOOKINGS_A_BLOCK [SHARDS [AGE [DOORS [CORES [PEERS]]]]]]
 //!
 //! The bookings are those of `harborline workload bookings` with 3,000 brokers, five blocks to a second. AGE is how many
 //! blocks before the tip each booking read. Links and disks are not counted, and each time is a median over blocks.
 //! With DOORS, each booking is instead an appointment at any of that many doors: a take, a guard, and a record with a
 //! load, signed alone. With CORES, a seat's work is split among that many threads, and times are wall times.
+//! With PEERS, each broker signs with that many keys, and the caches are emptied before each step, as on a busy machine.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use fixtures::claims::{take, taking, wish};
@@ -29,7 +30,7 @@ use proofs::transaction::{
 };
 use proofs::tree::Tree;
 use proofs::{BrokerId, Folder, Height, SecretKey, Shard, Shards, Value};
-use protocol::ledger::{Block, Payload, StateDelta};
+use protocol::ledger::{Block, Payload, Snapshot, StateDelta};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,6 +46,9 @@ const KEYS: usize = 500_000_000;
 /// How many seats a carrier sends a fold's witness to, if they answer.
 const FOLD_SEATS: f64 = 80.0;
 
+/// Reading this pushes all else out of the caches.
+static BALLAST: LazyLock<Vec<u8>> = LazyLock::new(|| vec![1; if argument(6, 0) > 0 { 128 << 20 } else { 0 }]);
+
 /// Microseconds or bytes, by what they were spent on.
 #[derive(Default)]
 struct Samples(BTreeMap<&'static str, Vec<f64>>);
@@ -55,6 +59,7 @@ impl Samples {
     }
 
     fn time<T>(&mut self, name: &'static str, work: impl FnOnce() -> T) -> T {
+        std::hint::black_box(BALLAST.iter().step_by(64).max());
         let (start, done) = (Instant::now(), work());
         self.add(name, start.elapsed().as_secs_f64() * 1e6);
         done
@@ -130,17 +135,19 @@ fn sign(
     let mut together = BTreeMap::<_, Vec<Vec<_>>>::new();
     for (op, offer) in ops.iter().filter_map(|op| Some((op, offer(op, read_height)?))) {
         let offer = if doors > 0 { appointment(op, offer, doors) } else { offer };
-        let signature_batches = together.entry((op.at_ms / SIGNING_MS, op.broker as usize)).or_default();
+        let keys = signers.len() / BROKERS as usize;
+        let signer = op.broker as usize * keys + usize::from(offer.nonce[0]) % keys;
+        let signature_batches = together.entry((op.at_ms / SIGNING_MS, signer)).or_default();
         let mut signature_batch = signature_batches
             .pop_if(|last| doors == 0 && last.len() < SIGNATURE_BATCH_MAX)
             .unwrap_or_default();
-        signature_batch.push(offer.unsigned(log.genesis.id(), signers[op.broker as usize].peer_key()));
+        signature_batch.push(offer.unsigned(log.genesis.id(), signers[signer].peer_key()));
         signature_batches.push(signature_batch);
     }
-    let signed = together.into_iter().flat_map(|((_, broker), signature_batches)| {
+    let signed = together.into_iter().flat_map(|((_, signer), signature_batches)| {
         signature_batches
             .into_iter()
-            .flat_map(move |signature_batch| Unsigned::sign_all(signature_batch, &signers[broker]))
+            .flat_map(move |signature_batch| Unsigned::sign_all(signature_batch, &signers[signer]))
     });
     signed.map(Result::unwrap).collect()
 }
@@ -198,6 +205,17 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
     run
 }
 
+/// Times what a new member does with the snapshot of `log`'s tip.
+fn join(log: &Log, samples: &mut Samples) {
+    let (snapshot, header) = (log.tip.snapshot(), log.certified(log.tip.id.height.0));
+    let bytes = samples.time("encode snapshot", || encode(&snapshot));
+    samples.add("snapshot bytes", bytes.len() as f64);
+    let snapshot = samples.time("decode snapshot", || decode::<Snapshot>(&bytes).unwrap());
+    let state = samples
+        .time("verify snapshot", || snapshot.verify(log.genesis.pool().federation(), &header).unwrap());
+    samples.add("window bytes", state.window.bytes() as f64);
+}
+
 /// The time to check a fold of `runs` into the first shard, and its bytes, for each row that it writes.
 fn fold_costs(shards: Shards, runs: &[Run]) -> (f64, f64) {
     let folders = (0u64..).map(|number| format!("dock/past/{number}/"));
@@ -247,8 +265,10 @@ fn measure() {
     let (size, shards, age) = (argument(1, 8000), argument(2, 1024), argument(3, 3));
     let shards = Shards::new(shards as usize).expect("the shards are a power of two");
     let settings = Settings { shards, ..Settings::default() };
-    let genesis = found(&[(1, 1); BROKERS as usize], settings);
-    let signers = Vec::from_iter((0..BROKERS).map(|broker| secret(&format!("b{broker}.0"))));
+    let peers = argument(6, 1) as u32;
+    let genesis = found(&[(1, peers); BROKERS as usize], settings);
+    let signers =
+        Vec::from_iter((0..BROKERS * peers).map(|nth| secret(&format!("b{}.{}", nth / peers, nth % peers))));
 
     let (mut log, mut empty) = (Log::new(genesis.clone()), Samples::default());
     for _ in 0..TIMED_BLOCKS {
@@ -266,6 +286,7 @@ fn measure() {
         }
         runs.extend(add_block(&mut log, transactions, &mut full));
     }
+    (0..5).for_each(|_| join(&log, &mut full));
 
     let bookings = full.median("bookings");
     let (each, fixed_ms) = (|name| full.median(name) / bookings, |name| empty.median(name) / 1000.0);
@@ -290,6 +311,12 @@ fn measure() {
     line("an empty block at a seat, ms", fixed_ms("decide") + voting, "8");
     line("    at a member off duty", fixed_ms("apply") + certified, "2");
     line("    at any other peer, if it checks this header", certified, "0.3");
+
+    line("a new member's snapshot, MB", full.median("snapshot bytes") / 1e6, "");
+    line("    decoding, ms", full.median("decode snapshot") / 1000.0, "");
+    line("    checking and indexing, ms", full.median("verify snapshot") / 1000.0, "");
+    line("    encoding for the WAL, ms", full.median("encode snapshot") / 1000.0, "");
+    line("    its window in memory, MB", full.median("window bytes") / 1e6, "");
 
     let (row_us, row_bytes) = fold_costs(shards, &runs);
     let witness_bytes = row_bytes * each("rows") * FOLD_SEATS;
