@@ -2,6 +2,7 @@
 //!
 //! A value has exactly one encoding, and a decoder allocates only in proportion to the bytes that it was given.
 
+use std::borrow::Borrow;
 use std::cell::Cell;
 use std::io::{self, Read, Write};
 use std::ops::Deref;
@@ -89,6 +90,18 @@ impl<T, const MAX: usize> List<T, MAX> {
     }
 }
 
+impl<T: BorshSerialize, const MAX: usize> List<T, MAX> {
+    /// Encodes the list of `items` without collecting them.
+    pub fn serialize_items(
+        mut items: impl ExactSizeIterator<Item: Borrow<T>>,
+        writer: &mut impl Write,
+    ) -> io::Result<()> {
+        assert!(items.len() <= MAX, "a list is within its bound");
+        writer.write_all(&(items.len() as u64).to_le_bytes()[..Self::LEN_BYTES])?;
+        items.try_for_each(|item| item.borrow().serialize(writer))
+    }
+}
+
 impl<T, const MAX: usize> Default for List<T, MAX> {
     fn default() -> Self {
         Self(Vec::new())
@@ -123,8 +136,7 @@ impl<'a, T, const MAX: usize> IntoIterator for &'a List<T, MAX> {
 
 impl<T: BorshSerialize, const MAX: usize> BorshSerialize for List<T, MAX> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&(self.0.len() as u64).to_le_bytes()[..Self::LEN_BYTES])?;
-        self.0.iter().try_for_each(|item| item.serialize(writer))
+        Self::serialize_items(self.0.iter(), writer)
     }
 }
 

@@ -91,6 +91,11 @@ impl Fingerprint {
         Self(self.0, self.1 & !1 | u32::from(is_deleted))
     }
 
+    /// Its first 64 bits.
+    pub fn start(self) -> u64 {
+        self.0
+    }
+
     /// Which of `count` equal ranges of marks this one is in.
     pub fn place_among(self, count: usize) -> usize {
         ((u128::from(self.0) * count as u128) >> 64) as usize
@@ -155,8 +160,9 @@ impl Fingerprints {
         }
         let footprints =
             Footprints::new(footprints.into_boxed_slice().into()).expect("a block's weight bounds these");
-        let digest =
-            Hash::of_bytes("footprints", &[&self.digest.0, &proofs::codec::encode(&pack(&footprints))]);
+        let mut packed = Vec::with_capacity((1 + footprints.len()) * (1 + size_of::<Footprint>()));
+        pack(&footprints, &mut packed).expect("a vector takes any bytes");
+        let digest = Hash::of_bytes("footprints", &[&self.digest.0, &packed]);
         Self { digest, footprints: Arc::new(footprints), ..self }
     }
 
@@ -199,16 +205,17 @@ impl Fingerprints {
     }
 }
 
-type Encoded = List<[u8; 12], BLOCK_FINGERPRINTS_MAX>;
+type Encoded = List<Fingerprint, BLOCK_FINGERPRINTS_MAX>;
 type Footprints = List<Footprint, BLOCK_FINGERPRINTS_MAX>;
 
 /// Footprints, of which only the first in each page names that page.
 type Packed = List<(Option<Fingerprint>, Event), BLOCK_FINGERPRINTS_MAX>;
 
-fn pack(footprints: &Footprints) -> Packed {
+fn pack(footprints: &Footprints, writer: &mut impl Write) -> io::Result<()> {
     let mut last = None;
-    Packed::first_of(
+    Packed::serialize_items(
         footprints.iter().map(|it| ((last.replace(it.page) != Some(it.page)).then_some(it.page), it.event)),
+        writer,
     )
 }
 
@@ -239,10 +246,10 @@ impl BorshDeserialize for Fingerprint {
 impl BorshSerialize for Fingerprints {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         if !self.footprints.is_empty() {
-            (HAS_FOOTPRINTS, pack(&self.footprints)).serialize(writer)?;
+            HAS_FOOTPRINTS.serialize(writer)?;
+            pack(&self.footprints, writer)?;
         }
-        let fingerprints = Encoded::new(self.sorted.iter().map(|mark| mark.to_bytes()).collect());
-        fingerprints.expect("a block's weight bounds its marks").serialize(writer)
+        Encoded::serialize_items(self.sorted.iter(), writer)
     }
 }
 
@@ -259,7 +266,7 @@ impl BorshDeserialize for Fingerprints {
             }
             count => (Vec::new(), Encoded::deserialize_reader(&mut count.chain(reader))?),
         };
-        Ok(Self::new(fingerprints.into_iter().map(Fingerprint::from_bytes).collect()).with(footprints))
+        Ok(Self::new(fingerprints.into_vec()).with(footprints))
     }
 }
 

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Height, cores};
+use proofs::{Height, cores, sort};
 use smallvec::SmallVec;
 
 use super::fingerprints::{Event, Fingerprint, Footprint};
@@ -27,6 +27,9 @@ struct Dated {
     /// How far on in the page the next event of a later block is, or else the page's end.
     later: u32,
 }
+
+/// Some of the footprints of the block at a height, in order.
+type Stretch<'a> = (Height, &'a [Footprint]);
 
 /// One page's events, in two ordered lists. A settled take may overlap a recent one.
 #[derive(Clone, Copy, Default)]
@@ -81,6 +84,10 @@ const UNCROWDED_EVENTS_MAX: usize = 2048;
 const RECENT_EVENTS_MAX: usize = UNCROWDED_EVENTS_MAX / 4;
 
 impl Dated {
+    fn of(footprint: &Footprint, height: Height) -> Self {
+        Self { event: footprint.event, height: height.0 as u32, later: 0 }
+    }
+
     fn is_after(&self, height: u32) -> bool {
         self.height.wrapping_sub(height).cast_signed() > 0
     }
@@ -120,6 +127,10 @@ impl Page<'_> {
     }
 }
 
+fn before_window(newest: Height) -> u32 {
+    (newest.0 as u32).wrapping_sub(WINDOW_BLOCKS as u32)
+}
+
 /// Adds to `kept` what `new`, which is in order, leaves of an older event. It moves `new` past what precedes that event.
 fn keep(old: Dated, new: &mut &[Dated], kept: &mut Vec<Dated>) {
     let Event::Taken { lane, end, mut start } = old.event else {
@@ -142,6 +153,29 @@ fn keep(old: Dated, new: &mut &[Dated], kept: &mut Vec<Dated>) {
     kept.extend(piece(start, end));
 }
 
+/// Adds to `kept`, in order, one page's `new` events and what they leave of its `old` ones.
+fn overlay<'a>(old: impl Iterator<Item = &'a Dated>, new: &[Dated], kept: &mut Vec<Dated>) {
+    let (start, mut ahead) = (kept.len(), new);
+    old.for_each(|old| keep(*old, &mut ahead, kept));
+    kept.extend_from_slice(new);
+    // This merges two runs.
+    kept[start..].sort_by_key(|each| each.event);
+}
+
+/// The same for one page's footprints in many blocks, oldest first. It goes by halves, so each is copied six times at most.
+fn overlay_all(blocks: &[Stretch], kept: &mut Vec<Dated>, scratch: &mut Vec<Dated>) {
+    if let [(height, footprints)] = blocks {
+        return kept.extend(footprints.iter().map(|it| Dated::of(it, *height)));
+    }
+    let ((older, newer), start) = (blocks.split_at(blocks.len() / 2), kept.len());
+    overlay_all(older, kept, scratch);
+    let old = kept.len() - start;
+    overlay_all(newer, kept, scratch);
+    scratch.clear();
+    scratch.extend(kept.drain(start..));
+    overlay(scratch[..old].iter(), &scratch[old..], kept);
+}
+
 fn link_to_later(events: &mut [Dated]) {
     for at in (0..events.len()).rev() {
         let mut next = at + 1;
@@ -157,7 +191,42 @@ fn load<T: Copy>(items: &[T]) {
     items.iter().step_by(64 / size_of::<T>()).take(16).for_each(|item| _ = std::hint::black_box(*item));
 }
 
+/// Takes the footprints of bucket `number`, among so many `buckets`, from the start of `list`.
+fn take_bucket<'a>(list: &mut &'a [Footprint], number: usize, buckets: usize) -> &'a [Footprint] {
+    let own;
+    (own, *list) = list.split_at(list.iter().take_while(|it| it.page.place_among(buckets) == number).count());
+    own
+}
+
 impl Table {
+    fn of<'a>(blocks: impl Iterator<Item = Stretch<'a>>) -> Self {
+        let (mut stretches, mut count) = (Vec::with_capacity(BUCKET_FOOTPRINTS), 0);
+        for (height, footprints) in blocks {
+            stretches.extend(footprints.chunk_by(|a, b| a.page == b.page).map(|own| (height, own)));
+            count += footprints.len();
+        }
+        let page = |(_, own): &Stretch| own[0].page;
+        let order = |a: &Stretch, b: &Stretch| (page(a), a.0).cmp(&(page(b), b.0));
+        let stretches = sort::by_hash(&stretches, |it| page(it).start(), order);
+        let pages = stretches.chunk_by(|a, b| page(a) == page(b));
+        let mut table =
+            Self { ends: Vec::with_capacity(pages.clone().count()), events: Vec::with_capacity(count) };
+        let mut scratch = Vec::new();
+        for blocks in pages {
+            overlay_all(blocks, &mut table.events, &mut scratch);
+            table.end_page(page(&blocks[0]));
+        }
+        table.events.shrink_to_fit();
+        table
+    }
+
+    /// Gives `page` the events that follow the last page's, if there are any.
+    fn end_page(&mut self, page: Fingerprint) {
+        let start = self.start(self.ends.len());
+        link_to_later(&mut self.events[start..]);
+        self.ends.extend((self.events.len() > start).then_some((page, self.events.len() as u32)));
+    }
+
     fn start(&self, nth: usize) -> usize {
         nth.checked_sub(1).map_or(0, |before| self.ends[before].1 as usize)
     }
@@ -206,14 +275,9 @@ impl Table {
             let at = copied + self.ends[copied..].iter().take_while(|each| each.0 < page).count();
             let old = at..at + usize::from(self.ends.get(at).is_some_and(|each| each.0 == page));
             next.copy_from(self, std::mem::replace(&mut copied, old.end)..at);
-            let (start, mut ahead) = (next.events.len(), new);
             let staying = self.events_of(old).iter().filter(|each| each.is_after(before_window));
-            staying.for_each(|old| keep(*old, &mut ahead, &mut next.events));
-            next.events.extend_from_slice(new);
-            // This merges two runs.
-            next.events[start..].sort_by_key(|each| each.event);
-            link_to_later(&mut next.events[start..]);
-            next.ends.extend((next.events.len() > start).then_some((page, next.events.len() as u32)));
+            overlay(staying, new, &mut next.events);
+            next.end_page(page);
         }
         next.copy_from(self, copied..self.ends.len());
         // Only takes that cut others in two can have made it grow.
@@ -260,6 +324,20 @@ impl Bucket {
 }
 
 impl Pages {
+    /// The index of a whole window's `blocks`, oldest first. Each bucket is written once, and is settled.
+    pub fn of<'a>(blocks: impl Iterator<Item = Stretch<'a>>) -> Self {
+        let mut blocks = Vec::from_iter(blocks);
+        let footprints: usize = blocks.iter().map(|(_, all)| all.len()).sum();
+        let Some(&(newest, _)) = blocks.last().filter(|_| footprints > 0) else { return Self::default() };
+        let count = footprints.div_ceil(BUCKET_FOOTPRINTS).next_power_of_two();
+        let buckets = Vec::from_iter((0..count).map(|number| {
+            let own = blocks.iter_mut().map(|(height, rest)| (*height, take_bucket(rest, number, count)));
+            Arc::new(Bucket::of(Table::of(own)))
+        }));
+        let bytes = buckets.iter().map(|bucket| bucket.bytes()).sum();
+        Self { buckets: Arc::new(buckets), before_window: before_window(newest), footprints, bytes }
+    }
+
     fn bucket(&self, page: Fingerprint) -> Option<&Bucket> {
         self.buckets.get(page.place_among(self.buckets.len())).map(|bucket| &**bucket)
     }
@@ -292,7 +370,7 @@ impl Pages {
         if !(fitting.div_ceil(2)..=4 * fitting).contains(&self.buckets.len()) {
             self.resize(fitting.next_power_of_two());
         }
-        self.before_window = (height.0 as u32).wrapping_sub(WINDOW_BLOCKS as u32);
+        self.before_window = before_window(height);
         let count = self.buckets.len();
         let least = 1 + count * CORE_FOOTPRINTS_MIN / (1 + leaving.len() + entering.len());
         let parts = cores::split(count, least, |numbers| self.advanced(numbers, height, [leaving, entering]));
@@ -319,11 +397,8 @@ impl Pages {
                     load(events);
                 }
             }
-            let [leaving, entering] = lists.each_mut().map(|list| {
-                let own;
-                (own, *list) = list.split_at(list.iter().take_while(|it| place(it) == number).count());
-                own
-            });
+            let [leaving, entering] =
+                lists.each_mut().map(|list| take_bucket(list, number, self.buckets.len()));
             let (old, is_due) =
                 (&self.buckets[number], (height.0 + number as u64).is_multiple_of(SETTLING_BLOCKS));
             if !is_due && entering.is_empty() && (leaving.is_empty() || !old.has_large_page) {
@@ -331,11 +406,7 @@ impl Pages {
                 continue;
             }
             dated.clear();
-            dated.extend(entering.iter().map(|it| Dated {
-                event: it.event,
-                height: height.0 as u32,
-                later: 0,
-            }));
+            dated.extend(entering.iter().map(|it| Dated::of(it, height)));
             let mut rest = &dated[..];
             let pages = entering.chunk_by(|a, b| a.page == b.page);
             let pages = pages.filter_map(|own| Some((own[0].page, rest.split_off(..own.len())?)));
@@ -386,10 +457,14 @@ mod tests {
         blocks.push_back((height, taken));
     }
 
+    fn restarted(blocks: &VecDeque<(Height, Vec<Footprint>)>) -> Pages {
+        Pages::of(blocks.iter().map(|(height, taken)| (*height, &taken[..])))
+    }
+
     /// A page's events, as settling its bucket would leave them.
-    fn exact(pages: &Pages, page: Fingerprint) -> Vec<(Event, u32)> {
+    fn exact(pages: &Pages, page: Fingerprint) -> Vec<(Event, u32, u32)> {
         let table = pages.bucket(page).map(|bucket| bucket.merged(pages.before_window)).unwrap_or_default();
-        table.get(page, pages.buckets.len()).iter().map(|it| (it.event, it.height)).collect()
+        table.get(page, pages.buckets.len()).iter().map(|it| (it.event, it.height, it.later)).collect()
     }
 
     #[test]
@@ -433,9 +508,7 @@ mod tests {
             advance(&mut pages, &mut blocks, height, taken);
             assert!(pages.get(page).settled.len() + pages.get(page).recent.len() <= 3 * 60);
             // A page's size can decide a verdict, so a member that starts from a snapshot must have the same events.
-            let mut restarted = Pages::default();
-            blocks.iter().for_each(|(height, taken)| restarted.advance(*height, &[], taken));
-            assert_eq!(exact(&restarted, page), exact(&pages, page));
+            assert_eq!(exact(&restarted(&blocks), page), exact(&pages, page));
             for _ in 0..50 {
                 let (since, asked, from) = (height.minus(below(66).into()), below(3), below(60));
                 let to = from + 1 + below(8);
@@ -469,7 +542,8 @@ mod tests {
                 height,
                 touched.map(|&page| Footprint { page, event }).collect(),
             );
-            for (pages, blocks) in [(&parent.0, &parent.1), (&pages, &blocks)] {
+            for (pages, blocks) in [(&parent.0, &parent.1), (&pages, &blocks), (&restarted(&blocks), &blocks)]
+            {
                 for page in &all {
                     let own = blocks.iter().flat_map(|(_, taken)| taken).filter(|each| each.page == *page);
                     let mut found = Vec::from_iter(pages.get(*page).events(
@@ -512,9 +586,7 @@ mod tests {
                 members.iter_mut().for_each(|pages| pages.advance(height, &leaving, &entering));
                 blocks.push_back((height, entering));
                 if nth % 45 == 44 {
-                    let mut restarted = Pages::default();
-                    blocks.iter().for_each(|(height, taken)| restarted.advance(*height, &[], taken));
-                    members.splice(1.., [restarted]);
+                    members.splice(1.., [restarted(&blocks)]);
                 }
                 unlike += members.iter().filter(|it| it.buckets.len() != members[0].buckets.len()).count();
                 for &page in all.iter().step_by(4) {

@@ -210,8 +210,7 @@ impl Window {
 impl FromIterator<Marked> for Window {
     fn from_iter<I: IntoIterator<Item = Marked>>(blocks: I) -> Self {
         let blocks = VecDeque::from_iter(blocks);
-        let mut pages = Pages::default();
-        blocks.iter().for_each(|block| pages.advance(block.height, &[], block.fingerprints.footprints()));
+        let pages = Pages::of(blocks.iter().map(|block| (block.height, block.fingerprints.footprints())));
         Self { index: Self::new_index(&blocks), blocks, pages }
     }
 }
