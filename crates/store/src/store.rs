@@ -169,7 +169,7 @@ impl Store {
 
     /// Takes one more write into the group that the next [`Self::commit`] ends.
     pub fn apply(&mut self, write: Disk) -> io::Result<()> {
-        let encode = |record| codec::encode(&Entry::Record(record));
+        let encode = |record| Wal::encode(&Entry::Record(record));
         self.unless_failed(|store| {
             match write {
                 Disk::Append(record) => {

@@ -14,6 +14,7 @@
 use std::io;
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use proofs::{FederationId, codec};
 
 use crate::Files;
@@ -118,6 +119,14 @@ impl Wal {
             Some((MAGIC, version, _)) => Err(CannotOpen::TooOld(version)),
             _ => Ok(false),
         }
+    }
+
+    /// Encodes an entry with room for its length and checksum. A buffer that grew to a snapshot's size would touch up to
+    /// three times the memory.
+    pub fn encode(entry: &impl BorshSerialize) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(size_of::<u32>() + codec::encoded_len(entry) + CHECKSUM_BYTES);
+        entry.serialize(&mut bytes).expect("a vector takes any bytes");
+        bytes
     }
 
     pub fn append(&mut self, entry: Vec<u8>) {
