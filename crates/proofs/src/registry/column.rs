@@ -87,6 +87,28 @@ impl<T: Clone + BorshSerialize> Column<T> {
         if let Kind::Row(row) = self.find(number)? { Some(row) } else { None }
     }
 
+    /// The rows that it has of these `numbers`. All the paths are walked a level at a time, so their cache misses overlap.
+    pub fn get_all(&self, numbers: impl Iterator<Item = u32>) -> Vec<&T> {
+        let Some(top) = self.top.as_deref() else { return Vec::new() };
+        let mut walks =
+            Vec::from_iter(numbers.filter(|number| *number < self.len).map(|number| (number, top)));
+        for level in (0..levels(self.len)).rev() {
+            for (number, node) in &mut walks {
+                if let Kind::Fork(halves) = &node.kind {
+                    // A walk that finds no row is marked with a number that no row has.
+                    match &halves[(*number >> level & 1) as usize] {
+                        Some(half) => *node = half,
+                        None => *number = self.len,
+                    }
+                }
+            }
+        }
+        let found = walks.into_iter().filter(|(number, _)| *number < self.len);
+        found
+            .filter_map(|(_, node)| if let Kind::Row(row) = &node.kind { Some(&**row) } else { None })
+            .collect()
+    }
+
     /// Whether it shows neither that row, nor that there is none.
     pub fn hides(&self, number: u32) -> bool {
         matches!(self.find(number), Some(Kind::Hidden))
@@ -317,4 +339,24 @@ fn read<T: BorshDeserialize>(reader: &mut impl Read, level: u32, room: &mut usiz
         _ => None,
     };
     node.map(Some).ok_or_else(|| invalid("a column is malformed"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_that_are_found_together_are_those_that_are_found_one_by_one() {
+        for len in [0, 1, 2, 7, 8, 100] {
+            let mut whole = Column::from_iter(0..len);
+            (3..len).filter(|number| number % 10 > 4).for_each(|number| whole.set(number, None));
+            for column in [whole.showing((0..len).step_by(7)), whole] {
+                let numbers = (0..2 * len).rev().chain([u32::MAX]);
+                assert_eq!(
+                    column.get_all(numbers.clone()),
+                    Vec::from_iter(numbers.filter_map(|it| column.get(it)))
+                );
+            }
+        }
+    }
 }

@@ -274,6 +274,16 @@ impl Registry {
         self.rows.accounts.get(id.0)
     }
 
+    /// Brings into the cache what [`Self::right`] needs of `writers`, and the bars of `owners`.
+    pub fn prefetch(&self, writers: impl Iterator<Item = BrokerId>, owners: impl Iterator<Item = BrokerId>) {
+        for broker in self.rows.brokers.get_all(writers.map(|id| id.0)) {
+            std::hint::black_box(broker.name.bytes().next());
+        }
+        for account in self.rows.accounts.get_all(owners.map(|id| id.0)) {
+            std::hint::black_box((account.is_removed, account.barred.len()));
+        }
+    }
+
     /// A revoked peer has none, and its number is never used again.
     pub fn entry(&self, id: PeerId) -> Option<&Entry> {
         self.rows.peers.get(id.0)

@@ -452,11 +452,15 @@ impl State {
         }
         self.window.prefetch_pages(new.iter().filter_map(|(.., marks)| marks.page));
         let (answers, mut answered) = (self.window.touched_all(names.into_iter()), 0);
-        new.into_iter().map(move |(place, transaction, marks)| {
+        let signers = Vec::from_iter(new.iter().map(|(_, each, _)| each.signer()));
+        let writers = Vec::from_iter(signers.iter().map(|signer| self.registry.writer(signer)));
+        let takes = new.iter().filter_map(|(_, each, _)| each.claims()?.takes.first());
+        self.registry
+            .prefetch(writers.iter().flatten().map(|it| it.broker), takes.map(|it| it.resource.owner));
+        new.into_iter().zip(writers).map(move |((place, transaction, marks), writer)| {
             let looked_up = &answers[answered..][..marks.names.len()];
             answered += looked_up.len();
-            let (writer, is_contended) =
-                (self.registry.writer(&transaction.signer()), prepared.contention.has(place));
+            let is_contended = prepared.contention.has(place);
             let mut candidate = Candidate {
                 transaction,
                 place: place as u16,
