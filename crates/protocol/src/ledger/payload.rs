@@ -59,6 +59,10 @@ fn checks(committee: &Committee, seats: Seats) -> impl Fn(usize) -> bool + use<>
     move |nth| slices[nth % SLICES]
 }
 
+fn weigh(batch: &Batch) -> Vec<u32> {
+    batch.transactions().map(|each| weight(each).try_into().unwrap_or(u32::MAX)).collect()
+}
+
 impl Payload {
     pub fn has_transactions(&self) -> bool {
         !self.transactions.is_empty()
@@ -95,7 +99,8 @@ impl Payload {
         let certificates = Certificates::deserialize(&mut rest).ok()?;
         let batch = Batch::decode(bytes.slice_ref(rest))?;
         // An action can be far dearer to check than to send, so the weight comes first.
-        if batch.transactions().map(weight).sum::<usize>() > BLOCK_WEIGHT_MAX {
+        let weights = weigh(&batch);
+        if weights.iter().copied().map(u64::from).sum::<u64>() > BLOCK_WEIGHT_MAX as u64 {
             return None;
         }
         if batch.transactions().any(|each| each.protocol() > pool.protocol()) {
@@ -108,7 +113,7 @@ impl Payload {
             claims.extend(certificate.claims(pool).filter(|_| certificate.is_current(committee.round()))?);
         }
         let folds = certificates.iter().map(|certificate| certificate.result).collect();
-        all_signed(&claims).then(|| Self::unchecked(pool.federation().id, batch, folds))?
+        all_signed(&claims).then(|| Self::weighed(pool.federation().id, batch, weights, folds))?
     }
 
     /// This payload with only the transactions at `places`, or with none if one of those is forged.
@@ -124,8 +129,18 @@ impl Payload {
 
     /// Takes the signatures and the folds on trust, as for a block that is certified already.
     pub fn unchecked(federation: FederationId, batch: Batch, folds: Vec<FoldResult>) -> Option<Self> {
+        let weights = weigh(&batch);
+        Self::weighed(federation, batch, weights, folds)
+    }
+
+    fn weighed(
+        federation: FederationId,
+        batch: Batch,
+        weights: Vec<u32>,
+        folds: Vec<FoldResult>,
+    ) -> Option<Self> {
         let (batch, transactions) = (batch.bytes().clone(), batch.admit(federation)?);
-        Some(Self { batch, prepared: Prepared::of(&transactions), transactions, folds })
+        Some(Self { batch, prepared: Prepared::of(&transactions, weights), transactions, folds })
     }
 }
 

@@ -4,9 +4,9 @@
 use proofs::cores;
 use proofs::transaction::{Admissible, BorrowedPart, CORE_TRANSACTIONS_MIN};
 
+use super::claims;
 use super::contention::Contention;
 use super::fingerprints::{Fingerprint, Marker, marked_name};
-use super::{claims, weight};
 
 /// What follows from a payload's transactions alone, by their places there.
 #[derive(Debug, Default)]
@@ -27,10 +27,11 @@ pub struct Marks<'a> {
 }
 
 impl Prepared {
-    pub fn of(transactions: &[Admissible]) -> Self {
+    /// `weights` has each transaction's [weight](super::weight()).
+    pub fn of(transactions: &[Admissible], weights: Vec<u32>) -> Self {
         let mark = |some: &[Admissible]| {
             let mut marker = Marker::default();
-            let weigh_and_count = |transaction: &Admissible| {
+            let mark_and_count = |transaction: &Admissible| {
                 let names = transaction.parts().take(2).flat_map(BorrowedPart::names);
                 let mut count = 0;
                 names.for_each(|name| {
@@ -41,18 +42,18 @@ impl Prepared {
                     marker.push_page(resource, page);
                     count += 1;
                 }
-                (weight(transaction) as u32, count)
+                count
             };
-            let sizes: Vec<(u32, u32)> = some.iter().map(weigh_and_count).collect();
-            (sizes, Vec::from_iter(marker.finish()))
+            let counts: Vec<u32> = some.iter().map(mark_and_count).collect();
+            (counts, Vec::from_iter(marker.finish()))
         };
         let (contention, marked) = cores::join(
             transactions.len() >= 2 * CORE_TRANSACTIONS_MIN,
             || Contention::among(transactions),
             || cores::split(transactions.len(), CORE_TRANSACTIONS_MIN, |some| mark(&transactions[some])),
         );
-        let (sizes, marks) = marked.into_iter().unzip();
-        let (weights, mut ends): (_, Vec<u32>) = cores::flatten(sizes).into_iter().unzip();
+        let (counts, marks) = marked.into_iter().unzip();
+        let mut ends = cores::flatten(counts);
         (1..ends.len()).for_each(|place| ends[place] += ends[place - 1]);
         Self { weights, contention, marks: cores::flatten(marks), ends }
     }
