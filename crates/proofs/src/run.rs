@@ -82,15 +82,16 @@ struct Inner {
     summary: RunSummary,
     /// In the order of their paths.
     rows: Arc<Encoded>,
-    /// Two thirds of a run's memory, which can be worked out again.
-    index: OnceLock<(Filter, Sorted)>,
+    /// Two thirds of a run's memory, which can be worked out again. It is boxed, since a seat keeps tens of thousands
+    /// of runs that never get one.
+    index: OnceLock<Box<(Filter, Sorted)>>,
     /// All that a fold needs of a run that no one has read, and far less hashing than its index.
-    paths: OnceLock<Encoded>,
+    paths: OnceLock<Box<Encoded>>,
 }
 
 impl Inner {
     fn new(summary: RunSummary, rows: Arc<Encoded>, index: Option<(Filter, Sorted)>) -> Arc<Self> {
-        let index = index.map_or_else(OnceLock::new, OnceLock::from);
+        let index = index.map(Box::new).map_or_else(OnceLock::new, OnceLock::from);
         Arc::new(Self { summary, rows, index, paths: OnceLock::new() })
     }
 }
@@ -271,7 +272,7 @@ impl Run {
     fn index(&self) -> &(Filter, Sorted) {
         self.inner.index.get_or_init(|| {
             let paths = self.inner.rows.paths();
-            self.inner.rows.index((0..paths.len()).map(|index| paths.encoding(index)))
+            Box::new(self.inner.rows.index((0..paths.len()).map(|index| paths.encoding(index))))
         })
     }
 
@@ -338,7 +339,7 @@ impl Run {
         let Inner { rows, index, paths, .. } = &*self.inner;
         let path = move |row| match index.get() {
             Some((_, trie)) => trie.leaf(row).0,
-            None => paths.get_or_init(|| rows.paths()).encoding(row),
+            None => paths.get_or_init(|| Box::new(rows.paths())).encoding(row),
         };
         (0..rows.len()).map(move |row| (path(row), rows.get(row)))
     }
