@@ -27,6 +27,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |
 | [range-reads](decisions/range-reads.md), [views-by-replay](decisions/views-by-replay.md) | A page of claims in one round trip, and lists, feeds and receipts that replay it |
+| [plain-keys](decisions/plain-keys.md) | Ranges, versions that do not expire, and adds that share a transaction |
 | [storage](decisions/storage.md) | A keeper's rows on disk |
 | [durability](decisions/durability.md) | The journal and the shelf |
 | [links](decisions/links.md) | TLS over TCP, with lanes |
@@ -89,6 +90,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
+| [windows-and-packages](decisions/windows-and-packages.md) | What Windows needed beyond compiling, what Wine can show, and what the packages cost CI |
 
 ## Bugs
 
@@ -316,6 +318,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The old reproductions, tried again after an upgrade](testing/audit-after-an-upgrade.md)
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)
 - [The documents said what was no longer so](testing/documents.md)
+- [A model's reading of the documents against the code](testing/reading-the-documents.md)
 - [The checks of earlier commits](testing/earlier-checks.md)
 - [The outside check before the release, and 882db9df's guides](testing/outside-check-before-the-release.md)
 - [Fault tests that had been eased](testing/eased-tests.md)
