@@ -338,7 +338,7 @@ impl Run {
     pub(crate) fn writes(&self) -> impl Iterator<Item = (&[u8], BorrowedRow<'_>)> {
         let Inner { rows, index, paths, .. } = &*self.inner;
         let path = move |row| match index.get() {
-            Some((_, trie)) => trie.leaf(row).0,
+            Some(index) => index.1.leaf(row).0,
             None => paths.get_or_init(|| Box::new(rows.paths())).encoding(row),
         };
         (0..rows.len()).map(move |row| (path(row), rows.get(row)))
