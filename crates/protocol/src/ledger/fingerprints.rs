@@ -205,7 +205,7 @@ impl Fingerprints {
     }
 }
 
-type Encoded = List<Fingerprint, BLOCK_FINGERPRINTS_MAX>;
+type Encoded = List<[u8; 12], BLOCK_FINGERPRINTS_MAX>;
 type Footprints = List<Footprint, BLOCK_FINGERPRINTS_MAX>;
 
 /// Footprints, of which only the first in each page names that page.
@@ -249,7 +249,7 @@ impl BorshSerialize for Fingerprints {
             HAS_FOOTPRINTS.serialize(writer)?;
             pack(&self.footprints, writer)?;
         }
-        Encoded::serialize_items(self.sorted.iter(), writer)
+        Encoded::serialize_items(self.sorted.iter().map(|mark| mark.to_bytes()), writer)
     }
 }
 
@@ -266,7 +266,7 @@ impl BorshDeserialize for Fingerprints {
             }
             count => (Vec::new(), Encoded::deserialize_reader(&mut count.chain(reader))?),
         };
-        Ok(Self::new(fingerprints.into_vec()).with(footprints))
+        Ok(Self::new(fingerprints.into_iter().map(Fingerprint::from_bytes).collect()).with(footprints))
     }
 }
 
