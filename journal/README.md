@@ -87,6 +87,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [governance](decisions/governance.md) | Resolutions among 3,000 firms, leaving, one invitation for many laptops, and standby voters |
 | [a-members-cost-for-each-appointment](measurements/a-members-cost-for-each-appointment.md), [relay-groups](decisions/relay-groups.md) | Deciding on several cores, smaller deltas, and relays for each group of seats |
 | [deciding-ahead](decisions/deciding-ahead.md), [a-member-at-large-blocks](measurements/a-member-at-large-blocks.md) | Deciding a block before its proposal, a cheaper index of pages, and why fewer spare shreds lost |
+| [new-members-and-memory](measurements/new-members-and-memory.md) | Indexing a snapshot in one pass, a seat with cold caches, and what a member holds |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
