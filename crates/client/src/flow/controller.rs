@@ -23,7 +23,7 @@ const REST: Duration = Duration::from_millis(250);
 const RETURN_SHARE: f64 = 0.25;
 const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
-pub const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
 /// No caller waits longer than an overload of this age has lasted. An overload twice as old may ask for four times as long.
 const BURST: Duration = Duration::from_secs(2);
 /// An overload is over once nothing has been refused for this long.

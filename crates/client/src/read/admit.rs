@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::client::Core;
 use crate::flow::admission::{Admission, Permit, Servers};
-use crate::flow::controller::{Limit, RETRY_AFTER_MAX, RETRY_AFTER_MIN};
+use crate::flow::controller::{Limit, RETRY_AFTER_MIN};
 use crate::flow::grant::combine;
 use crate::rpc::allowances::{Allowances, ReadKind, ReadPermit};
 use crate::rpc::meter::note_refusal;
@@ -24,6 +24,7 @@ const READS_MAX: usize = 4096;
 const SHARD_READS_MIN: usize = 16;
 /// A shorter lag is not worth a message.
 const LAG_REPORTED_MIN: Duration = Duration::from_millis(100);
+const STALL_RETRY_AFTER_MAX: Duration = Duration::from_secs(20);
 
 /// The keepers of a shard or, with none, the client's proxies.
 struct Group<'a>(&'a Core, Option<Shard>);
@@ -96,11 +97,10 @@ impl Servers for Group<'_> {
         }
     }
 
-    /// A stall's callers wait nearly as long as it has lasted, so they come back little faster than they first came.
+    /// A stall may well last as long again. Its callers come back spread over that time.
     fn retry_after(&self) -> Option<Duration> {
         self.stall_limit()?;
-        let lasted = self.0.stalled_for().min(RETRY_AFTER_MAX);
-        Some((lasted - self.0.up_to(lasted / 4)).max(RETRY_AFTER_MIN))
+        Some(RETRY_AFTER_MIN + self.0.up_to(self.0.stalled_for().min(STALL_RETRY_AFTER_MAX)))
     }
 }
 

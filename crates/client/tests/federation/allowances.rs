@@ -239,10 +239,4 @@ async fn in_a_long_stall_new_bookings_are_refused_at_once() {
     }
     sleep(15 * SECOND).await;
     assert_eq!(count_refusals(&broker, "during").await, 100);
-
-    // Callers that came back much sooner would together be an overload.
-    for _ in 0..20 {
-        let (_, wait) = with_retry_after(broker.request().book(&booking(&["dock/a/3"], "L1"))).await;
-        assert!(wait.is_some_and(|wait| (10 * SECOND..=15 * SECOND).contains(&wait)), "{wait:?}");
-    }
 }
