@@ -19,7 +19,7 @@ const OPERATIONS_MAX: usize = 1 << 16;
 /// Half of a window is used again only this long after an operation has ended, and a tenth after nine times as long. A rest
 /// that grew with the operation's own time would make thousands of clients swing together.
 const REST: Duration = Duration::from_millis(250);
-/// Refused callers are asked back at this part of the rate at which operations end, so that they bring no second overload.
+/// Refused callers are asked back at this part of the best recent rate at which operations ended, so that they bring no second overload.
 const RETURN_SHARE: f64 = 0.25;
 const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
@@ -29,6 +29,9 @@ const BURST: Duration = Duration::from_secs(2);
 /// An overload is over once nothing has been refused for this long.
 const OVER_AFTER: Duration = Duration::from_secs(10);
 const RATE_SPAN: Duration = Duration::from_secs(4);
+/// How long the best rate is remembered. The present rate is lowest just when callers are refused, and says little of the room
+/// that they will find.
+const BEST_RATE_SPAN: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Limit {
@@ -60,6 +63,8 @@ pub struct Controller<L, T> {
     now: Instant,
     ended_at: Option<Instant>,
     ended: Fading,
+    /// The most operations that have lately ended in a second.
+    best_rate: Fading,
     refused_at: Option<Instant>,
     /// The first refusal of the present overload.
     overloaded_since: Instant,
@@ -87,6 +92,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             now,
             ended_at: None,
             ended: Fading::default(),
+            best_rate: Fading::default(),
             refused_at: None,
             overloaded_since: now,
             returns_until: now,
@@ -165,7 +171,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         }
         self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
-        let rate = (self.ended.at(now, RATE_SPAN) / RATE_SPAN.as_secs_f64()).max(self.limit.window / 2.0);
+        let rate = self.best_rate.at(now, BEST_RATE_SPAN).max(self.limit.window / 2.0);
         let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
         let lasted = (now - self.overloaded_since).min(RETRY_AFTER_MAX);
         let retry_after = (self.returns_until - now)
@@ -190,6 +196,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.running -= usize::from(has_run);
         self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
         self.ended.add(self.now, RATE_SPAN, has_run.into());
+        let rate = self.ended.at(self.now, RATE_SPAN) / RATE_SPAN.as_secs_f64();
+        self.best_rate.raise_to(self.now, BEST_RATE_SPAN, rate);
         let operations = &mut self.lanes.get_mut(&lane).expect("the operation has arrived").operations;
         *operations -= 1;
         if *operations == 0 {
@@ -255,6 +263,25 @@ mod tests {
             controller.forget_returns();
         }
         assert!((0..10).all(|_| controller.refuse(0) == RETRY_AFTER_MIN));
+    }
+
+    /// One operation ends in each second. Then one takes 12 s, and four callers are refused meanwhile.
+    #[test]
+    fn a_quiet_clients_few_refused_callers_are_asked_back_by_its_usual_rate() {
+        let start = Instant::now();
+        let (mut controller, mut waits) = (limited_to(0.3, start), Vec::new());
+        for second in 0..32 {
+            controller.advance(start + Duration::from_secs(second));
+            if second <= 20 {
+                assert!(controller.arrive(0));
+            }
+            match second {
+                ..20 => controller.leave(0, true),
+                21 | 29.. => waits.push(controller.refuse(0).as_secs()),
+                _ => {}
+            }
+        }
+        assert_eq!(waits, [1, 1, 3, 6]);
     }
 
     /// For a minute, 20 operations end in each second and 40 are refused.

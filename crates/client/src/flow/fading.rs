@@ -16,4 +16,8 @@ impl Fading {
     pub fn add(&mut self, now: Instant, span: Duration, term: f64) {
         self.0 = Some((self.at(now, span) + term, now));
     }
+
+    pub fn raise_to(&mut self, now: Instant, span: Duration, least: f64) {
+        self.0 = Some((self.at(now, span).max(least), now));
+    }
 }
