@@ -63,7 +63,7 @@ pub struct Args {
     /// When the trace starts, so that all parts start together [default: once connected]
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<f64>,
-    /// How many clients the brokers share. Each has its own thread, links and certified height [default: one
+    /// How many clients the brokers share. Each has its own links and certified height [default: one
     /// for every 3,000 operations a second, and at least 2]. For freight, how many threads call the gateways
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
@@ -115,11 +115,14 @@ pub fn run(args: &Args) -> Result<Report> {
 
 fn run_keys(args: &Args, mut plan: Plan, mut history: File) -> Result<Tally> {
     let needed = plan.survey.ops_a_second().div_ceil(OPS_A_SECOND_A_CLIENT) as usize;
-    let count = needed.min(thread::available_parallelism()?.get()).max(2);
-    let count = args.clients.map_or(count, |clients| clients as usize);
+    let cores = thread::available_parallelism()?.get().max(2);
+    let count = args.clients.map_or(needed.clamp(2, cores), |clients| clients as usize);
     let runtime = |_| Builder::new_multi_thread().worker_threads(1).enable_all().build();
-    let runtimes = (0..count).map(runtime).collect::<Result<Vec<_>, _>>()?;
+    // Busy cores are shared by thread. Among many more threads than cores, the busiest client would fall behind the trace.
+    let runtimes = (0..count.min(cores)).map(runtime).collect::<Result<Vec<_>, _>>()?;
     let places = plan.survey.share_out(count);
+    let threads = plan.survey.assign_threads(&places, count, runtimes.len());
+    let runtimes = Vec::from_iter(threads.into_iter().map(|thread| &runtimes[thread]));
     let desks = connect(args, &places, &runtimes)?;
 
     let clock = Clock::starting_at(args.start_at)?;
@@ -167,7 +170,7 @@ pub fn contacts(dir: &std::path::Path) -> Result<Vec<proofs::Contact>> {
 fn connect(
     args: &Args,
     places: &BTreeMap<u32, usize>,
-    runtimes: &[Runtime],
+    runtimes: &[&Runtime],
 ) -> Result<Vec<HashMap<u32, Arc<Desk>>>> {
     let read = |name| read_in(&args.dir, name);
     let genesis = Arc::new(Genesis::from_file(&read("genesis")?)?);
@@ -183,7 +186,7 @@ fn connect(
         })
     };
     let mut clients = Vec::new();
-    for connecting in Vec::from_iter(runtimes.iter().map(connect)) {
+    for connecting in Vec::from_iter(runtimes.iter().copied().map(connect)) {
         let connected = runtimes[0].block_on(connecting)?;
         clients.push(connected.context("nothing was sent, since the federation did not answer")?);
     }

@@ -42,15 +42,32 @@ impl Survey {
 
     /// Which of `count` clients each broker uses, so that they are about as busy as each other.
     pub fn share_out(&self, count: usize) -> BTreeMap<u32, usize> {
-        let (mut brokers, mut loads) = (Vec::from_iter(&self.brokers), vec![0; count]);
-        brokers.sort_by_key(|(_, ops)| Reverse(**ops));
-        let place = |(broker, ops): (&u32, &u64)| {
-            let place = (0..count).min_by_key(|place| loads[*place]).unwrap_or(0);
-            loads[place] += ops;
-            (*broker, place)
-        };
-        brokers.into_iter().map(place).collect()
+        balance(&self.brokers, count)
     }
+
+    /// Which of `threads` each of `clients` runs on, given its brokers' `places`.
+    pub fn assign_threads(
+        &self,
+        places: &BTreeMap<u32, usize>,
+        clients: usize,
+        threads: usize,
+    ) -> Vec<usize> {
+        let mut loads = BTreeMap::from_iter((0..clients).map(|client| (client, 1)));
+        places.iter().for_each(|(broker, client)| *loads.entry(*client).or_default() += self.brokers[broker]);
+        balance(&loads, threads).into_values().collect()
+    }
+}
+
+/// Puts each item, heaviest first, in the lightest of `count` places.
+fn balance<K: Ord + Copy>(weights: &BTreeMap<K, u64>, count: usize) -> BTreeMap<K, usize> {
+    let (mut items, mut loads) = (Vec::from_iter(weights), vec![0; count]);
+    items.sort_by_key(|(_, weight)| Reverse(**weight));
+    let place = |(item, weight): (&K, &u64)| {
+        let place = (0..count).min_by_key(|place| loads[*place]).unwrap_or(0);
+        loads[place] += weight;
+        (*item, place)
+    };
+    items.into_iter().map(place).collect()
 }
 
 impl Plan {
