@@ -27,6 +27,7 @@ mod memory;
 mod metrics;
 mod once;
 mod parameters;
+pub mod range;
 mod reads;
 mod refusal;
 mod rules;
@@ -54,7 +55,8 @@ use client::Client;
 use futures::future::BoxFuture;
 use peer::Peer;
 use proofs::{BrokerId, Height, Key, SecretKey};
-use tokio::net::{TcpListener, UnixListener};
+use system::net::LocalListener;
+use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -157,7 +159,7 @@ impl Gateway {
     pub fn serve(
         self,
         loopback: TcpListener,
-        socket: Option<UnixListener>,
+        socket: Option<LocalListener>,
         office: Option<(TcpListener, Certificate)>,
     ) -> BoxFuture<'static, ()> {
         Box::pin(self.run(loopback, socket, office))
@@ -166,7 +168,7 @@ impl Gateway {
     async fn run(
         self,
         loopback: TcpListener,
-        socket: Option<UnixListener>,
+        socket: Option<LocalListener>,
         office: Option<(TcpListener, Certificate)>,
     ) {
         let gateway = Arc::new(self);
@@ -245,6 +247,7 @@ impl Gateway {
             value: row.and_then(|row| row.value.as_ref()).map(Into::into),
             writer: row.map(|row| self.broker_name(row.writer.broker)),
             written_at: row.map(|row| row.position.height.0),
+            version: self.client.get().map(|client| client.version(key, row).to_string()).unwrap_or_default(),
         }
     }
 }
@@ -270,6 +273,7 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(webhooks::resume_webhook))
         .routes(routes!(calendar::calendar))
         .routes(routes!(writes::transact))
+        .routes(routes!(writes::add))
         .routes(routes!(writes::book))
         .routes(routes!(writes::move_booking))
         .routes(routes!(writes::release))

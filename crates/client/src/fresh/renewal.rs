@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::CertifiedHeader;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Core;
@@ -15,11 +14,6 @@ use crate::{Client, Fate, Lease};
 
 /// Timers stop while a machine sleeps, so the clocks are polled.
 const RENEWAL_POLL: Duration = Duration::from_secs(5);
-
-#[cfg(target_os = "linux")]
-const RUNS_IN_SLEEP: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const RUNS_IN_SLEEP: ClockId = ClockId::Monotonic;
 
 impl Client {
     /// Whether the client has a lease. It renews one in the background for an hour from this call.
@@ -47,7 +41,7 @@ impl Core {
     pub(crate) fn clocks(&self) -> Clocks {
         let since_boot = match self.recency.simulated_boot {
             Some(boot) => boot.elapsed(),
-            None => clock_gettime(RUNS_IN_SLEEP).try_into().expect("the machine booted in the past"),
+            None => system::since_boot(),
         };
         Clocks { wall: self.transport.time(), since_boot }
     }
