@@ -70,10 +70,48 @@ A new client starts with a window of 256, and each receipt adds two. We chose 25
 Each driver asked for up to 256 lists at once, and dropped all at the first that took 60 s. It now starts with eight, adds one for each answer within 2 s, and takes one away for any slower answer or refusal.
 It gives up on an overloaded gateway only when no list at all has been answered for ten minutes.
 
+## When to come back
+
+Among 20,000 peers, 16,000 a second against a capacity of about 12,000 lost 4.6% of requests, whose callers were asked back after their 60 s of patience.
+Refused callers were spaced by the rate at which the gateway's operations had ended in the last 4 s. A quiet gateway refuses just when none has ended lately, so it spaced them up to 20 s apart.
+
+A throwaway queueing model showed that loss only when gates limited some gateways hard and others not at all. We did not confirm that real gates do. With even limits it lost 0.3%.
+Each cell below has the requests lost at 1.35 times capacity for 25 s, and then the new requests refused from 5 s after a minute at three times capacity.
+
+| callers are spaced by | capacity of 0.66 a second for each gateway | of 0.2 |
+| --- | --- | --- |
+| the last 4 s | 8.3%, 0 | 1.9%, 1.4% |
+| the last 4 or 30 s, whichever is more | 7.5%, 0 | 1.9%, 1.3% |
+| the last 4 s, and at most 5 s apart | 3.1%, 0 | 0, 44% |
+| **the best 4 s, fading over two minutes** | 2.1%, 0 | 0.5%, 6.4% |
+
+The best recent rate needs no constant that fits only one size of federation. It overestimates a very quiet gateway's rate, which is the cost in the last cell.
+
+## A stall's callers
+
+The p99 of 37 s that followed one stall did not come again. These are stalls of 30 s among 100 peers, and every history passed `check`.
+
+| callers wait | load a second | p99 before, and from 5 s after, in ms | returns against the load, about 5 s after | clients' messages in the stall, against before | the stall's requests unserved |
+| --- | --- | --- | --- | --- | --- |
+| **up to 20 s** | 200, on many cores | 534, 763 | 1.6 | 0.35 | 0 |
+| | 350, on six | 493, 690 | 1.6 | 0.27 | 0 |
+| three quarters to all of the stall's length (b79ab84a) | 550, on six that carried about 950 | 702, 59,234 | 1.6 | 0.20 | 4.8% |
+
+By arithmetic the longer wait brings callers back at little over the usual load. But all who came in the first 6 s are refused together, and stay together. Returns were no slower, and some callers ran out of patience, so it was reverted.
+
+## The surge that outlasted its end was the driver's
+
+`refused_after_overload.py` gives `bench` a hundred clients on six cores. Each had a thread, and busy cores are shared by thread. The busiest client, with 6,500 operations a second, began its first second's operations 17 s late.
+So the surge was still being offered 7 s after its end in the trace. Clients now share as many threads as there are cores, balanced by load. The case and its trace are unchanged.
+
+| | the last second with a refusal, where the surge ends at 15 | the busiest client's median lateness in the first second |
+| --- | --- | --- |
+| a thread for each client, one run | 22 | 17 s |
+| a thread for each core, three runs | 17, 17, 17 | 1.1 s, in the run that was traced |
+
 ## What is left
 
-- **`refused_after_overload.py` still fails.** Refusals ended 17 s after the surge, and on c641dc02 not within the 25 s that it lasts. Both had under four of the six cores that the case asks for.
-  The slowest requests of every second end at one moment, so we suspect that the driver's own clients run late.
+- **A mild overload among thousands of gateways** has not been run with the best recent rate. The model still loses 2% where gates limit unevenly.
 - **A stall still opens links.** In `stall:70`, gateways' handshakes were 2.3 times those before. Of 91 gateways' first messages on a new link, 163 were clients' questions for the tip, and 97 their peers' for the next header.
-- **A stall's callers return within 20 s**, at up to three times the usual load. The p99 from 5 s afterwards was 37 s, as it was 38 s for c641dc02 at `stall:150`. The stall's length then counted as an overload's, which it no longer does. That was not run again.
+- **A stall's callers return within 20 s**, at up to three times the usual load. That is an overload if the usual load is over a third of capacity.
 - **Most new links are the archive's.** In the overload above, 3,870 of about 4,450 were opened by a question about the archive, and about 300 by clients. That may explain the handshakes among 20,000 peers too.

@@ -55,6 +55,18 @@ So the next block is due 50 ms later, while the gateways are still reading, and 
 
 It was reverted. Whatever takes two trips on a quiet log would wait 150 ms longer, and that includes the booking of a gateway with no lease. A log that has other traffic gains nothing.
 
+## Beside other bookings, two blocks are enough
+
+These are release builds on four peers and six busy cores. Both kinds of race behave alike, and every history passed `check`.
+
+| the log | races | with winners in 1, 2 and 3 blocks | last answer |
+| --- | --- | --- | --- |
+| idle | 6 | 0, 3, 3 | 0.6 to 1.0 s |
+| with 30 other appointments a second | 16 | 7, 9, 0 | 0.5 to 0.7 s |
+
+An idle log's race puts 760 transactions in the log: one for each winner, and two for each loser, whose second stores "taken" under its request key. So no winner needs a second attempt, more wishes or a shorter pause.
+A race is uneven when a block closes while the gateways are still preparing its requests. A gateway that held its first transactions back for the others would only lose places to rivals, so the client was left as it is.
+
 ## What is left
 
 - With leases, 31 of 40 races meet the aim of two blocks, and 31 are within 1.5 to 1. The script reports its worst race, which is usually its first.
