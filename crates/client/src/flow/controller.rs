@@ -276,7 +276,7 @@ mod tests {
                 assert!(controller.arrive(0));
             }
             match second {
-                ..20 => controller.leave(0, true),
+                ..=19 => controller.leave(0, true),
                 21 | 29.. => waits.push(controller.refuse(0).as_secs()),
                 _ => {}
             }
