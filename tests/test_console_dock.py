@@ -234,6 +234,7 @@ def test_a_sheet_and_a_series_book_only_what_is_missing(federation, desk, facili
     page.get_by_label("Encoding").select_option("windows-1252")
     expect(totals).to_have_text(["1 Invalid", "1 Taken", "1 Free"])
     assert not ours(federation, "b0", facility)
+    expect(page.locator(".batch td b")).to_have_text(["S-3", "Café", MARKUP])
     look_over(page, "sheet")
     keys = lose_an_answer(page, "**/v1/appointment-batches")
     button(page, "Book 1 appointment").click()
@@ -256,6 +257,13 @@ def test_a_sheet_and_a_series_book_only_what_is_missing(federation, desk, facili
     look_over(page, "series")
     button(page, "Check again").click()
     expect(totals).to_have_text(["3 Already booked"])
+
+
+def test_a_form_counts_the_free_doors_that_it_does_not_name(federation, desk, facility):
+    federation.add_facility("b3", facility, doors=["1-40"])
+    page = desk("b0")
+    button(page, "Find a door").click()
+    expect(page.locator("#panel")).to_contain_text("Free at 06:00: door 1 or 2 or 3 or 4, and 36 more.")
 
 
 def test_forty_doors_fit_on_one_screen_and_a_small_phone_is_led_to_its_door(federation, desk, facility):

@@ -178,6 +178,7 @@ class BatchRow:
 
     row: int
     week: int
+    load: str
     result: Literal["booked", "already", "free", "taken", "denied", "invalid", "failed", "unknown"]
     message: str
     appointment: Appointment | None

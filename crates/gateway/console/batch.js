@@ -28,8 +28,8 @@ function results(rows, unit) {
   const groups = Object.keys(RESULTS).map((result) => rows.filter((row) => row.result === result).sort((one, other) => one[unit] - other[unit]));
   const tag = (result, lead) => h(`span.tag.${RESULTS[result][1]}`, lead, RESULTS[result][0]);
   // The message of an invalid row may show how to write a time.
-  const what = ({ result, message, appointment }) =>
-    message ? withoutLead(result === "invalid" ? message : withPlainTimes(message)) : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
+  const what = ({ result, load, message, appointment }) =>
+    message ? [h("b", load), ` ${withoutLead(result === "invalid" ? message : withPlainTimes(message))}`] : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
   return [
     h("div.row.totals", groups.map((group) => group.length > 0 && tag(group[0].result, `${number(group.length)} `))),
     table([unit === "row" ? "Row" : "Week", "Result", ""], groups.flat().map((row) => [row[unit], tag(row.result), what(row)])),

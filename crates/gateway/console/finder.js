@@ -75,8 +75,9 @@ export function doorFinder(wish) {
     choose = (start) => {
       wanted = start;
       const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);
+      const more = doors && byStart.get(start).length - doors.length;
       const lacking = start && dayOf(start) === day.value ? `${clock(start)} is not free for that long. Choose another time or door.` : "";
-      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : isClosed ? `${plan.name} is closed on this day.` : "Nothing is free for that long on this day.";
+      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}${more ? `, and ${more} more` : ""}.` : byStart.size ? lacking : isClosed ? `${plan.name} is closed on this day.` : "Nothing is free for that long on this day.";
     };
     choose(wanted);
   }

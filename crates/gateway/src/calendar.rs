@@ -34,12 +34,18 @@ TZOFFSETTO:+0000
 END:STANDARD
 END:VTIMEZONE";
 
-/// What a calendar program is given to subscribe to.
+/// The token alone, so that a mistake in another parameter is not taken for a bad token.
 #[derive(Deserialize, IntoParams)]
-pub struct Subscriber {
+#[into_params(parameter_in = Query)]
+pub struct UrlToken {
     /// In place of the `Authorization` header. A URL ends up in logs, so use a token of scope `calendar`. One of scope
     /// `read` is taken too.
     pub token: Option<String>,
+}
+
+/// What a calendar program is given to subscribe to.
+#[derive(Deserialize, IntoParams)]
+pub struct Subscriber {
     /// Only this facility's appointments.
     facility: Option<String>,
     /// Every broker's appointments at `facility`, which this broker must own.
@@ -50,7 +56,7 @@ pub struct Subscriber {
 
 /// This broker's appointments, from a week ago to 60 days ahead. One that is cancelled leaves the feed, and one that
 /// is evicted stays, with a warning.
-#[utoipa::path(get, path = "/v1/calendar.ics", params(Subscriber, Since), responses((status = 200, description = "The feed", content_type = "text/calendar", body = String)))]
+#[utoipa::path(get, path = "/v1/calendar.ics", params(UrlToken, Subscriber, Since), responses((status = 200, description = "The feed", content_type = "text/calendar", body = String)))]
 pub async fn calendar(
     State(gateway): Shared,
     Query(since): Query<Since>,

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 
 use super::body::{BODIES_BYTES_MAX, Room};
-use super::calendar::{self, Subscriber};
+use super::calendar::{self, UrlToken};
 use super::door::Caller;
 use super::grant::{Scope, bearer};
 use super::memory::{PIECE_BYTES, paid_until_sent, paid_while_made};
@@ -36,7 +36,7 @@ pub async fn admit(
 
     let find = |secret: &str| gateway.tokens.find(secret, caller.is_loopback);
     let subscriber = || {
-        let Query(Subscriber { token, .. }) = Query::try_from_uri(uri).ok()?;
+        let Query(UrlToken { token }) = Query::try_from_uri(uri).ok()?;
         find(&token?).filter(|grant| matches!(grant.token.scope, Scope::Calendar | Scope::Read))
     };
     let (secret, sessions) = (bearer(headers), &gateway.tokens.sessions);

@@ -19,10 +19,11 @@ use crate::ops::batch_row::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_ov
 use crate::ops::booking::{Booking, Order, Source};
 use crate::ops::doors::Placing;
 use crate::ops::limited::Limited;
+use crate::ops::load::LOAD_BYTES_MAX;
 use crate::ops::sheet::{SheetRow, read_sheet};
 use crate::ops::site::no_facility;
 use crate::ops::write::{Ask, Written, key_of_part};
-use crate::typed::TypedTime;
+use crate::typed::{TypedTime, on_day_of};
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
 const BOOKINGS_MAX: usize = 10_000;
@@ -69,6 +70,8 @@ pub struct BatchRow {
     pub row: usize,
     /// From 1.
     pub week: u32,
+    /// The load that the row names, whatever its result.
+    pub load: String,
     pub result: RowResult,
     /// Why it was not booked. Empty if it was.
     pub message: String,
@@ -93,8 +96,28 @@ pub enum RowResult {
     Unknown,
 }
 
+impl std::fmt::Display for RowResult {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl BatchRequest {
+    fn rows(&self) -> Result<Vec<SheetRow>, Error> {
+        require!(self.csv.is_some() == self.appointments.is_empty(), "give either appointments or csv");
+        let listed = (1..).zip(&self.appointments).map(|(number, it)| SheetRow {
+            number,
+            load: it.load.clone(),
+            request: Ok(it.clone()),
+        });
+        self.csv.as_deref().map_or_else(|| Ok(listed.collect()), read_sheet)
+    }
+}
+
 impl BatchRow {
-    fn new((row, week): (usize, u32), outcome: Outcome) -> Self {
+    fn new((row, week): (&SheetRow, u32), outcome: Outcome) -> Self {
+        // Every week of a series repeats the load, so one that is too long to book is cut.
+        let (row, load) = (row.number, row.load.chars().take(LOAD_BYTES_MAX).collect());
         let message = outcome.as_ref().err().map(Error::to_string).unwrap_or_default();
         let result = match &outcome {
             Ok(Saved { value: now, .. }) if !now.state.holds_door() => {
@@ -102,6 +125,7 @@ impl BatchRow {
                 return Self {
                     row,
                     week,
+                    load,
                     result: RowResult::Failed,
                     message,
                     appointment: Some(now.clone()),
@@ -116,7 +140,7 @@ impl BatchRow {
             Err(Error::Client(why)) if why.ending() == Ending::Failed => RowResult::Failed,
             Err(_) => RowResult::Invalid,
         };
-        Self { row, week, result, message, appointment: outcome.ok().map(|it| it.value) }
+        Self { row, week, load, result, message, appointment: outcome.ok().map(|it| it.value) }
     }
 }
 
@@ -143,14 +167,15 @@ impl Freight {
                 && batch.offset <= BOOKINGS_MAX,
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
-        let (mut orders, limited) = Box::pin(self.orders(batch, request_key)).await?;
+        let sheet = batch.rows()?;
+        let (mut orders, limited) = Box::pin(self.orders(batch, &sheet, request_key)).await?;
         // A row that any door will do for must not take the one door that another names.
         orders.sort_by_key(|(_, order)| order.as_ref().ok().map(|it| it.wanted.freedom()));
         let (total, mut rows, mut valid) = (orders.len(), Vec::new(), Vec::new());
-        for (numbers, order) in orders.into_iter().skip(batch.offset).take(batch.limit.unwrap_or(total)) {
+        for (origin, order) in orders.into_iter().skip(batch.offset).take(batch.limit.unwrap_or(total)) {
             match order {
-                Ok(order) => valid.push((numbers, order)),
-                Err(why) => rows.push(BatchRow::new(numbers, Err(why))),
+                Ok(order) => valid.push((origin, order)),
+                Err(why) => rows.push(BatchRow::new(origin, Err(why))),
             }
         }
         let (recent, mut planned, mut left) = (&self.at_tip(), Vec::new(), &valid[..]);
@@ -176,12 +201,12 @@ impl Freight {
                 bookings.push(outwait_overload(&gives_up_at, row).boxed());
             }
             let outcomes: Vec<_> = stream::iter(bookings).buffered(AT_ONCE).collect().await;
-            for ((numbers, order), mut outcome) in wave.iter().zip(outcomes) {
+            for ((origin, order), mut outcome) in wave.iter().zip(outcomes) {
                 // What is free by itself may be wanted by an earlier row.
                 if batch.dry_run && outcome.as_ref().is_ok_and(|it| !it.is_repeat) {
                     outcome = recent.foresee(order, &mut planned).await;
                 }
-                rows.push(BatchRow::new(*numbers, outcome));
+                rows.push(BatchRow::new(*origin, outcome));
             }
             left = later;
         }
@@ -189,16 +214,13 @@ impl Freight {
         Ok(Batch { total, rows })
     }
 
-    /// Each row in each week, with those two numbers, and the facilities that have a daily limit.
-    async fn orders(
+    /// Each row in each week, and the facilities that have a daily limit.
+    async fn orders<'a>(
         &self,
         batch: &BatchRequest,
+        rows: &'a [SheetRow],
         request_key: Option<&str>,
-    ) -> Result<(Vec<((usize, u32), Result<Order, Error>)>, BTreeSet<Label>), Error> {
-        require!(batch.csv.is_some() == batch.appointments.is_empty(), "give either appointments or csv");
-        let listed =
-            (1..).zip(&batch.appointments).map(|(number, it)| SheetRow { number, request: Ok(it.clone()) });
-        let rows = batch.csv.as_deref().map_or_else(|| Ok(listed.collect()), read_sheet)?;
+    ) -> Result<(Vec<((&'a SheetRow, u32), Result<Order, Error>)>, BTreeSet<Label>), Error> {
         let weeks = batch.weeks.unwrap_or(1);
         require!((1..=WEEKS_MAX).contains(&weeks), "a series has 1 to {WEEKS_MAX} weeks");
         require!(
@@ -225,10 +247,11 @@ impl Freight {
         let zones = read_zones.await.map_err(|trouble: Error| trouble.under_key(request_key))?;
 
         let (mut orders, mut seen) = (Vec::new(), HashMap::new());
-        let mut order = |SheetRow { number, request }: &SheetRow, week| {
+        let mut order = |SheetRow { number, request, .. }: &SheetRow, week| {
             let mut request = request.clone()?;
             let facility = Name::new("facility", &request.facility)?;
             let zone = &zones.get(&facility.label()).ok_or_else(|| no_facility(&facility))?.clone()?;
+            request.latest_start = request.latest_start.map(|end| on_day_of(&request.start, &end));
             for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
                 *time = weeks_later(time, week, zone)?;
             }
@@ -238,8 +261,8 @@ impl Freight {
             require!(first == *number, "row {first} asks for the very same appointment");
             Ok(order)
         };
-        for row in &rows {
-            orders.extend((0..weeks).map(|week| ((row.number, week + 1), order(row, week))));
+        for row in rows {
+            orders.extend((0..weeks).map(|week| ((row, week + 1), order(row, week))));
         }
         Ok((orders, limited))
     }

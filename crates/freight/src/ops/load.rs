@@ -16,7 +16,7 @@ use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
 use crate::{Error, Freight, Keyring, SealingKey};
 
-const LOAD_BYTES_MAX: usize = 200;
+pub(crate) const LOAD_BYTES_MAX: usize = 200;
 const DETAILS_BYTES_MAX: usize = 8 << 10;
 /// JSON parsers give up at about 128 levels, and details lie a few levels down in an answer.
 const DETAILS_DEPTH_MAX: usize = 32;

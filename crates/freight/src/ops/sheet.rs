@@ -13,6 +13,8 @@ const COLUMNS: [&str; 9] =
 pub struct SheetRow {
     /// As a spreadsheet counts them.
     pub number: usize,
+    /// Known even if the row makes no request.
+    pub load: String,
     /// Its times are as they were typed.
     pub request: Result<AppointmentRequest, Error>,
 }
@@ -53,9 +55,10 @@ pub fn read_sheet(text: &str) -> Result<Vec<SheetRow>, Error> {
             load_type,
         })
     };
+    let load = |record: &StringRecord| columns[2].and_then(|at| record.get(at)).unwrap_or_default().into();
     Ok(table
         .rows
         .iter()
-        .map(|(number, record)| SheetRow { number: *number, request: request(record) })
+        .map(|(number, record)| SheetRow { number: *number, load: load(record), request: request(record) })
         .collect())
 }

@@ -123,6 +123,15 @@ impl Minute {
     }
 }
 
+/// `end` on the day of `start`, if `end` is a time of day alone. A `start` with an offset lends no day, since `end` could
+/// then be meant by that offset or by the facility's clocks.
+pub fn on_day_of(start: &str, end: &str) -> String {
+    match (TypedTime::parse(start), Clock::parse(&plain(end))) {
+        (Ok(TypedTime { wall, offset: None, .. }), Some(_)) => format!("{} {end}", wall.date()),
+        _ => end.into(),
+    }
+}
+
 /// Splits off the day at a space or a `t`: the first that follows the year and is followed by a time.
 fn split(text: &str) -> Option<(&str, &str, &str)> {
     let has_year = |day: &str| day.as_bytes().windows(4).any(|four| four.iter().all(u8::is_ascii_digit));

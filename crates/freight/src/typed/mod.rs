@@ -15,7 +15,7 @@ mod table;
 mod tests;
 
 pub use hours::WEEK;
-pub use instant::TypedTime;
+pub use instant::{TypedTime, on_day_of};
 pub use table::{RowTest, Table};
 
 pub use crate::model::day::{is_relative, parse_day, with_date};

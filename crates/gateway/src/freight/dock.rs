@@ -103,7 +103,7 @@ pub async fn evict_broker(
                 (0, 0) => format!("{broker} has nothing left to evict"),
                 (_, 0) => format!("Evicted {evicted} of {broker}'s appointments"),
                 _ => format!(
-                    "Evicted {evicted} of {broker}'s appointments, and it still has {remaining}. Bar it, and evict again"
+                    "Evicted {evicted} of {broker}'s appointments (it still has {remaining}: bar it, and evict again)"
                 ),
             };
             FreightAnswer {

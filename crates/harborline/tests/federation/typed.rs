@@ -194,3 +194,67 @@ fn the_version_and_the_doctor_name_the_time_zone_rules() {
     run(&mut harborline("--version")).says(0, &words);
     assert!(Federation::start("--peers 1").run("doctor --dir p0").out.contains(&words));
 }
+
+#[test]
+fn a_window_may_end_with_a_time_of_day_alone() {
+    let federation = with_facility("--peers 1");
+    let book = |start: &str, flags: &str| {
+        let words = format!("appointment book F --minutes 60 --door 1 --latest-start 10am {flags}");
+        run(federation.command(&words).arg(start))
+    };
+    book("2100-01-04 8am", "--load L1").says(0, "2100-01-04T08:00");
+    book("2100-01-04 8am", "--load L2").says(0, "2100-01-04T09:00");
+    let series = book("2100-01-04 8am", "--load L3 --weeks 2");
+    series.says(0, "2100-01-04T10:00");
+    series.says(0, "2100-01-11T08:00");
+    assert_eq!(book("2100-01-04 8am", "--load L4").code, Some(3));
+    book("tomorrow 8am", "--load L5").says(0, "T08:00");
+    book("2100-01-05T08:00:00Z", "--load L6").says(1, "\"10am\" is not a time");
+}
+
+#[test]
+fn a_row_that_is_not_booked_names_its_load_and_the_results_are_counted() {
+    let federation = with_facility("--peers 1");
+    let rows = ["F,1,60,L1", "F,1,60,L1 again", "G,1,60,L2", "F,1,1h,=L3", "F,1"];
+    let rows = rows.map(|row| format!("2100-01-04 8:00,{row}\n")).concat();
+    let sheet = federation.path("sheet.csv");
+    fs::write(&sheet, format!("start,facility,door,minutes,load\n{rows}")).unwrap();
+    let ran = run(federation.command("appointment import --dry-run").arg(sheet));
+    for words in
+        ["3,1,taken,,,,,L1 again,", "4,1,invalid,,,,,L2,", "5,1,invalid,,,,,'=L3,", "6,1,invalid,,,,,,"]
+    {
+        ran.says(1, words);
+    }
+    ran.says(1, "In all: 1 free, 1 taken, 3 invalid.");
+
+    let csv = format!("facility,start,minutes,load\nF,2100-01-04 8:00,60,{}", "L".repeat(20_000));
+    let answer = federation.peers[0].post("/v1/appointment-batches", json!({"csv": csv, "weeks": 2}));
+    assert!(answer["total"] == 2 && answer.to_string().len() < 5_000, "{answer}");
+}
+
+#[test]
+fn a_mark_on_another_days_appointment_warns_and_is_found_as_it_was_spelled() {
+    let federation = with_facility("--peers 1");
+    let mark = |start: &str| {
+        let booked = federation.peers[0].expect(200, BOOK, wish("F", start));
+        federation.run(&format!("facility mark F {} no-show", booked["appointment"]["id"].as_str().unwrap()))
+    };
+    mark("2100-01-04T08:00:00-11:00").says(0, "Check the date: this appointment is at 2100-01-04T08:00");
+    let soon = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(2);
+    let near = mark(&soon.strftime("%FT%H:00:00Z").to_string());
+    assert_eq!((near.code, &*near.errors), (Some(0), ""));
+    federation.run("facility visits F --state no-show").says(0, "2 in all");
+}
+
+#[test]
+fn a_mistake_in_a_calendars_url_is_not_blamed_on_its_token() {
+    let federation = with_facility("--peers 1");
+    let token = federation.run("token create outlook --scope calendar").out;
+    let ask = |token: &str| {
+        let request = format!("GET /v1/calendar.ics?token={token}&facility=F&visitors=1");
+        federation.peers[0].ask(&request, &[("authorization", "")], "")
+    };
+    let (status, answer) = ask(token.trim());
+    assert!(status == 400 && answer["error"].as_str().unwrap().contains("visitors"), "{status} {answer}");
+    assert_eq!(ask("wrong").0, 401);
+}

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use freight::typed::{on_day_of, with_date};
 use freight::{
     Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, ChangeKind,
     Details, LoadChanges, MoveRequest, State, TripRequest,
@@ -36,7 +37,7 @@ pub enum Command {
         /// One of the facility's types of load, which gives the length and the doors that will do
         #[arg(long)]
         load_type: Option<String>,
-        /// Take the earliest start that is free, up to this day and time
+        /// Take the earliest start that is free, up to this day and time, or this time on the same day
         #[arg(long, value_name = "TIME")]
         latest_start: Option<String>,
         /// Only hold the door. The hold lapses after so long, unless `confirm` makes it permanent
@@ -180,7 +181,8 @@ impl Search {
         let query = [
             ("day", day.clone()),
             ("load", self.load),
-            ("state", self.state),
+            // `facility mark` spells it `no-show`.
+            ("state", self.state.map(|state| state.to_lowercase().replace('-', "_"))),
             ("cancelled", self.cancelled.then(|| "true".into())),
         ];
         let all: Appointments = gateway.get(path, &query)?;
@@ -306,7 +308,10 @@ fn book(gateway: &Remote, request: &AppointmentRequest, how: &HowOnce) -> Result
         })
     };
     match &request.latest_start {
-        Some(typed) => how.at_time(gateway, typed, facility, |latest| until(Some(latest))),
+        Some(typed) => {
+            let typed = on_day_of(&with_date(&request.start, when::today()), typed);
+            how.at_time(gateway, &typed, facility, |latest| until(Some(latest)))
+        }
         None => until(None),
     }
 }

@@ -1,5 +1,6 @@
 //! `harborline appointment import`, and `book` for several weeks.
 
+use std::collections::BTreeMap;
 use std::io::stdout;
 use std::process::ExitCode;
 
@@ -92,14 +93,21 @@ fn print(rows: &[BatchRow], how: &HowOnce) -> Result<()> {
     }
     let mut out = csv::Writer::from_writer(stdout());
     out.write_record(["row", "week", "result", "id", "facility", "door", "start", "load", "message"])?;
-    for BatchRow { row, week, result, message, appointment } in rows.iter().cloned() {
+    for BatchRow { row, week, load: named, result, message, appointment } in rows.iter().cloned() {
         let Appointment { id, facility, door, start, load, .. } = appointment.unwrap_or_default();
         out.serialize((
             row,
             week,
             result,
-            [id, facility, door, start, load.unwrap_or_default(), message].map(|text| text_cell(&text)),
+            [id, facility, door, start, load.unwrap_or(named), message].map(|text| text_cell(&text)),
         ))?;
     }
-    Ok(out.flush()?)
+    out.flush()?;
+    let mut counts = BTreeMap::<_, usize>::new();
+    rows.iter().for_each(|row| *counts.entry(row.result).or_default() += 1);
+    let counts = Vec::from_iter(counts.iter().map(|(result, count)| format!("{count} {result}")));
+    if rows.len() > 1 {
+        warn!("In all: {}.", counts.join(", "));
+    }
+    Ok(())
 }

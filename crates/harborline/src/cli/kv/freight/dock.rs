@@ -2,11 +2,16 @@
 
 use std::process::ExitCode;
 
-use freight::{Barred, EvictionRequest, Report, Ruling, State};
+use anyhow::Result;
+use freight::{Appointment, Barred, EvictionRequest, Report, Ruling, State};
+use jiff::Timestamp;
 
 use super::appointment::{Search, watch};
 use super::{target, when};
 use crate::cli::kv::{How, HowFresh, HowOnce};
+
+/// As at the console's gate.
+const NEAR_HOURS: i64 = 12;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -105,8 +110,31 @@ impl Visit {
     fn rule(self, state: State) -> ExitCode {
         let Self { facility, id, reason, holder, how } = self;
         let target = target(&["facilities", &facility, "appointments", &id, "state"]);
-        how.run(|gateway| how.book(gateway, ("POST", &target), &Ruling { state, reason, holder, day: None }))
+        how.run(|gateway| {
+            let ruling = Ruling { state, reason, holder, day: None };
+            let code = how.book(gateway, ("POST", &target), &ruling)?;
+            if code == ExitCode::SUCCESS && matches!(state, State::Arrived | State::Completed | State::NoShow)
+            {
+                let path = format!("/v1/facilities/{facility}/appointments/{id}");
+                // The mark is saved, whatever becomes of this read.
+                _ = gateway.get(&path, &[("holder", ruling.holder)]).and_then(|visit| warn_if_far(&visit));
+            }
+            Ok(code)
+        })
     }
+}
+
+/// A load may have an appointment every week, and a mark on the wrong one keeps its holder from moving it.
+fn warn_if_far(visit: &Appointment) -> Result<()> {
+    let ahead = Timestamp::now().duration_until(visit.start.parse()?).as_mins();
+    if ahead.max(-ahead - i64::from(visit.minutes)) > NEAR_HOURS * 60 {
+        warn!(
+            "Check the date: this appointment is at {}, over {NEAR_HOURS} hours from now. `harborline facility approve` \
+             takes the mark back.",
+            visit.start
+        );
+    }
+    Ok(())
 }
 
 impl Whom {
