@@ -107,6 +107,11 @@ A first attempt was lost, since 13 drivers needed over the 35 s that we gave the
 Questions about the registry fell from 79,000 a second to 3,000, and an overload no longer lowers the rate. Lowering the other peers' priority showed no clear gain, and crews of one gain a few percent.
 Past 10,000 a second, payloads swung between 155 and 7,045 transactions from one block to the next, and few blocks were decided ahead. Checking one transaction then took 20 to 24 µs by the clock, against 15.
 
+## The sixth question
+
+[Even payloads](../decisions/even-payloads.md) keep the simulation's rounds short up to a higher rate. Do they on real peers? And does the federation then hold for ten minutes, across epochs' edges, races and a loss of power, which no run has shown?
+We use the same 100 machines, and then the 88 small ones for the rung of 3,000 peers.
+
 ## The next bottlenecks
 
 1. **A round lengthens before the machines fill.** Near 12,000 a second the busiest machines are at 85 to 95% and the median at 60%. A member's one worker checks, decides and codes in turn. Give voters more threads, and spread them evenly.
