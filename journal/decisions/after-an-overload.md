@@ -87,6 +87,10 @@ Each cell below has the requests lost at 1.35 times capacity for 25 s, and then 
 
 The best recent rate needs no constant that fits only one size of federation. It overestimates a very quiet gateway's rate, which is the cost in the last cell.
 
+Among 100 real peers the rule changes little. With `overload:700 --seconds 60`, side by side, the old rule booked 1,345 a second and the new 1,365. From 5 to 7 s afterwards, repeats came at 335 and 400 a second, and the p99 was 742 and 722 ms.
+Then an epoch ended, at height 300, and three blocks took 2.5 s. That made the p99 of the whole spell 3.9 and 12.3 s, and got 27 and 266 calls refused. Two runs of the new rule at `overload:900` met the same epoch's end:
+one had a p99 of 3.4 s, and one left 86 of 3,669 requests unserved, since a caller refused within 10 s of an overload still waits behind all of that overload's callers.
+
 ## A stall's callers
 
 The p99 of 37 s that followed one stall did not come again. These are stalls of 30 s among 100 peers, and every history passed `check`.
