@@ -109,6 +109,8 @@ So the surge was still being offered 7 s after its end in the trace. Clients now
 | a thread for each client, one run | 22 | 17 s |
 | a thread for each core, three runs | 17, 17, 17 | 1.1 s, in the run that was traced |
 
+A second reader checked, without running the case, that this does not ease it. Each client keeps its own links and window, and a late driver only shortens the time for settling. The peers do get a larger share of the cores, and the case asks only that the surge has some refusal.
+
 ## What was tried against it
 
 **Three lying proxies could keep a client for ever.** They had only to set limits, answer "busy", and send receipts every 20 s. Those could be of anyone's transactions, so none of the client's had to reach the log.

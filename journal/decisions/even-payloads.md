@@ -21,7 +21,7 @@ What arrives in a long round then waits in several payloads of the usual size, w
 Two guards go with it:
 
 - One lying batcher could send every leader a part early, and have all payloads sealed three rounds ahead. So a payload also stays open for a round, less a hop, after batchers with over a third of their stake have sent parts. With fewer senders the rule does nothing.
-- A fold's carrier aimed at the leader that should seal next, and would always miss leaders that seal early. After a late round or a miss, it aims four rounds ahead.
+- A fold's carrier aimed at the leader that should seal next, and would always miss leaders that seal early. After a late round or a miss, it aims four rounds ahead, or at the closing block if that is nearer.
 
 ## Measurements
 
@@ -67,5 +67,29 @@ A forecast that allows for an overdue round gained nothing at 15,500: 202, 226, 
 
 ## What it costs
 
-- A lying leader that seals early makes its next few successors seal early too, by three rounds at most. That was not measured.
+- A lying leader that seals early makes about eight successors seal early too, since each gives back an eighth of a round. So two or more among nine could keep all three rounds ahead, which adds about half a second to each booking. That was not measured.
 - In a lasting overload, one more payload is sealed and waiting, and a fold's certificate takes about two rounds longer.
+
+## What was tried against it
+
+**Folds stopped in short epochs.** A carrier aimed four rounds ahead even past the closing block, and a certificate ends with its epoch. It now aims no further than that block.
+These are one shard's folds in 100 busy blocks, among four simulated peers with a fold period of 4. The first column has only the carrier's old rule put back.
+
+| latency, epoch | aimed at the next seal | four rounds ahead | no further than the closing block |
+| --- | --- | --- | --- |
+| 40 ms, 4 blocks | 24 | 17 | 24 |
+| 200 ms, 4 | 22 | 6 | 23 |
+| 400 ms, 4 | 22 | 0 | 24 |
+| 400 ms, 8 | 13 | 7 | 12 |
+| 200 ms, 1,000 | 17 | 14 | 14 |
+| 400 ms, 1,000 | 22 | 10 | 10 |
+
+The last two rows are a cost that remains: on a slow network, a shard that must fold back to back does so as little as half as often.
+
+These held by reading:
+
+- Parts go four rounds ahead and shreds three, within the six that members take. A member that has deferred certificates checks them before it judges any other message.
+- Which VRF outputs stay hidden before the draw follows from heights, and not from how early a payload is sealed.
+- Nothing is sealed past the closing block, and the next epoch's first payload begins no sooner than it did.
+- A skipped round can cost a transaction four of its eight misses, where it cost three. It is turned back, as busy, only if it is still queued after the eighth.
+- A leader that holds a copy in its payload and never proposes keeps that transaction out of one more successor's payload, and loses its term.

@@ -51,3 +51,8 @@ A throwaway wrapper round the allocator noted a stack for every 128 KB. These ar
 A run's fixed part had room for an index that a seat never builds. That is now boxed, which by arithmetic saves about 170 of 250 bytes a run, or up to 5 MB. The WAL's exact buffer touches 20 MB less for each snapshot at 3,200 a block.
 
 **The limit of 600 MB is still missed in an overload.** The largest part here is what the allocator holds beyond live data, over two fifths. This run does not explain the 250 MB of a member among 20,000 peers at the same rate, which has a larger registry and many more links.
+
+## What was tried against it
+
+A second reader found no fault, by reading alone. What is left of a take is that take less all later ones, however those are grouped, so an index that is built by halves has the same events.
+Marks and WAL entries keep their bytes. No list can be made or decoded beyond its bound, so the encoder's assertion is out of a peer's reach. Admitting a batch keeps its order and count, so weights stay with their transactions.

@@ -217,11 +217,15 @@ impl Carried {
             self.ask(cx, schedule);
         }
         let has_missed = self.next_try > Round(0);
+        // A certificate ends with its epoch, so the closing block is its last chance.
+        let is_target = |ahead: &u32| {
+            pacemaker.is_open(cx.now.tick, schedule.timing, *ahead, has_missed)
+                || schedule.is_past_closing(round.plus(ahead + 1))
+        };
         // A notarized block may have taken it, and not be certified yet.
         if let Some(certificate) = &self.certificate
             && schedule.parent.as_ref().is_none_or(|parent| parent.table.accepts(&self.result))
-            && let Some(ahead) = (0..ROUNDS_AHEAD)
-                .find(|ahead| pacemaker.is_open(cx.now.tick, schedule.timing, *ahead, has_missed))
+            && let Some(ahead) = (0..ROUNDS_AHEAD).find(is_target)
             && let Some(leader) = schedule.leader_of(round.plus(ahead))
         {
             let certificate = Box::new(certificate.clone());

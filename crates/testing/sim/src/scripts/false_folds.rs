@@ -1,6 +1,7 @@
-//! A leader that sends the seats different payloads, all of which make one block with a false fold in it.
+//! Folds amid trouble, such as a leader whose different payloads all make one block with a false fold in it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -150,4 +151,26 @@ fn one_leader_of_four_cannot_have_a_slot_booked_twice_by_sending_each_seat_its_o
 #[test]
 fn one_leader_of_sixteen_cannot_empty_a_shard_by_sending_each_seat_its_own_payload() {
     one_leader_cannot_empty_a_shard(16, false);
+}
+
+/// After a late round, a carrier aims further ahead than such an epoch is long.
+#[test]
+fn a_busy_log_with_slow_rounds_folds_though_its_epochs_are_short() {
+    let mut plan = crate::Plan { latency_ms: 400, ..calm(4) };
+    plan.settings.epoch_blocks = 4;
+    play(plan, async |sim| {
+        let (_load, starts) = (keep_busy(sim), Rc::new(RefCell::new(BTreeSet::new())));
+        let noted = starts.clone();
+        let tap = move |_: Place, _: &[PeerKey], message: &Message| {
+            if let Message::Seat(SeatMessage::Witness { fold, .. }) = message {
+                noted.borrow_mut().insert(fold.span().0.height);
+            }
+            None
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        reach(sim, 100).await;
+        // Each fold starts where the last that the log took has ended.
+        let folds = starts.borrow().len() - 1;
+        assert!(folds >= 12, "{folds} folds in 100 blocks");
+    });
 }
