@@ -1226,6 +1226,8 @@ export interface components {
         /** @description What became of one row in one week. */
         BatchRow: {
             appointment?: components["schemas"]["Appointment"] | null;
+            /** @description The load that the row names, whatever its result. */
+            load: string;
             /** @description Why it was not booked. Empty if it was. */
             message: string;
             result: components["schemas"]["RowResult"];
