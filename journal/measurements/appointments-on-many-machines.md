@@ -1,6 +1,6 @@
 # Appointments on many machines
 
-Every run had four sites 20 to 70 ms apart, 3,000 brokers, a tenth of the stake lying, 1,024 shards and epochs of 1,000 blocks. **None had churn, and each row is one run**, of 15 to 110 s.
+Every run had four sites 20 to 70 ms apart, 3,000 brokers, a tenth of the stake lying, 1,024 shards and epochs of 1,000 blocks. **Each row is one run**, and the first three questions' runs had no churn.
 The VMs have AMD EPYC cores with AVX-512 IFMA, and their traffic goes through tunnels that use those cores. About 5% of requests find their doors taken. Waits are in seconds.
 
 ## The first question
@@ -112,10 +112,41 @@ Past 10,000 a second, payloads swung between 155 and 7,045 transactions from one
 [Even payloads](../decisions/even-payloads.md) keep the simulation's rounds short up to a higher rate. Do they on real peers? And does the federation then hold for ten minutes, across epochs' edges, races and a loss of power, which no run has shown?
 We use the same 100 machines, and then the 88 small ones for the rung of 3,000 peers.
 
+| 87838715, crews of two, with churn | seconds | booked | p50 | p99 | KB each | cores: members, others | median machine | begun before the proposal | mean round | largest member, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 10 | 1,822 | 0.48 | 0.79 | 295 | 75, 80 | 33% | 84% | 0.20 | 287 |
+| 10,000 | 15 | 9,230 | 0.66 | 1.04 | 236 | 154, 130 | 57% | 64% | 0.20 | 398 |
+| 12,000 | 20 | 11,332 | 0.83 | 1.3 | 261 | 171, 155 | 64% | 66% | 0.20 | 434 |
+| 14,000 | 20 | 11,985 | 1.8 | 47 | 253 | 178, 166 | 67% | 8% | 0.37 | 612 |
+| 16,000 | 15 | 12,993 | 2.4 | 3% refused | 259 | 173, 170 | 68% | 1% | 0.37 | 706 |
+| 40,000 | 10 | 13,734 | 21 | 19% refused | 217 | 168, 181 | 66% | 0% | 0.55 | 750 |
+
+The history passed, with 1,189,970 commits. At 12,000 the p99 fell from 1.75 s to 1.3, on another set of machines and with more spare shreds. Capacity did not rise.
+The [new spacing of refused callers](../decisions/after-an-overload.md#when-to-come-back) still gave waits of 40 to 60 s in a mild overload.
+
+A new federation was then offered 9,000 a second for 600 s. It booked 8,594 a second, with a p50 of 0.75 s and **a p99 of 7.6 s**. No request failed or stayed unknown.
+
+| seconds of load | what happened | p50 | p99 | p99 of the worst 10 s |
+| --- | --- | --- | --- | --- |
+| 0 to 40 | an epoch's edge, after a nearly empty epoch | 0.72 | 2.6 | 3.7 |
+| 40 to 200 | | 0.65 | 1.02 | 1.3 |
+| 200 to 240 | an edge | 1.1 | 18 | 25 |
+| 240 to 420 | a full epoch is archived, and shards' snapshots begin. A newcomer serves after 22 s. Three races of 464 end after 1.9, 4.0 and 3.0 s | 0.78 | 1.6 | 2.1 |
+| 420 to 460 | an edge | 1.3 | 21 | 27 |
+| 460 to 500 | | 0.67 | 1.3 | 1.5 |
+| 500 to 531 | ten machines have lost power. They had offered no load | 0.70 | 1.2 | 1.7 |
+| 531 to 600 | their 2,000 peers start again | 0.88 | 8.5 | 18 |
+
+The largest member had 542 MB, and votes were about 2,900 messages a block.
+**The run's own check was incomplete, and reported 14,615 violations.** Reading back took up to 500 s, so the first host went on without 7 of the 89 histories. The ten violations that it printed were answers of "taken" at doors that looked free.
+We then ran the same checker over all 89 finished histories. It found **no violation in 5,531,386 operations and 5,180,739 commits**. The table is of all 89 too.
+
 ## The next bottlenecks
 
-1. **A round lengthens before the machines fill.** Near 12,000 a second the busiest machines are at 85 to 95% and the median at 60%. A member's one worker checks, decides and codes in turn. Give voters more threads, and spread them evenly.
-2. **Each further appointment costs 19 ms**: 10 in members and 9 in gateways and keepers, and the tunnels and kernel add half as much again. 40,000 a second would need over 1,200 busy cores.
-3. **Shreds are half of the bytes**, and folds and read proofs a fifth each.
-4. **An overload lowers the rate.** Messages about transactions treble, and handshakes rise sevenfold, of which the coming edge explains some.
-5. **Lists are not admitted as bookings are**, and each reads a page for every facility that it names.
+1. **An epoch's edge.** Nearly all 400 members are new. Each fetches the state, and dials two keepers of every shard for forwarded reads, which is 800,000 links an epoch. Half of those are dialled in the new epoch's first 30 s, while the last epoch is archived.
+   Rounds then take 250 to 300 ms, gateways refuse a few percent, and `Retry-After` turns that into a p99 of 20 s. We did not separate those causes. The first things to try are members that each forward only some shards, and longer epochs.
+2. **Seats on crowded machines.** Past 12,000 a second the busiest machines are 90% busy and the median 67%. Checking a payload then takes over 100 ms, and no block is decided ahead.
+3. **Each further appointment costs about 18 ms**: 10 in members and 8 in gateways and keepers, and the tunnels and kernel add half as much again. 40,000 a second would need over 1,200 busy cores.
+   No function has a tenth of a member's time. Pairings are a third of a gateway's.
+4. **Shreds are half of the bytes**, and folds and read proofs a fifth each. Archiving a full epoch adds 60,000 messages a second.
+5. **Peers that return together** slow the log for about 20 s as they catch up.
