@@ -144,9 +144,9 @@ We then ran the same checker over all 89 finished histories. It found **no viola
 ## The next bottlenecks
 
 1. **An epoch's edge.** Nearly all 400 members are new. Each fetches the state, and dials two keepers of every shard for forwarded reads, which is 800,000 links an epoch. Half of those are dialled in the new epoch's first 30 s, while the last epoch is archived.
-   Rounds then take 250 to 300 ms, gateways refuse a few percent, and `Retry-After` turns that into a p99 of 20 s. We did not separate those causes. The first things to try are members that each forward only some shards, and longer epochs.
+   Rounds then take 250 to 300 ms. Probably gateways then refuse a few percent, and `Retry-After` turns that into a p99 of 20 s. We did not separate those causes. The first things to try are members that each forward only some shards, and longer epochs.
 2. **Seats on crowded machines.** Past 12,000 a second the busiest machines are 90% busy and the median 67%. Checking a payload then takes over 100 ms, and no block is decided ahead.
 3. **Each further appointment costs about 18 ms**: 10 in members and 8 in gateways and keepers, and the tunnels and kernel add half as much again. 40,000 a second would need over 1,200 busy cores.
    No function has a tenth of a member's time. Pairings are a third of a gateway's.
-4. **Shreds are half of the bytes**, and folds and read proofs a fifth each. Archiving a full epoch adds 60,000 messages a second.
-5. **Peers that return together** slow the log for about 20 s as they catch up.
+4. **Shreds are half of the bytes**, and folds and read proofs a fifth each. The archive adds up to 60,000 messages a second.
+5. **Peers that return together.** About 50 s after 2,000 had started again, the p99 was 19 s for 18 s. We did not trace that.
