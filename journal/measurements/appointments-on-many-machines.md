@@ -141,6 +141,23 @@ The largest member had 542 MB, and votes were about 2,900 messages a block.
 **The run's own check was incomplete, and reported 14,615 violations.** Reading back took up to 500 s, so the first host went on without 7 of the 89 histories. The ten violations that it printed were answers of "taken" at doors that looked free.
 We then ran the same checker over all 89 finished histories. It found **no violation in 5,531,386 operations and 5,180,739 commits**. The table is of all 89 too.
 
+On the 88 machines every peer voted, crews were of two, and four machines made the churn. The plain bookings followed on the same federation, with reads on top. Both histories passed.
+
+| 87838715, 3,000 peers, 5 million keys | offered | seconds | booked | p50 | p99 | KB each | median and busiest machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| appointments | 200 | 15 | 188 | 0.60 | 1.1 | 526 | 34%, 70% |
+| | 1,000 | 30 | 922 | 0.91 | 2.1 | 340 | 52%, 92% |
+| | 1,500 | 20 | 1,379 | 1.5 | 6.9 | 325 | 63%, 98% |
+| | 2,000 | 20 | 1,522 | 2.4 | 2% refused | 335 | 67%, 99% |
+| | 5,000 | 10 | 1,938 | 12 | 8% refused | 289 | 72%, 100% |
+| plain bookings | 1,000 | 15 | 931 | 1.1 | 2.4 | 167 | 52%, 83% |
+| | 4,000 | 20 | 3,647 | 1.6 | 3.9 | 102 | 57%, 96% |
+| | 8,000 | 20 | 4,581 | 3.0 | many refused | 107 | 63%, 93% |
+| | 14,000 | 15 | 4,523 | | most refused | 117 | 64%, 92% |
+
+Appointments gained nothing here since the second question, since the crowded machines have no spare core to decide ahead with.
+**Plain bookings were slower than in 882db9df's one run on 88 such machines**, which had a p99 of 1.7 s at 4,000. That run had other machines, other settings and no churn. We did not race the two here, so this may be a regression.
+
 ## The next bottlenecks
 
 1. **An epoch's edge.** Nearly all 400 members are new. Each fetches the state, and dials two keepers of every shard for forwarded reads, which is 800,000 links an epoch. Half of those are dialled in the new epoch's first 30 s, while the last epoch is archived.
