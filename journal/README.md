@@ -12,6 +12,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [gateways-and-appointments](measurements/gateways-and-appointments.md) | A thousand gateways, an overload and tuned appointments on a quiet machine, against their targets |
 | [appointments-on-many-machines](measurements/appointments-on-many-machines.md) | 3,000 and 20,000 peers across four sites, and the next bottlenecks |
 | [the-peak-on-one-machine](measurements/the-peak-on-one-machine.md) | A thousand peers, the fixed cost of a block and an overload, against the last release and their targets |
+| [the-release-on-one-machine](measurements/the-release-on-one-machine.md) | The figures for one machine, raced against 882db9df, and each target met or missed |
 | [earlier-performance](measurements/earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
 | [build-and-test-times](measurements/build-and-test-times.md) | One queue for every check, and what a build optimizes |
 | [agreement](decisions/agreement.md) | Simplex, with leaders that propose only inputs |
