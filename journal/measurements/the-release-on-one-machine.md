@@ -86,6 +86,8 @@ No request in this table was left refused or unknown. Costs are for each booking
 | stall | all that was due during the stall was served. Before: 320 and 528. After: 356 and 539. Gateways' messages 1.04, bytes 0.70 and handshakes 5.86 times |
 | flood | the flooder booked 950 a second. Others: 323 and 512 before, 346 and 570 during. No disk grew by over 0.33 MB a second. The driver reported an unknown answer, probably the flooder's |
 
+A second VM's cores waited 1,824 s for their host in 173 s. There, `overload:1996` was cut off with no figures and no check. `cold` gave 642 and 1,155, against 634 and 1,007 when warm. `share` booked 109 of 160 a second, at 6,749 and 44,093, and two requests failed. A member had up to 1,574 links, peers' included, so the target of 1,500 is **not shown**. Those two passed `check`.
+
 ## The next bottleneck
 
 1,000 peers at 1,000 a second take 25 to 26 of the 32 cores. [6e63b51f's one run](the-peak-on-one-machine.md) had a p99 of 2.7 s, and 12f4495f's had 21 s or worse.
