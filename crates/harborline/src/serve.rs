@@ -77,8 +77,17 @@ impl Misbehaviour {
 
 pub fn run(args: &Args) -> Result<()> {
     let home = Home::at(&args.dir);
-    let (mut settings, secrets) = (home.settings()?, home.secrets()?);
+    let (settings, secrets) = (home.settings()?, home.secrets()?);
     home::lock(home.dir())?;
+    match home::lock::is_being_stopped(home.dir()) {
+        true => warn!("this peer does not start, since `harborline stop` is stopping it"),
+        false => run_locked(args, &home, settings, secrets)?,
+    }
+    home::lock::note_orderly_end(home.dir());
+    Ok(())
+}
+
+fn run_locked(args: &Args, home: &Home, mut settings: Settings, secrets: Secrets) -> Result<()> {
     let genesis = home.fit_genesis(&secrets)?;
     settings.free_ports()?;
     if let Some(sites) = &args.site_delays {
@@ -88,7 +97,7 @@ pub fn run(args: &Args) -> Result<()> {
         );
         sites.enter(settings.listen.parse::<std::net::SocketAddr>()?.port());
     }
-    start_log(&home, args.log_level)?;
+    start_log(home, args.log_level)?;
     // A member is on duty every second or so, and would otherwise fault its memory in again each time.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     settings.threads = settings.threads.min(std::thread::available_parallelism()?);
@@ -96,7 +105,7 @@ pub fn run(args: &Args) -> Result<()> {
         .worker_threads(settings.threads.get().min(RUNTIME_THREADS_MAX))
         .enable_all()
         .build()?;
-    let served = runtime.block_on(serve(args, &home, &settings, secrets, genesis.into()));
+    let served = runtime.block_on(serve(args, home, &settings, secrets, genesis.into()));
     runtime.shutdown_background();
     served
 }

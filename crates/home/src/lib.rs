@@ -3,12 +3,13 @@
 //! Secrets are readable only by their owner, and no error repeats one. One folder runs one process at a time.
 
 mod clock;
+pub mod lock;
 pub mod peer_rows;
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use links::{CannotListen, Listener};
@@ -21,6 +22,8 @@ use system::fs::{link_folder, sync_folder, sync_name, try_lock, try_lock_shared}
 use system::private;
 
 pub use self::clock::{date, now};
+use self::lock::once_let_go;
+pub use self::lock::{hold, lock, lock_holder};
 
 /// Where commands look when they are not told.
 pub const DIR_DEFAULT: &str = ".harborline";
@@ -477,43 +480,6 @@ fn stored_in(data: &Path) -> Result<Vec<PathBuf>> {
         name == "lost+found" || [".", "unfinished", RETIRED].iter().any(|it| name.starts_with(it))
     };
     Ok(files.iter().filter(|it| !it.file_name().to_str().is_some_and(is_other)).map(|it| it.path()).collect())
-}
-
-/// Takes `dir` for this process, until the system lets go of it when the process ends.
-pub fn lock(dir: &Path) -> Result<()> {
-    hold(dir).map(std::mem::forget)
-}
-
-/// Takes `dir` until the result is dropped. Windows may refuse to remove the folder meanwhile.
-pub fn hold(dir: &Path) -> Result<File> {
-    let path = dir.join("lock");
-    let opened = OpenOptions::new().create(true).truncate(false).write(true).open(&path);
-    let mut file = opened.with_context(|| format!("cannot open {}", path.display()))?;
-    once_let_go(|| try_lock(&file)).map_err(|error| match lock_holder(dir) {
-        Some(pid) => anyhow!("{} is in use by process {pid}: stop it first", dir.display()),
-        None => anyhow!("cannot lock {}: {error}", path.display()),
-    })?;
-    // The id is padded and written in place, so that a peer on a full disk can still start.
-    _ = file.write_all(format!("{:<10}", std::process::id()).as_bytes());
-    Ok(file)
-}
-
-/// The id of the process that runs from `dir` now.
-pub fn lock_holder(dir: &Path) -> Option<u32> {
-    let file = File::open(dir.join("lock")).ok()?;
-    try_lock_shared(&file).err()?;
-    std::io::read_to_string(file).ok()?.trim().parse().ok()
-}
-
-/// A process that was just killed takes a moment to let go of its locks and ports, and does so one at a time.
-fn once_let_go<T, E>(take: impl Fn() -> Result<T, E>) -> Result<T, E> {
-    let deadline = Instant::now() + Duration::from_secs(2);
-    loop {
-        match take() {
-            Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
-            taken => return taken,
-        }
-    }
 }
 
 /// A text file as UTF-8. Editors and PowerShell save with a byte-order mark, and perhaps in UTF-16.

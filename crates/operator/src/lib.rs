@@ -7,6 +7,7 @@ pub mod accept;
 pub mod audit;
 mod connection;
 pub mod console;
+pub mod dial;
 pub mod import;
 pub mod list;
 pub mod members;

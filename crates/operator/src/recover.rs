@@ -15,6 +15,7 @@ use proofs::genesis::Founding;
 use proofs::pieces::Share;
 use proofs::registry::{Dropped, Name, Peer};
 use proofs::seats::ONE_HONEST;
+use proofs::succession::BadSuccession;
 use proofs::{Genesis, Leaf, PeerId, PeerKey, SecretKey, codec};
 use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
 
@@ -148,6 +149,14 @@ pub fn draft(
 
     let [certified, kept] = [remains.certified, remains.kept].map(|state| state.id.height);
     say!("The log is certified up to height {certified}, and is kept up to height {kept}.");
+    for (_, peer) in remains.outdated.iter().filter_map(|key| genesis.registry().find(key)) {
+        let seats =
+            if genesis.pool().find(&peer.key).is_some() { "It has seats" } else { "It has no seat at first" };
+        say!(
+            "{} has missed a change of brokers, so its `accept` may need --trust-federation. {seats}.",
+            peer.name.escape_debug()
+        );
+    }
     for (kind, reason) in accepted {
         say!("Accepted as {}: {reason}", if kind == LossKind::Unproved { "unproved" } else { "lost" });
     }
@@ -235,16 +244,47 @@ pub enum Age {
     Unknown,
 }
 
+/// A peer that has missed a change of brokers counts the signatures by the brokers that it knows. If it cannot, or
+/// those are too few, it needs its operator to have `vouched` for the new federation, as an invitation would.
+fn check_succeeds(genesis: &Genesis, old: &Genesis, own: &Salvage, vouched: Option<&str>) -> Result<()> {
+    let id = genesis.id().to_string();
+    ensure!(
+        vouched.is_none_or(|it| it.trim().eq_ignore_ascii_case(&id)),
+        "it is not the federation that --trust-federation names"
+    );
+    match genesis.check_succeeds(old.id(), &own.tip) {
+        Err(BadSuccession::OtherBrokers(height)) => {
+            let known =
+                own.own_state(old).map(|state| state.registry).into_iter().chain([old.registry().clone()]);
+            let mut known = known.filter(|registry| registry.brokers_root() == own.tip.header.brokers);
+            ensure!(
+                vouched.is_some() || known.any(|registry| genesis.is_signed_by_stake_of(&registry)),
+                "it counts the stake of other brokers than those of block {height}, which is this peer's last. It is \
+                 forged, unless the brokers have changed since. If a peer that you trust has accepted it, give \
+                 --trust-federation the identity that `accept` printed there"
+            );
+            Ok(())
+        }
+        checked => Ok(checked?),
+    }
+}
+
 /// Moves a stopped peer to the recovered federation. If that is cut short, it can be run again.
-pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -> Result<()> {
+pub fn accept(
+    home: &Home,
+    genesis: &Genesis,
+    blocks: Option<&Path>,
+    age: Age,
+    vouched: Option<&str>,
+) -> Result<()> {
     let (old, secrets) = (home::read_front(home.dir())?, home.secrets()?);
     home.check_secrets(&secrets, &old)?;
-    let tip = match home.salvage()?.exists() {
-        true => salvage(home)?.tip,
-        false => gather(home, &old)?.tip,
+    let own = match home.salvage()?.exists() {
+        true => salvage(home)?,
+        false => gather(home, &home.genesis(&secrets.key())?)?,
     };
     let refused = "nothing changed: that genesis cannot be accepted";
-    genesis.check_succeeds(old.id(), &tip).context(refused)?;
+    check_succeeds(genesis, &old, &own, vouched).context(refused)?;
     genesis.check_signed().context(refused)?;
     genesis.registry().find(&secrets.key()).context("it drops this peer").context(refused)?;
     let file = blocks.context("nothing changed: a recovery needs --blocks")?;

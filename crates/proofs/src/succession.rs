@@ -4,7 +4,7 @@
 //! and every row keeps its proof. Only the identity is new, so nothing signed for the one counts in the other.
 
 use crate::genesis::Founding;
-use crate::registry::{Beginning, PreRecoveryEpochs, Predecessor};
+use crate::registry::{Beginning, PreRecoveryEpochs, Predecessor, Registry};
 use crate::{FederationId, Generation, Genesis, Height, Leaf, Protocol, Shard, trie};
 
 /// A test federation of this name says that any rows that it began with were made up, and came from no other log.
@@ -95,6 +95,15 @@ impl Genesis {
                 Beginning { was_empty, snapshot: None }
             }
         }
+    }
+
+    /// Whether root keys with over two-thirds of the stake in `known`, an earlier table of brokers, have signed this.
+    pub fn is_signed_by_stake_of(&self, known: &Registry) -> bool {
+        let signers = self.signatories().filter(|(_, has_signed)| *has_signed);
+        let roots = std::collections::BTreeSet::from_iter(signers.map(|(broker, _)| broker.root));
+        let stakes = || known.brokers().map(|(_, broker)| (broker.root, u64::from(broker.stake)));
+        let signed: u64 = stakes().filter(|(root, _)| roots.contains(root)).map(|(_, stake)| stake).sum();
+        known.broker_table().is_whole() && 3 * signed > 2 * stakes().map(|(_, stake)| stake).sum::<u64>()
     }
 
     /// Whether one who believes in `trusted`, a block of `federation`, loses nothing by moving to this genesis,

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-const RESTART_GAP_S: u64 = 2;
+/// How long each manager waits before it starts a failed peer again.
+pub const RESTART_GAP_S: u64 = 2;
 /// A member of the pool has a link to every other.
 const FILES_MAX: u32 = 65_536;
 

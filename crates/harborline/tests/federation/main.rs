@@ -21,6 +21,7 @@ mod laptops;
 mod office;
 mod overload;
 mod promises;
+mod quorum;
 mod readers;
 mod recovery;
 mod refilling;

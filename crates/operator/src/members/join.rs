@@ -60,6 +60,9 @@ pub struct Apply {
     /// own. Without it, a new peer checks every epoch since the founding, once a third of the founders have left
     #[arg(long)]
     trust_contact: bool,
+    /// Make the card of a peer that never votes, as one that replaces a kiosk must be
+    #[arg(long)]
+    kiosk: bool,
     #[command(flatten)]
     new: Newcomer,
 }
@@ -213,7 +216,7 @@ pub async fn apply(mut args: Apply) -> Result<()> {
             home.set_pin(&client.header(opening).await?)?;
         }
     }
-    say!("{}", code::write(&card(&home, true)?));
+    say!("{}", code::write(&card(&home, !args.kiosk)?));
     Ok(())
 }
 

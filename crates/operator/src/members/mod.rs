@@ -10,6 +10,7 @@ pub mod handover;
 pub mod join;
 pub mod names;
 mod passphrase;
+pub mod quorum;
 mod reseal;
 pub mod retire;
 pub mod root;

@@ -8,14 +8,15 @@ use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use gateway::shapes::Status;
 use home::Home;
-use proofs::registry::{BrokerOp, Entry, Refusal, Topic, Vault};
+use proofs::registry::{BrokerOp, Entry, Refusal, SeatChange, Topic, Vault};
 use proofs::settings::Settings;
-use proofs::{Epoch, Height, PeerId, PeerKey, Shard};
+use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Shard};
 use protocol::storage::BlockStore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::enrolment::Enrolment;
+use super::quorum::next_draw_needs_former_voters;
 use super::root::Root;
 use super::{ASKED_AT_ONCE, PROOF_TIME_MAX};
 use crate::remote::Remote;
@@ -37,9 +38,10 @@ pub(super) async fn count_vaults(
 }
 
 impl Root {
-    /// Revokes `peer` if it can be spared. Only the log can tell that of its seats, since other brokers may be leaving too.
+    /// Revokes `peer` if it can be spared. The log checks its seats again, since other brokers may be leaving too.
     pub async fn retire(&self, peer: PeerId) -> Result<Height> {
         self.check_rows_outlive(peer).await?;
+        self.check_log_outlives(SeatChange::Unseat(peer)).await?;
         match self.client.broker(self.keys.root()).revoke(self.broker, peer, BrokerOp::Retire).await {
             Err(Error::Refused(why @ Refusal::LastVoter)) => bail!(
                 "nothing changed: {why}, until the federation is recovered. Invite its successor first, or go ahead \
@@ -49,10 +51,12 @@ impl Root {
         }
     }
 
-    /// Takes the broker out of the federation for good. Unless it `is_forced`, that must lose no rows.
+    /// Takes the broker out of the federation for good. Unless it `is_forced`, that must lose no rows and no quorum.
     pub async fn resign(&self, is_forced: bool) -> Result<Height> {
         if !is_forced {
             self.check_rows_outlive_all(|_| true).await?;
+            self.client.fresh_height().await?;
+            self.check_log_outlives(SeatChange::Resign).await?;
         }
         self.order(BrokerOp::Resign).await
     }
@@ -135,7 +139,15 @@ fn may_have_part(block_store: &dyn BlockStore, settings: Settings, key: &PeerKey
 }
 
 /// Each reason why the peer that had `key` must stay, in words.
-async fn reasons_to_stay(client: &Client, key: &PeerKey, has_pieces: bool) -> Result<Vec<String>> {
+async fn reasons_to_stay(
+    client: &Client,
+    (broker, key): (BrokerId, &PeerKey),
+    has_pieces: bool,
+) -> Result<Vec<String>> {
+    // This comes first, so that a pool which is drawn meanwhile is seen below.
+    let undrawn = next_draw_needs_former_voters(client, broker).await?;
+    let undrawn =
+        undrawn.then(|| "the log may need its votes in the next epoch, whose seats are not drawn yet".into());
     let (settings, seat) =
         (client.genesis().federation().settings, unarchived_seat(client, key, None).await?);
     let seat = seat.map(|epoch| match client.tip().height < settings.closing(epoch) {
@@ -151,7 +163,7 @@ async fn reasons_to_stay(client: &Client, key: &PeerKey, has_pieces: bool) -> Re
     let old = may_have_more.then(|| {
         "it may have the last pieces of a block from before a recovery (it stops by itself once it has handed them over)".into()
     });
-    Ok(seat.into_iter().chain(assignments).chain(old).collect())
+    Ok(seat.or(undrawn).into_iter().chain(assignments).chain(old).collect())
 }
 
 /// Refuses if the peer has been revoked, and the log or the archive still needs it.
@@ -184,7 +196,7 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     }
     let standing = if is_proved { "is revoked" } else { "may have been revoked" };
     let has_pieces = status.archive.bytes > 0 || !home.retired_before(client.genesis()).is_empty();
-    let reasons = reasons_to_stay(&client, &key, has_pieces).await;
+    let reasons = reasons_to_stay(&client, (BrokerId(home.settings()?.broker), &key), has_pieces).await;
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
     let was_enrolled = status.archive.bytes > 0 || enrolment.is_some();
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {

@@ -59,7 +59,10 @@ impl Stake<'_> {
 /// no broker to have over a quarter of the seats, and for the draw to span two-thirds of the stake. Without
 /// that floor, a few brokers who kept all other heartbeats out of the log would become a quorum. Stake that has
 /// `resigned` counts as absent for that floor, since no one else has agreed to do without it.
-fn line_up<'a>(stakes: impl Iterator<Item = Stake<'a>>, resigned: u64) -> (Vec<Stake<'a>>, Attendance) {
+pub(super) fn line_up<'a>(
+    stakes: impl Iterator<Item = Stake<'a>>,
+    resigned: u64,
+) -> (Vec<Stake<'a>>, Attendance) {
     let (mut line, mut absent): (Vec<_>, Vec<_>) = stakes.partition(Stake::is_present);
     absent.sort_by_key(|each| each.last);
     let stakes = line.iter().map(|each| u64::from(each.stake));
@@ -136,11 +139,7 @@ impl Draft<'_> {
     /// not simply vanish from the draw, which would hand its seats to the others.
     pub(super) fn vacate(&mut self, id: PeerId) -> Option<()> {
         let entry = self.registry.entry(id).filter(|entry| entry.peer.voter.is_some())?;
-        let last = match entry.presence {
-            Presence::Never => return None,
-            Presence::Gone(height) => height,
-            Presence::Leaving(_) | Presence::Present(_) => self.height,
-        };
+        let last = entry.presence.last_by(self.height)?;
         let (broker, account) = (entry.peer.broker, self.registry.account(entry.peer.broker)?.clone());
         self.put_account(broker, Account { vacated: account.vacated.max(Some(last)), ..account });
         Some(())

@@ -76,6 +76,8 @@ pub struct Remains {
     handed: Vec<(BlockId, Handed)>,
     /// Who gave a salvage, with the shards that each has whole and the height that it has them up to.
     alive: BTreeMap<PeerKey, BTreeMap<Shard, Height>>,
+    /// Those of them whose last block has another table of brokers. They may be unable to count the successor's signatures.
+    pub outdated: BTreeSet<PeerKey>,
     inventories: Vec<(PeerKey, Inventory)>,
     /// The members of the pools whose epochs the archive does not have yet.
     seated: BTreeSet<PeerId>,
@@ -168,7 +170,9 @@ impl Remains {
             last_blocks.extend(leaf.map(|leaf| (leaf.clone(), share.unwrap_or_default())));
         }
         let pools = heap.pools_from(kept.registry.archive().archived.next());
+        let outdated = salvages.iter().filter(|it| it.tip.header.brokers != certified.header().brokers);
         Ok(Self {
+            outdated: outdated.map(|it| it.peer).collect(),
             seated: pools
                 .iter()
                 .flat_map(|pool| pool.members())
@@ -253,11 +257,26 @@ impl Remains {
             || snapshot.is_some_and(|through| reaches(through.max(Height(1))))
     }
 
+    /// The first block does not wait for an outdated peer, unless no other voter of that peer's broker has survived.
+    fn starts_present(&self, peer: &PeerKey, dropped: &Dropped) -> bool {
+        let registry = &self.kept.registry;
+        let is_current = |key| self.alive.contains_key(key) && !self.outdated.contains(key);
+        let has_current_voter = |broker| {
+            let mut kept = registry.peers_of(broker).filter(|(id, _)| !dropped.peers.contains(id));
+            kept.any(|(_, entry)| entry.peer.voter.is_some() && is_current(&entry.peer.key))
+        };
+        is_current(peer)
+            || self.outdated.contains(peer)
+                && registry
+                    .find(peer)
+                    .is_some_and(|(_, it)| it.voter.is_none() || !has_current_voter(it.broker))
+    }
+
     /// The genesis that follows from these remains. It is the same for everyone, and is yet to be signed.
     pub fn successor(&self, old: &Genesis, dropped: &Dropped) -> Result<Genesis, CannotRecover> {
         let (last, settings) = (&self.kept.leaf, old.federation().settings);
-        let mut registry =
-            self.kept.registry.recovered(settings, last, |peer| self.alive.contains_key(peer), dropped)?;
+        let is_present = |peer: &PeerKey| self.starts_present(peer, dropped);
+        let mut registry = self.kept.registry.recovered(settings, last, is_present, dropped)?;
         let beginning = |shard| {
             let (before, vault) = (old.beginning(shard), self.kept.registry.vault(shard));
             Beginning { snapshot: vault.and_then(|vault| vault.snapshot).or(before.snapshot), ..before }

@@ -126,6 +126,12 @@ impl Salvage {
         Self { signature: secret.sign(&unsigned.digest(genesis.id())), ..unsigned }
     }
 
+    /// The last certified state that its peer holds. Only that peer may trust this.
+    pub fn own_state(&self, genesis: &Genesis) -> Option<State> {
+        let sealed = self.headers.iter().find(|it| it.leaf.header.height == self.snapshot.height())?;
+        self.snapshot.clone().verify(genesis.federation(), &CertifiedHeader::trust(sealed.clone())).ok()
+    }
+
     fn digest(&self, federation: FederationId) -> Hash {
         let Self {
             peer,

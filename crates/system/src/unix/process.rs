@@ -48,6 +48,19 @@ pub fn signal(id: u32, signal: Signal) -> io::Result<()> {
     Ok(kill_process(pid(id)?, signal)?)
 }
 
+#[cfg(target_os = "linux")]
+pub fn has_open(id: u32, path: &Path) -> bool {
+    use std::os::unix::fs::MetadataExt;
+    let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
+    let mut open = std::fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+    identity(path).is_some_and(|wanted| open.any(|file| identity(&file.path()) == Some(wanted)))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn has_open(_: u32, _: &Path) -> bool {
+    true
+}
+
 pub struct StopRequests([unix::Signal; 2]);
 
 impl StopRequests {

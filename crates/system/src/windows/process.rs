@@ -32,6 +32,10 @@ pub fn files_max() -> Option<u64> {
     None
 }
 
+pub fn has_open(_: u32, _: &Path) -> bool {
+    true
+}
+
 pub fn replace_with(command: &mut Command) -> io::Error {
     // Ctrl-C reaches both processes, and this one must outlast the other.
     let _ignored = ctrl_c();

@@ -54,7 +54,7 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
     for home in &left {
         match home.secrets()?.federation == genesis.id().0.0 {
             true => operator::accept::enter(home, &genesis)?,
-            false => recover::accept(home, &genesis, Some(&path.with_extension("blocks")), age)?,
+            false => recover::accept(home, &genesis, Some(&path.with_extension("blocks")), age, None)?,
         }
     }
     // The number of a peer that was dropped can be given out again, but only in another federation.

@@ -8,12 +8,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use gateway::health::REVOKED;
 use gateway::shapes::Status;
 use home::Home;
-use links::{Event, Fault, Links};
+use links::Fault;
+use operator::dial::dial;
 use operator::remote::Remote;
+use proofs::Time;
 use proofs::registry::Topic;
-use proofs::{Contact, FederationId, SecretKey, Time};
 use protocol::consensus::CLOCK_SKEW_MAX;
-use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +21,7 @@ const FREE_BYTES_MIN: u64 = 256 << 20;
 const OTHERS_MAX: usize = 16;
 /// Even an idle log, with a dead leader or two, makes a block in this time.
 const BLOCK_TIME_MAX: Duration = Duration::from_secs(8);
+const DIAL_TIME_MAX: Duration = Duration::from_secs(16);
 
 #[derive(serde::Serialize)]
 struct Finding {
@@ -120,7 +121,8 @@ async fn port(home: &Home) -> Result<String> {
         return Ok(settings.free_ports().map(|_| format!("{} is free for it", settings.listen))?);
     }
     let Some(own) = home.contact()? else { return Ok("it has no address, so no one dials it".into()) };
-    if let Some(Err(fault)) = dial(home::read_front(home.dir())?.id(), std::slice::from_ref(&own)).await.pop()
+    if let Some(Err(fault)) =
+        dial(home::read_front(home.dir())?.id(), std::slice::from_ref(&own), DIAL_TIME_MAX).await.pop()
     {
         ensure!(links::relays_of(&own.address).is_empty(), "others cannot call it: {fault}");
         bail!(
@@ -158,7 +160,7 @@ async fn others(home: &Home) -> Result<String> {
     let known = home.contacts()?.into_iter().chain(founders).filter(|contact| contact.key != own);
     let known: BTreeMap<_, _> = known.take(OTHERS_MAX).map(|contact| (contact.key, contact)).collect();
     let others: Vec<_> = known.into_values().collect();
-    let answers = dial(genesis.id(), &others).await;
+    let answers = dial(genesis.id(), &others, DIAL_TIME_MAX).await;
     let faults = || {
         others
             .iter()
@@ -179,30 +181,6 @@ async fn others(home: &Home) -> Result<String> {
         }
         None => Ok(format!("{reached} of the {} peers that it knows from the start answer", others.len())),
     }
-}
-
-/// Whether each proved its key, and is of this federation and version.
-async fn dial(federation: FederationId, contacts: &[Contact]) -> Vec<Result<(), Fault>> {
-    let (heard, mut events) = mpsc::channel(4 * OTHERS_MAX);
-    let links =
-        Links::start(links::Config::new(SecretKey::from_seed(rand::random()), federation), move |event| {
-            _ = heard.try_send(event);
-            std::future::ready(())
-        });
-    for contact in contacts {
-        links.learn(contact.clone());
-        links.dial(&contact.key);
-    }
-    let mut answers = BTreeMap::new();
-    while answers.len() < contacts.len() {
-        match timeout(2 * BLOCK_TIME_MAX, events.recv()).await {
-            Ok(Some(Event::Up(key))) => answers.insert(key, Ok(())),
-            Ok(Some(Event::Down(key, fault))) => answers.insert(key, Err(fault)),
-            Ok(Some(Event::Received { .. })) => None,
-            _ => break,
-        };
-    }
-    contacts.iter().map(|contact| answers.remove(&contact.key).unwrap_or(Err(Fault::NoAddress))).collect()
 }
 
 /// An old block may mean a stalled log as well as a fast clock. Only one that was just made tells the time.

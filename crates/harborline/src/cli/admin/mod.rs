@@ -74,7 +74,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             if !force {
                 operator::members::retire::check_may_stop(&home).await?;
             }
-            operator::stop::stop_strays(vec![home.dir()]).await
+            operator::stop::stop_peer(home.dir()).await?
         }
         Command::Service { peer, args } => service::run(&peer.home()?, &args)?,
     }

@@ -49,6 +49,10 @@ pub enum Command {
         /// For a recovery, the old log's last blocks, as `harborline recover draft` wrote them
         #[arg(long, value_name = "FILE")]
         blocks: Option<PathBuf>,
+        /// For a peer that has missed a change of brokers, and cannot count the signatures: the recovered federation's
+        /// identity, as `accept` printed it on a peer that you trust
+        #[arg(long, value_name = "ID", requires = "blocks")]
+        trust_federation: Option<String>,
         /// For a founding, the file of first rows that `harborline found` was given. An export needs --exported-from
         #[arg(long, value_name = "FILE", conflicts_with = "blocks")]
         import: Option<PathBuf>,
@@ -82,7 +86,7 @@ pub fn run(command: Command) -> Result<()> {
             home::write_private(&path, &genesis.to_file())?;
             say!("{name} has signed federation {}. Send {} to the others.", genesis.id(), path.display());
         }
-        Command::Accept { copies, blocks, import, origin, dir } => {
+        Command::Accept { copies, blocks, trust_federation, import, origin, dir } => {
             let (genesis, home) = (combine(&copies)?, Home::at(dir));
             ensure!(
                 home.exists(),
@@ -97,6 +101,7 @@ pub fn run(command: Command) -> Result<()> {
                     &genesis,
                     blocks.as_deref(),
                     operator::recover::Age::Unknown,
+                    trust_federation.as_deref(),
                 )?,
                 None => accept(&home, &genesis, import, &origin)?,
             }

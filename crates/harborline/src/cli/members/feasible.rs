@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use client::Client;
-use proofs::registry::{Applicant, Broker, GovernanceOp, Namespace, Refusal, Registry, Topic, is_plain};
+use proofs::registry::{
+    Applicant, Broker, GovernanceOp, Namespace, Refusal, Registry, SeatChange, Topic, is_plain,
+};
 
 /// `registry` must show every broker.
 pub async fn check(client: &Client, registry: &Registry, governance_ops: &[GovernanceOp]) -> Result<()> {
@@ -48,6 +50,35 @@ pub async fn check(client: &Client, registry: &Registry, governance_ops: &[Gover
         }
     }
     bail!(Refusal::NoVoters)
+}
+
+/// Refuses a resolution that would stop the log, which the seats would carry out.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct QuorumGuard {
+    /// Go ahead even if the resolution stops the log
+    #[arg(long)]
+    force: bool,
+}
+
+impl QuorumGuard {
+    pub async fn check(self, client: &Client, governance_ops: &[GovernanceOp]) -> Result<()> {
+        let changes = Vec::from_iter(governance_ops.iter().filter_map(|each| match each {
+            GovernanceOp::Remove(id) => Some((*id, SeatChange::Stake(0))),
+            GovernanceOp::Stake(id, stake) => Some((*id, SeatChange::Stake(*stake))),
+            // A new broker is drawn only once it has been present, and the seats fix no switch without a quorum.
+            GovernanceOp::Admit(_)
+            | GovernanceOp::ForceSwitch(_)
+            | GovernanceOp::PostponeSwitch(..)
+            | GovernanceOp::Budget(_)
+            | GovernanceOp::Declare(_)
+            | GovernanceOp::Close => None,
+        }));
+        if self.force || changes.is_empty() {
+            return Ok(());
+        }
+        client.fresh_height().await?;
+        operator::members::quorum::check(client, &changes).await
+    }
 }
 
 /// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign checkpoints with its stake.

@@ -19,7 +19,7 @@ use operator::members::code::Rights;
 use operator::members::names::no_peer_named;
 use operator::members::root::{Root, Signer};
 use operator::members::{code, join, retire, root, sibling};
-use proofs::registry::{Applicant, BrokerOp, Card, Peer, Refusal, Rollout, Topic};
+use proofs::registry::{Applicant, BrokerOp, Card, Peer, Refusal, Rollout, SeatChange, Topic};
 use proofs::{PeerId, Protocol};
 
 use self::pending::PendingRevocation;
@@ -74,7 +74,7 @@ pub enum Command {
         /// peer running until `harborline stop` no longer refuses. The sealing key is replaced, as by `revoke`
         #[arg(long, value_name = "PEER")]
         replacing: Option<String>,
-        /// Replace it even if that may lose rows
+        /// Replace it even if that stops the log, or may lose rows
         #[arg(long, requires = "replacing")]
         force: bool,
         /// The old keys are still in your hands, so replace no sealing key, as with `retire`
@@ -113,6 +113,9 @@ pub enum Command {
         /// Have it vote only while no regular voter of yours is present
         #[arg(long)]
         standby: bool,
+        /// Go ahead even if that stops the log
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         signer: Signer,
     },
@@ -122,7 +125,7 @@ pub enum Command {
     Leave {
         /// Your broker's name, to confirm
         name: String,
-        /// Go ahead even if that may lose rows
+        /// Go ahead even if that may stop the log, or lose rows
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -209,6 +212,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Enrol { card, replacing, force, retire, read_only, voter, signer } => {
             let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
             let (name, key) = (card.name.clone(), card.key);
+            let read_only = read_only || replacing.is_none() && card.voter.is_none();
             ensure!(
                 card.is_for(root.client.genesis().id(), root.broker),
                 "nothing changed: that card was made for another broker or another federation"
@@ -228,8 +232,16 @@ pub async fn run(command: Command) -> Result<()> {
                 Some(old) if is_enrolled && root.peers_named(&old, &own).iter().all(has_the_key) => None,
                 Some(old) => {
                     let id = root.peer(&old).await?;
+                    ensure!(
+                        card.voter.is_none() || own.peer(id).is_none_or(|peer| peer.voter.is_some()),
+                        "nothing changed: {old} has no vote, and that card would give it a share of your broker's seats. \
+                         Run `harborline apply` again with --kiosk, and enrol the card that it prints"
+                    );
                     if !force {
                         root.check_rows_outlive(id).await?;
+                        if card.voter.is_none() {
+                            root.check_log_outlives(SeatChange::Unseat(id)).await?;
+                        }
                     }
                     may_write = own.peer(id).is_some_and(|peer| peer.may_write);
                     Some(BrokerOp::Rotate(id, card))
@@ -267,9 +279,14 @@ pub async fn run(command: Command) -> Result<()> {
             removal.order(&root, root.peer(&removal.peer).await?).await?;
             check_none_is_named(&root, &removal.peer).await?;
         }
-        Command::Voter { peer, standby, signer } => {
+        Command::Voter { peer, standby, force, signer } => {
             let root = signer.open().await?;
-            let height = root.order(BrokerOp::SetStandby(root.peer(&peer).await?, standby)).await?;
+            root.client.fresh_height().await?;
+            let id = root.peer(&peer).await?;
+            if !force {
+                root.check_log_outlives(SeatChange::Standby(id, standby)).await?;
+            }
+            let height = root.order(BrokerOp::SetStandby(id, standby)).await?;
             let role = if standby { "standby" } else { "regular" };
             say!("{peer} is a {role} voter from height {height}. Seats follow within two epochs");
         }

@@ -14,6 +14,8 @@ use proofs::registry::{
     BrokerOp, GovernanceOp, PROPOSED_OPS_MAX, Proposal, ProposalEnd, Refusal, Registry, Topic,
 };
 
+use super::feasible::{QuorumGuard, check_applicants};
+
 pub async fn propose(root: &Root, governance_ops: Vec<GovernanceOp>, days: u16) -> Result<()> {
     let governance_ops = List::new(governance_ops)
         .with_context(|| format!("nothing was proposed: a proposal may make {PROPOSED_OPS_MAX} changes"))?;
@@ -43,8 +45,12 @@ pub async fn propose(root: &Root, governance_ops: Vec<GovernanceOp>, days: u16) 
     }
 }
 
-pub async fn approve(root: &Root, number: u32) -> Result<()> {
-    super::feasible::check_applicants(&fetch(&root.client, number).await?.governance_ops)?;
+pub async fn approve(root: &Root, number: u32, guard: QuorumGuard) -> Result<()> {
+    let proposal = fetch(&root.client, number).await?;
+    check_applicants(&proposal.governance_ops)?;
+    if proposal.is_open(root.client.tip().time) {
+        guard.check(&root.client, &proposal.governance_ops).await.context("nothing changed")?;
+    }
     give(root, number, BrokerOp::Approve).await
 }
 

@@ -16,7 +16,7 @@ use proofs::registry::{
 };
 use proofs::{Protocol, SecretKey};
 
-use super::feasible::check_applicants;
+use super::feasible::{QuorumGuard, check_applicants};
 use super::proposals;
 
 const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
@@ -67,6 +67,8 @@ pub enum Command {
         #[arg(long, value_name = "DAYS", conflicts_with = "force_switch")]
         postpone_switch: Option<u16>,
         #[command(flatten)]
+        guard: QuorumGuard,
+        #[command(flatten)]
         signer: Signer,
     },
     /// List the resolutions that are open in the log, and those that have lately ended
@@ -82,6 +84,8 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline resolution approve 7 --root acme.root")]
     Approve {
         number: u32,
+        #[command(flatten)]
+        guard: QuorumGuard,
         #[command(flatten)]
         signer: Signer,
     },
@@ -111,6 +115,8 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline resolution submit change")]
     Submit {
         file: PathBuf,
+        #[command(flatten)]
+        guard: QuorumGuard,
         #[command(flatten)]
         at: At,
     },
@@ -150,6 +156,7 @@ pub async fn run(command: Command) -> Result<()> {
             force_switch,
             postpone_switch,
             days,
+            guard,
             signer,
         } => {
             file.iter().try_for_each(|file| home::check_absent(file))?;
@@ -191,6 +198,7 @@ pub async fn run(command: Command) -> Result<()> {
             super::feasible::check(&client, &registry, &governance_ops)
                 .await
                 .context("nothing was proposed")?;
+            guard.check(&client, &governance_ops).await.context("nothing was proposed")?;
             let Some(file) = file else {
                 return proposals::propose(&signer.open().await?, governance_ops, days).await;
             };
@@ -203,7 +211,9 @@ pub async fn run(command: Command) -> Result<()> {
             .await
         }
         Command::List { json, at } => proposals::list(&at.dir, json).await,
-        Command::Approve { number, signer } => proposals::approve(&signer.open().await?, number).await,
+        Command::Approve { number, guard, signer } => {
+            proposals::approve(&signer.open().await?, number, guard).await
+        }
         Command::Withdraw { number, signer } => {
             proposals::give(&signer.open().await?, number, BrokerOp::Withdraw).await
         }
@@ -219,7 +229,7 @@ pub async fn run(command: Command) -> Result<()> {
             approvals.sort_by_key(|approval| approval.broker);
             save(&root.client, &file, (resolution, List::new(approvals)?)).await
         }
-        Command::Submit { file, at } => {
+        Command::Submit { file, guard, at } => {
             let ((resolution, approvals), (client, _)) = (load(&file)?, operator::caught_up(&at.dir).await?);
             // No peer lets in a transaction with a signature that is wrong, and none can prove that it has not.
             let (good, wrong): (Vec<_>, Vec<_>) =
@@ -232,6 +242,7 @@ pub async fn run(command: Command) -> Result<()> {
                 );
                 warn!("some of its signatures are left out: they {why}");
             }
+            guard.check(&client, &resolution.governance_ops).await.context("nothing changed")?;
             let anyone = client.broker(SecretKey::from_seed(rand::random()));
             let action = Action::Resolve(resolution, List::new(good)?);
             ensure!(
