@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use links::CannotListen;
+use proofs::tree::BadRows;
 use proofs::{CertifiedHeader, FederationId, Genesis, PeerKey, SecretKey};
 use protocol::recovery::{LastBlocks, Salvage};
 use protocol::runtime::Disk;
@@ -83,7 +84,16 @@ pub fn salvage(
     let data = Data::lock(data)?;
     let (store, wal) = data.store_of(genesis.id(), secret.peer_key())?;
     store.set_retired(open_retired(retired));
-    Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.block_store()), wal, &*data.rows()?))
+    let (stored, rows) = (Stored::new(genesis, store.block_store()), data.rows()?);
+    let mut shards = genesis.federation().settings.shards.all();
+    let has_unread_rows = shards.any(|shard| rows.marked(shard).err() == Some(BadRows::Unreadable));
+    let salvage = Salvage::gather(genesis, secret, &stored, wal, &*rows);
+    // A recovery gives up whatever no salvage lists.
+    if has_unread_rows || stored.block_store.archive().failed_reads() > 0 {
+        let why = "the disk gave an error when it was read, so a salvage could leave something out. Try again";
+        return Err(unusable(&data.path, io::Error::other(why)));
+    }
+    Ok(salvage)
 }
 
 /// Like [`found`], for a federation that is recovered from another. Unless the peer surely `has_never_voted` in it, the

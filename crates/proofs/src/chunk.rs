@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::row::{Kept, Leaf, Past, Path, Row};
-use crate::tree::{Damaged, Rows, Tree};
+use crate::tree::{BadRows, Rows, Tree};
 use crate::trie::{Builder, Hasher, PartialTree, Prefix, Span};
 use crate::{BadProof, Hash, Key};
 
@@ -32,7 +32,7 @@ fn stretch<'a>(start: &'a Option<Path>, rows: &'a [Kept], more: bool) -> Span<'a
 
 impl Chunk {
     /// The rows that follow `after`, stopping once they pass `bytes`.
-    pub fn prove(tree: &Tree, rows: &dyn Rows, after: Option<&Key>, bytes: usize) -> Result<Self, Damaged> {
+    pub fn prove(tree: &Tree, rows: &dyn Rows, after: Option<&Key>, bytes: usize) -> Result<Self, BadRows> {
         let (start, mut taken, mut filled) = (after.map(Path::after), Vec::new(), 0);
         rows.scan(stretch(&start, &[], false), &mut |kept| {
             filled += kept.bytes();
@@ -42,7 +42,8 @@ impl Chunk {
         let more = filled > bytes;
         let Span { first, last } = stretch(&start, &taken, more);
         let ends = tree.prove(&[Span::only(first), Span::only(last)], rows, |_| ())?;
-        Ok(Self { rows: taken.iter().map(|kept| (kept.row.clone(), kept.past())).collect(), more, ends })
+        let rows = taken.into_iter().map(|kept| kept.checked_past().map(|past| (kept.row, past)));
+        Ok(Self { rows: rows.collect::<Option<_>>().ok_or(BadRows::Damaged)?, more, ends })
     }
 
     pub fn check(self, tree: Hash, after: Option<&Key>) -> Result<ProvenChunk, BadProof> {

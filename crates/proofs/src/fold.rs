@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::List;
 use crate::row::Leaf;
 use crate::run::{Link, Run, RunProof, UNFOLDED_RUNS_MAX};
-use crate::tree::{Damaged, Rows, Tree};
+use crate::tree::{BadRows, Rows, Tree};
 use crate::trie::{Builder, Hasher, PartialTree, Prefix, Span, start_of};
 use crate::{BadProof, Hash, Height, Shard};
 
@@ -44,7 +44,7 @@ impl Fold {
         runs: &[Run],
         tree: &Tree,
         rows: &dyn Rows,
-    ) -> Result<Self, Damaged> {
+    ) -> Result<Self, BadRows> {
         let paths = runs.iter().flat_map(|run| run.within(Span::ALL));
         let mut spans: Vec<_> = paths.map(|(path, _)| Span::only(path)).collect();
         spans.sort_by_key(|span| (start_of(span.first), span.first));

@@ -21,20 +21,25 @@ use crate::{Hash, sort};
 const PAGE_ROWS_MAX: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a shard's rows cannot be read back as they were written")]
-pub struct Damaged;
+pub enum BadRows {
+    #[error("a shard's rows are not as they were written")]
+    Damaged,
+    /// This says nothing about what the disk holds.
+    #[error("the disk gave an error when a shard's rows were read")]
+    Unreadable,
+}
 
 /// Wherever a tree's rows are.
 pub trait Rows {
     /// Shows `visit` the rows in `span`, in order, for as long as it returns true.
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged>;
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows>;
 
     /// The same, for a visitor that keeps them.
-    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
+    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), BadRows> {
         let mut sound = Ok(());
         self.lend(span, &mut |lent| {
             lent.to_kept().map(&mut *visit).unwrap_or_else(|| {
-                sound = Err(Damaged);
+                sound = Err(BadRows::Damaged);
                 false
             })
         })?;
@@ -43,7 +48,7 @@ pub trait Rows {
 }
 
 impl Rows for BTreeMap<Path, Kept> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows> {
         let from_first = self.range::<[u8], _>((Bound::Included(span.first), Bound::Unbounded));
         from_first.take_while(|(path, _)| &path[..] <= span.last).all(|(_, kept)| visit(kept.lend()));
         Ok(())
@@ -51,7 +56,7 @@ impl Rows for BTreeMap<Path, Kept> {
 }
 
 impl<T: Rows> Rows for Arc<T> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows> {
         T::lend(self, span, visit)
     }
 }
@@ -191,7 +196,7 @@ impl Planter {
 }
 
 /// The rows of the page at `trail`, and the trie over them.
-fn page(trail: &Trail, rows: &dyn Rows, hasher: &mut Hasher) -> Result<(Packed, Sorted<Leaf>), Damaged> {
+fn page(trail: &Trail, rows: &dyn Rows, hasher: &mut Hasher) -> Result<(Packed, Sorted<Leaf>), BadRows> {
     let mut page = Packed::with_capacity(PAGE_ROWS_MAX + 1, 4096);
     hasher.clear();
     let mut gather = |lent: Borrowed| {
@@ -201,7 +206,7 @@ fn page(trail: &Trail, rows: &dyn Rows, hasher: &mut Hasher) -> Result<(Packed, 
     };
     trail.span_to(trail, |span| rows.lend(span, &mut gather))?;
     if !(1..page.len()).all(|index| page.order(index - 1) < page.order(index)) {
-        return Err(Damaged);
+        return Err(BadRows::Damaged);
     }
     let trie = Sorted::new(page.iter().zip(hasher.all()).map(|(lent, row)| (lent.path, lent.leaf(*row))));
     Ok((page, trie))
@@ -321,7 +326,7 @@ impl Merger<'_> {
     }
 
     /// Takes the pages from one place to another, which lie side by side and so can be read together.
-    fn pages(&mut self, first: Option<Trail>, last: &Trail, rows: &dyn Rows) -> Result<(), Damaged> {
+    fn pages(&mut self, first: Option<Trail>, last: &Trail, rows: &dyn Rows) -> Result<(), BadRows> {
         let mut merge = |old: Borrowed| {
             let old_start = start_of(old.path);
             loop {
@@ -344,7 +349,7 @@ pub struct Tree(Option<Node>);
 
 impl Tree {
     /// Reads and hashes every row.
-    pub fn over(rows: &dyn Rows) -> Result<Self, Damaged> {
+    pub fn over(rows: &dyn Rows) -> Result<Self, BadRows> {
         let mut planter = Planter::default();
         rows.lend(Span::ALL, &mut |lent| {
             planter.push(lent);
@@ -367,7 +372,7 @@ impl Tree {
         spans: &[Span],
         rows: &dyn Rows,
         mut found: impl FnMut(Kept),
-    ) -> Result<PartialTree<Leaf>, Damaged> {
+    ) -> Result<PartialTree<Leaf>, BadRows> {
         let (mut prover, mut trail) = (Prover::default(), Trail::default());
         let (mut stack, hasher) = (Vec::with_capacity(32), &mut Hasher::with_capacity(2 * PAGE_ROWS_MAX));
         stack.extend(self.top().map(|top| (top, spans)));
@@ -386,11 +391,11 @@ impl Tree {
                 step.lay(&mut trail);
                 let (page, trie) = page(&trail, rows, hasher)?;
                 if step.hash().ok() != Some(trie.root()) {
-                    return Err(Damaged);
+                    return Err(BadRows::Damaged);
                 }
                 trie.show(known, spans, &mut prover, |_| ());
                 for index in spans.iter().flat_map(|span| trie.find(*span)) {
-                    found(page.get(index).to_kept().ok_or(Damaged)?);
+                    found(page.get(index).to_kept().ok_or(BadRows::Damaged)?);
                 }
             }
         }
@@ -403,7 +408,7 @@ impl Tree {
     /// The tree with `runs` folded in, and the rows that differ in it.
     ///
     /// A damaged row gives a wrong root, so compare the root with the shard table's before trusting either.
-    pub fn fold(&self, runs: &[Run], rows: &dyn Rows) -> Result<(Self, Changed), Damaged> {
+    pub fn fold(&self, runs: &[Run], rows: &dyn Rows) -> Result<(Self, Changed), BadRows> {
         let writes = writes(runs);
         let bytes = writes.iter().map(|(path, row)| 1 + path.len() + row.bytes()).sum::<usize>();
         let rows_after = Packed::with_capacity(writes.len(), bytes + bytes / 16);

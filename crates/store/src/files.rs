@@ -42,6 +42,18 @@ pub trait Files: Send + Sync {
     fn beside(&self) -> io::Result<Arc<dyn Files>>;
 }
 
+/// The names that damaged versions of the file `name` are given, in order.
+pub fn damaged_names(name: &str) -> impl Iterator<Item = String> {
+    std::iter::once(format!("{name}.damaged")).chain((2..).map(move |nth: u64| format!("{name}.damaged-{nth}")))
+}
+
+/// Renames a damaged file, and returns its new name. Part of it may be the last copy, so it replaces no other.
+pub fn set_aside(files: &dyn Files, name: &str) -> io::Result<String> {
+    let taken = files.names()?;
+    let free = damaged_names(name).find(|it| !taken.contains(it)).expect("there is no last name");
+    files.rename(name, &free).map(|()| free)
+}
+
 /// A real directory, which must exist.
 pub struct Directory(pub PathBuf);
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use harborline_store::rows::RowFile;
 use proofs::row::{Kept, Packed, Path, Row};
 use proofs::run::Run;
-use proofs::tree::{self, Rows, Tree};
+use proofs::tree::{BadRows, self, Rows, Tree};
 use proofs::trie::Span;
 use proofs::{BrokerId, Height, Key, PeerId, Position, Shard, Value, Writer};
 use protocol::keeper::{Change, Disk, Mark, MemoryDisk, Save, import, in_order};
@@ -262,7 +262,7 @@ fn damage_that_a_write_comes_upon_costs_only_its_shard() {
     [SHARD, Shard(4)].into_iter().for_each(|shard| _ = import(&[&file], shard, in_order(rows(0))).unwrap());
     std::fs::File::options().write(true).open(&path).unwrap().write_all_at(b"rot", 10_000).unwrap();
     assert!(file.write(&[overwrites()]).is_err());
-    assert_eq!(file.shards(), Ok(vec![Shard(4)]));
+    assert_eq!([SHARD, Shard(4)].map(|shard| file.marked(shard).err()), [Some(BadRows::Damaged), None]);
     import(&[&file], SHARD, in_order(rows(0))).unwrap();
     file.write(&[overwrites()]).unwrap();
 }
@@ -292,7 +292,7 @@ fn a_damaged_file_opens_with_all_of_its_rows_or_with_none() {
     for bytes in flipped.chain([sound[..sound.len() / 2].to_vec(), sound[..10].to_vec()]) {
         std::fs::write(&path, bytes).unwrap();
         let file = RowFile::open(&path).unwrap();
-        if file.marked(SHARD).unwrap().is_some() {
+        if matches!(file.marked(SHARD), Ok(Some(_))) {
             assert_eq!(Tree::over(&*file.rows(SHARD).unwrap()).unwrap().root(), root);
         } else {
             thrown_away += 1;

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Chain, View};
 use crate::row::{Leaf, Past, Path, Row, Start};
-use crate::tree::Damaged;
+use crate::tree::BadRows;
 use crate::trie::PartialTree;
 use crate::{BadProof, Hash, Height, Key};
 
@@ -51,13 +51,13 @@ impl ProvenHistory {
 }
 
 impl HistoryProof {
-    pub fn prove(view: View, key: &Key) -> Result<Self, Damaged> {
-        let (path, mut past) = (Path::of(key), Past::default());
+    pub fn prove(view: View, key: &Key) -> Result<Self, BadRows> {
+        let (path, mut past) = (Path::of(key), Some(Past::default()));
         let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&[path.span()])));
         let tree = view
             .tree
-            .prove(&[path.span()], view.rows, |kept| past = kept.past().with_import(kept.row.lend()))?;
-        Ok(Self { chain, tree, past })
+            .prove(&[path.span()], view.rows, |kept| past = kept.checked_past().map(|past| past.with_import(kept.row.lend())))?;
+        Ok(Self { chain, tree, past: past.ok_or(BadRows::Damaged)? })
     }
 
     /// The height that it claims to be of.

@@ -8,7 +8,7 @@ use crate::codec::List;
 use crate::filter::{Filter, Probe};
 use crate::row::{Leaf, Path, Row};
 use crate::run::{Run, UNFOLDED_RUNS_MAX};
-use crate::tree::Damaged;
+use crate::tree::BadRows;
 use crate::trie::{Checked, PartialTree, Span};
 use crate::{BadProof, CertifiedHeader, Folder, Genesis, Hash, Height, Key, Protocol, Value};
 
@@ -155,12 +155,12 @@ impl ReadProof {
     pub const KEYS_MAX: usize = 1024;
 
     /// Anyone can check it.
-    pub fn prove(view: View, keys: &[Key]) -> Result<Self, Damaged> {
+    pub fn prove(view: View, keys: &[Key]) -> Result<Self, BadRows> {
         Self::prove_knowing(view, keys, Stretch::default())
     }
 
     /// Only a reader that has the runs in `known` can check it.
-    pub fn prove_knowing(view: View, keys: &[Key], known: Stretch) -> Result<Self, Damaged> {
+    pub fn prove_knowing(view: View, keys: &[Key], known: Stretch) -> Result<Self, BadRows> {
         let paths: Vec<_> = keys.iter().map(Path::of).collect();
         let probes = keys.iter().zip(&paths).map(|(key, path)| Probe::of_key(key.as_str().as_bytes(), path));
         let mut sought: Vec<_> = paths.iter().map(Path::span).zip(probes).collect();

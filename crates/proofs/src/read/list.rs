@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Chain, View};
 use crate::codec::List;
 use crate::row::{BorrowedRow, Leaf, Path, Row};
-use crate::tree::Damaged;
+use crate::tree::BadRows;
 use crate::trie::{PartialTree, Span};
 use crate::{BadProof, Folder, Hash, Height, Key, Value};
 
@@ -76,7 +76,7 @@ impl ListProof {
     const ROW_BYTES: usize = 1 << 20;
 
     /// Up to `limit` rows that follow `after`, tombstones included.
-    pub fn prove(view: View, folder: &Folder, after: Option<&Key>, limit: usize) -> Result<Self, Damaged> {
+    pub fn prove(view: View, folder: &Folder, after: Option<&Key>, limit: usize) -> Result<Self, BadRows> {
         let limit = limit.clamp(1, Self::ROWS_MAX);
         let (first, last) = bounds(folder, after, None);
         let rest = Span { first: &first, last: &last };

@@ -7,12 +7,12 @@ use super::{KeyRange, Scan, ScanProof, View};
 use crate::claims::{Deed, Resource};
 use crate::filter::Probe;
 use crate::row::{Path, Row};
-use crate::tree::Damaged;
+use crate::tree::BadRows;
 use crate::{Folder, Key};
 
 impl View<'_> {
     /// The newest write to `key`, unproved.
-    fn newest(&self, key: &Key) -> Result<Option<Row>, Damaged> {
+    fn newest(&self, key: &Key) -> Result<Option<Row>, BadRows> {
         let path = Path::of(key);
         let probe = Probe::of_key(key.as_str().as_bytes(), &path);
         let mut admitting = self.unfolded().iter().rev().filter(|(_, run)| run.may_hold(probe));
@@ -41,7 +41,7 @@ impl Scan {
     }
 
     /// What a keeper proves when it is asked to follow the deed. There is none unless the ranges suit one resource.
-    pub fn following_deed_in(&self, view: View) -> Result<Option<Self>, Damaged> {
+    pub fn following_deed_in(&self, view: View) -> Result<Option<Self>, BadRows> {
         let Some(key) = self.deed_key() else { return Ok(None) };
         Ok(self.with_deed(&key, view.newest(&key)?.as_ref()))
     }

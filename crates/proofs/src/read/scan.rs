@@ -16,7 +16,7 @@ use crate::filter::Probe;
 use crate::row::{Kept, Leaf, Path, Row};
 use crate::run::{Link, Run, RunProof};
 use crate::table::EntryProof;
-use crate::tree::Damaged;
+use crate::tree::BadRows;
 use crate::trie::{PartialTree, Span};
 use crate::{BadProof, Hash, Height};
 
@@ -192,7 +192,7 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    fn next(&mut self, view: View) -> Result<Option<Row>, Damaged> {
+    fn next(&mut self, view: View) -> Result<Option<Row>, BadRows> {
         if let Some((first, last)) = self.unread.take_if(|_| self.folded.is_empty()) {
             view.rows.scan(Span { first: &first, last: &last }, &mut |kept| {
                 self.folded.push_back(kept);
@@ -221,7 +221,7 @@ impl ScanProof {
     /// A proof ends with the row that takes it past this.
     const ROW_BYTES: usize = 1 << 20;
 
-    pub fn prove(view: View, scan: &Scan) -> Result<Self, Damaged> {
+    pub fn prove(view: View, scan: &Scan) -> Result<Self, BadRows> {
         let mut cursor = None;
         let (found, shown) = scan.walk(view.entry, |range, after, follows| {
             cursor.take_if(|_| !follows);

@@ -260,6 +260,11 @@ impl Kept {
         Past::from_stored(&self.past)
     }
 
+    /// The past, unless its heights are damaged. The leaf's hash covers only the chain that is stored before them.
+    pub(crate) fn checked_past(&self) -> Option<Past> {
+        Some(self.past()).filter(|past| past.stored(past.chain()) == self.past)
+    }
+
     pub fn bytes(&self) -> usize {
         self.row.bytes() + 3 + self.past.len()
     }

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harborline_proofs::chunk::Chunk;
 use harborline_proofs::codec::{decode, encode};
 use harborline_proofs::read::{ChangesProof, HistoryProof, KnownRuns, ListProof, ReadProof, Watched};
-use harborline_proofs::tree::Damaged;
+use harborline_proofs::row::{Borrowed, Kept, Past};
+use harborline_proofs::tree::BadRows;
 use harborline_proofs::trie::Span;
 use harborline_proofs::{BadProof, Folder};
 
@@ -247,7 +248,7 @@ fn a_wrong_fold_is_not_accepted() {
 fn a_row_lost_from_disk_is_noticed_and_never_served_as_absent() {
     let (mut world, lost) = (world(), key("dock/1100"));
     world.rows.remove(&Path::of(&lost));
-    assert_eq!(ReadProof::prove(world.view(), &[lost]), Err(Damaged));
+    assert_eq!(ReadProof::prove(world.view(), &[lost]), Err(BadRows::Damaged));
     let chunk = Chunk::prove(&world.tree, &world.rows, None, usize::MAX);
     assert!(!chunk.is_ok_and(|chunk| chunk.check(world.tree.root(), None).is_ok()));
 }
@@ -265,4 +266,18 @@ fn a_fold_whose_witness_is_padded_is_refused() {
     assert!(whole.len() > least.len());
     let padded: Fold = decode(&[fold.strip_suffix(&least[..]).unwrap(), &whole].concat()).unwrap();
     assert_eq!(padded.check(), Err(BadProof("the witness shows more than the runs write")));
+}
+
+#[test]
+fn damage_to_the_heights_of_a_rows_past_is_noticed_by_its_keeper() {
+    let heights = harborline_proofs::codec::List::first_of([Height(1)]);
+    let row = world().rows[&Path::of(&key("dock/1100"))].row.clone();
+    let kept = Kept::new(row, Past { heights, ..Past::default() });
+    let mut past = kept.lend().past.to_vec();
+    *past.last_mut().unwrap() ^= 1;
+    let damaged = Borrowed { past: &past, ..kept.lend() }.to_kept().unwrap();
+    let [sound, damaged] = [kept, damaged].map(|kept| BTreeMap::from([(kept.path.clone(), kept)]));
+    let tree = Tree::over(&sound).unwrap();
+    assert!(Chunk::prove(&tree, &sound, None, usize::MAX).is_ok());
+    assert_eq!(Chunk::prove(&tree, &damaged, None, usize::MAX), Err(BadRows::Damaged));
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use proofs::Height;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
-use proofs::tree::Damaged;
+use proofs::tree::BadRows;
 
 /// How many runs may wait beyond a gap. Past that, the oldest are fetched again later.
 pub const AHEAD_MAX: usize = 1024;
@@ -68,7 +68,7 @@ impl Chain {
     }
 
     /// Takes back the runs after `start` that it had forgotten. Fails unless `stored` has them all.
-    pub fn recall(&mut self, start: Link, stored: &[Run]) -> Result<(), Damaged> {
+    pub fn recall(&mut self, start: Link, stored: &[Run]) -> Result<(), BadRows> {
         let (base, mut link) = (self.base(), start);
         let lacking = stored.iter().filter(|run| start.height < run.height() && run.height() <= base.height);
         let chained = |run: &Run| {
@@ -77,7 +77,7 @@ impl Chain {
             (before, run.shrunk())
         };
         let older: Vec<_> = lacking.map(chained).collect();
-        (link == base).then(|| _ = self.runs.splice(..0, older)).ok_or(Damaged)
+        (link == base).then(|| _ = self.runs.splice(..0, older)).ok_or(BadRows::Damaged)
     }
 
     fn push(&mut self, run: Run) {
@@ -109,7 +109,7 @@ impl Chain {
     }
 
     /// Goes as far as it can. Fails if the chain is not the certified one, which only the disk could cause.
-    pub fn extend(&mut self, newest: &EntryProof) -> Result<(), Damaged> {
+    pub fn extend(&mut self, newest: &EntryProof) -> Result<(), BadRows> {
         loop {
             let next = self.through.next();
             if let Some(run) = self.rebuilt.remove(&next) {
@@ -119,7 +119,7 @@ impl Chain {
                 && before.height < next
             {
                 if *before != self.head {
-                    return Err(Damaged);
+                    return Err(BadRows::Damaged);
                 }
                 self.push(run.clone());
             } else {
@@ -128,7 +128,7 @@ impl Chain {
         }
         if (newest.entry.head.height..=newest.height).contains(&self.through) {
             if newest.entry.head != self.head {
-                return Err(Damaged);
+                return Err(BadRows::Damaged);
             }
             self.through = newest.height;
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::row::{Borrowed, Kept, Packed, Path};
 use proofs::run::{Link, Run};
-use proofs::tree::{Damaged, Rows};
+use proofs::tree::{BadRows, Rows};
 use proofs::{Height, Key, Shard};
 
 /// Says what a shard's stored rows are.
@@ -46,6 +46,8 @@ impl Mark {
 pub enum Change {
     /// Forgets all about the shard.
     Clear(Shard),
+    /// Puts all that is stored under one number, sound or not, in place of what is under another.
+    Move { from: Shard, to: Shard },
     Save(Box<Save>),
 }
 
@@ -61,12 +63,12 @@ pub struct Save {
 
 pub trait Disk: Send + Sync {
     /// The shards that have a mark.
-    fn shards(&self) -> Result<Vec<Shard>, Damaged>;
+    fn shards(&self) -> Result<Vec<Shard>, BadRows>;
 
     /// A shard's mark and its runs, oldest first.
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, Damaged>;
+    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows>;
 
-    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged>;
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows>;
 
     /// Makes all of the changes durable, in order, or none. Reads do not wait for it.
     fn write(&self, changes: &[Change]) -> io::Result<()>;
@@ -105,18 +107,18 @@ impl Clone for MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
-    fn shards(&self) -> Result<Vec<Shard>, Damaged> {
+    fn shards(&self) -> Result<Vec<Shard>, BadRows> {
         Ok(self.lock().keys().copied().collect())
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, Damaged> {
+    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows> {
         Ok(self
             .lock()
             .get(&shard)
             .map(|stored| (stored.mark.clone(), stored.runs.values().cloned().collect())))
     }
 
-    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged> {
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows> {
         Ok(Box::new(self.lock().get(&shard).map(|stored| stored.rows.clone()).unwrap_or_default()))
     }
 
@@ -125,6 +127,7 @@ impl Disk for MemoryDisk {
         for change in changes {
             match change {
                 Change::Clear(shard) => drop(shards.remove(shard)),
+                Change::Move { from, to } => drop(shards.remove(from).map(|stored| shards.insert(*to, stored))),
                 Change::Save(save) => {
                     let Save { shard, rows, runs, forgotten, mark } = &**save;
                     let stored = shards.entry(*shard).or_default();

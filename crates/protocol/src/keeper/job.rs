@@ -1,5 +1,6 @@
 //! Work that is too slow to keep reads waiting for. A job owns all that it reads but the disk.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use proofs::codec::encoded_len;
@@ -8,10 +9,11 @@ use proofs::fold::Fold;
 use proofs::row::{Kept, Packed, Path};
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
-use proofs::tree::{self, Changed, Damaged, Tree};
+use proofs::tree::{self, Changed, BadRows, Tree};
 use proofs::trie::Span;
 use proofs::{Height, Shard};
 
+use super::aside;
 use super::disk::{Change, Disk, Mark, Save};
 use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
@@ -35,15 +37,15 @@ pub struct Spell {
 
 #[derive(Clone)]
 pub enum Outcome {
-    Stored(Vec<(Spell, Result<Finding, Damaged>)>),
+    Stored(Vec<(Spell, Result<Finding, BadRows>)>),
     NotStored(String),
     Nothing,
-    Found(Spell, Result<Finding, Damaged>),
+    Found(Spell, Result<Finding, BadRows>),
 }
 
 #[derive(Clone)]
 pub enum Finding {
-    Opened(Option<(Mark, Vec<Run>)>),
+    Opened { marked: Option<(Mark, Vec<Run>)>, has_aside: bool },
     /// The disk now starts at this height.
     Saved(Height),
     Loaded(Link, Tree),
@@ -51,11 +53,21 @@ pub enum Finding {
     Proved(Arc<CompressedFold>),
 }
 
+/// Which copy of a shard to open.
+#[derive(Clone, Copy)]
+pub enum Opening {
+    AsStored,
+    /// An empty one. What is stored is set [`aside`], unless it is only a failed refill of what is there already.
+    Afresh,
+    /// The one that was set aside.
+    Aside,
+}
+
 /// One shard's part in a write.
 pub enum Errand {
-    Open {
-        clear: bool,
-    },
+    Open(Opening),
+    /// Deletes the copy that was set aside.
+    Discard,
     /// `replay` is applied to the stored rows as part of `save`. With `load`, they are then hashed.
     Save {
         save: Box<Save>,
@@ -66,7 +78,7 @@ pub enum Errand {
 
 /// The rows that differ once `runs` are applied to the stored ones. Those that a copy has yet to reach are left
 /// alone: they may lack earlier writes, and will arrive with these.
-fn replayed(disk: &dyn Disk, save: &Save, runs: &[Run]) -> Result<Packed, Damaged> {
+fn replayed(disk: &dyn Disk, save: &Save, runs: &[Run]) -> Result<Packed, BadRows> {
     let (rows, mut writes) = (disk.rows(save.shard)?, tree::writes(runs));
     if let Some(copied) = save.mark.copied.as_ref().map(|(_, key)| Path::of(key)) {
         writes.retain(|(path, _)| *path <= &copied[..]);
@@ -82,21 +94,38 @@ fn replayed(disk: &dyn Disk, save: &Save, runs: &[Run]) -> Result<Packed, Damage
 
 /// What is left of an errand once the write is done.
 enum After {
+    Nothing,
     Open,
     Load(Link),
-    Report(Result<Finding, Damaged>),
+    Report(Result<Finding, BadRows>),
 }
 
-fn prepare(disk: &dyn Disk, shard: Shard, errand: Errand, changes: &mut Vec<Change>) -> After {
+fn prepare(
+    disk: &dyn Disk,
+    stored: &BTreeSet<Shard>,
+    shard: Shard,
+    errand: Errand,
+    changes: &mut Vec<Change>,
+) -> After {
+    let aside = aside::number_for(shard);
     match errand {
-        Errand::Open { clear } => {
-            changes.extend(clear.then_some(Change::Clear(shard)));
+        Errand::Open(opening) => {
+            changes.extend(match opening {
+                Opening::AsStored => None,
+                Opening::Afresh if stored.contains(&aside) => Some(Change::Clear(shard)),
+                Opening::Afresh => Some(Change::Move { from: shard, to: aside }),
+                Opening::Aside => Some(Change::Move { from: aside, to: shard }),
+            });
             After::Open
+        }
+        Errand::Discard => {
+            changes.push(Change::Clear(aside));
+            After::Nothing
         }
         Errand::Save { mut save, replay, load } => {
             match replayed(disk, &save, &replay) {
                 Ok(replayed) => save.rows.push(Arc::new(replayed)),
-                Err(damaged) => return After::Report(Err(damaged)),
+                Err(fault) => return After::Report(Err(fault)),
             }
             let start = save.mark.start();
             changes.push(Change::Save(save));
@@ -117,11 +146,15 @@ impl Job {
         is_freed: Option<impl Fn(&Shard) -> bool + Send + 'static>,
     ) -> Self {
         Self(Box::new(move || {
-            let freed =
-                is_freed.map(|is_freed| disk.shards().unwrap_or_default().into_iter().filter(is_freed));
-            let mut changes: Vec<_> = freed.into_iter().flatten().map(Change::Clear).collect();
-            let prepare =
-                |(spell, errand): (Spell, _)| (spell, prepare(&*disk, spell.shard, errand, &mut changes));
+            let stored = match disk.shards() {
+                Ok(stored) => BTreeSet::from_iter(stored),
+                Err(error) => return Outcome::NotStored(error.to_string()),
+            };
+            let is_freed = |number: &Shard| is_freed.as_ref().is_some_and(|it| it(&aside::shard_of(*number)));
+            let mut changes: Vec<_> = stored.iter().copied().filter(is_freed).map(Change::Clear).collect();
+            let prepare = |(spell, errand): (Spell, _)| {
+                (spell, prepare(&*disk, &stored, spell.shard, errand, &mut changes))
+            };
             let afterwards: Vec<_> = errands.into_iter().map(prepare).collect();
             if !changes.is_empty()
                 && let Err(error) = disk.write(&changes)
@@ -129,12 +162,18 @@ impl Job {
                 return Outcome::NotStored(error.to_string());
             }
             drop(changes);
-            let finish = |shard, after| match after {
-                After::Open => disk.marked(shard).map(Finding::Opened),
-                After::Load(link) => Ok(Finding::Loaded(link, Tree::over(&*disk.rows(shard)?)?)),
-                After::Report(finding) => finding,
+            let open = |shard| {
+                let has_aside = disk.shards()?.contains(&aside::number_for(shard));
+                Ok(Finding::Opened { marked: disk.marked(shard)?, has_aside })
             };
-            let findings = afterwards.into_iter().map(|(spell, after)| (spell, finish(spell.shard, after)));
+            let load = |shard, link| Ok(Finding::Loaded(link, Tree::over(&*disk.rows(shard)?)?));
+            let finish = |(spell, after): (Spell, _)| match after {
+                After::Nothing => None,
+                After::Open => Some((spell, open(spell.shard))),
+                After::Load(link) => Some((spell, load(spell.shard, link))),
+                After::Report(finding) => Some((spell, finding)),
+            };
+            let findings = afterwards.into_iter().filter_map(finish);
             Outcome::Stored(findings.collect())
         }))
     }
@@ -158,8 +197,8 @@ impl Job {
             }
             if let Err(error) = rows.and_then(|rows| commission.carry_out(entry, &tree, &rows)) {
                 tracing::warn!(shard = %commission.shard, "a snapshot could not be made ({error})");
-                if let Ok(damaged) = error.downcast() {
-                    return Outcome::Found(spell, Err(damaged));
+                if let Ok(fault) = error.downcast() {
+                    return Outcome::Found(spell, Err(fault));
                 }
             }
             Outcome::Nothing
@@ -170,7 +209,7 @@ impl Job {
         disk: &Arc<dyn Disk>,
         spell: Spell,
         version: Version,
-        work: impl FnOnce(&Tree, &Layered) -> Result<Finding, Damaged> + Send + 'static,
+        work: impl FnOnce(&Tree, &Layered) -> Result<Finding, BadRows> + Send + 'static,
     ) -> Self {
         let (disk, tree, layers) = (disk.clone(), version.tree.clone(), version.layers.to_vec());
         let height = version.link.height;

@@ -4,6 +4,7 @@
 //! to a certified root, and otherwise refuses. It promises nothing by storing a row, since the log can refill it,
 //! so it writes to disk late and in bulk. All that is slow leaves as a [`Job`], so reads never wait for it.
 
+mod aside;
 mod chain;
 mod context;
 mod disk;
@@ -23,7 +24,7 @@ use proofs::codec::List;
 use proofs::pool::Pool;
 use proofs::registry::Rebuildable;
 use proofs::table::{EntryProof, Table};
-use proofs::tree::Damaged;
+use proofs::tree::BadRows;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 
 pub(crate) use self::context::{CARRIER_CREWS, FEED_BLOCKS, FETCHED_BLOCKS, REMINDER_GAP, crew_of};
@@ -33,7 +34,7 @@ pub use self::holding::is_ample;
 use self::holding::{Holding, Stage};
 pub use self::import::{import, in_order};
 pub use self::job::{Done, Job};
-use self::job::{Finding, Outcome, Spell};
+use self::job::{Finding, Opening, Outcome, Spell};
 pub use self::lane::Lane;
 pub use self::snapshot::{Commission, Restored};
 use crate::gate::{Gate, Wait};
@@ -354,7 +355,7 @@ impl Keeper {
                 );
                 self.is_storing = false;
                 let holdings = self.holdings.iter_mut().flatten();
-                holdings.for_each(|(_, holding)| holding.close(false, DISK_PAUSE, &mut self.context));
+                holdings.for_each(|(_, holding)| holding.close(Opening::AsStored, DISK_PAUSE, &mut self.context));
             }
             Outcome::Nothing => {}
         }
@@ -427,12 +428,12 @@ impl Keeper {
         before.into_values().for_each(|holding| holding.refuse_waiting(context));
     }
 
-    fn found(&mut self, spell: Spell, finding: Result<Finding, Damaged>) {
+    fn found(&mut self, spell: Spell, finding: Result<Finding, BadRows>) {
         if let Some(holding) = self.holdings.as_mut().and_then(|holdings| holdings.get_mut(&spell.shard))
             && holding.spell == spell
-            && finding.and_then(|finding| holding.found(finding, &mut self.context)).is_err()
+            && let Err(fault) = finding.and_then(|finding| holding.found(finding, &mut self.context))
         {
-            holding.damaged(&mut self.context);
+            holding.failed(fault, &mut self.context);
         }
     }
 

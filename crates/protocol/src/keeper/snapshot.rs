@@ -9,7 +9,7 @@ use proofs::codec::{List, encode};
 use proofs::pieces::{Coded, PIECES_NEEDED};
 use proofs::run::Link;
 use proofs::table::EntryProof;
-use proofs::tree::{Damaged, Rows, Tree};
+use proofs::tree::{BadRows, Rows, Tree};
 use proofs::{Federation, Height, Shard};
 
 use crate::storage::BlockStore;
@@ -31,7 +31,7 @@ pub struct Commission {
 
 impl Commission {
     /// Writes out `entry`'s tree, a chunk at a time. The contents come last, and mark the work done.
-    /// If the fault is in the rows, the error holds [`Damaged`].
+    /// If the fault is in the rows, the error holds [`BadRows`].
     pub fn carry_out(&self, entry: EntryProof, tree: &Tree, rows: &dyn Rows) -> io::Result<()> {
         let (disk, volume) = (self.block_store.archive(), Volume::own_snapshot(self.shard, self.since));
         disk.remove(volume)?;
@@ -40,7 +40,7 @@ impl Commission {
             let chunk = Chunk::prove(tree, rows, after.as_ref(), CHUNK_BYTES).map_err(io::Error::other)?;
             // A row that the disk has lost would spoil the snapshot, and no other is asked for until this one lapses.
             let proven = chunk.clone().check(entry.entry.tree, after.as_ref());
-            after = proven.map_err(|_| io::Error::other(Damaged))?.next;
+            after = proven.map_err(|_| io::Error::other(BadRows::Damaged))?.next;
             let coded = Coded::new(encode(&chunk));
             let pieces: Pieces = List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]);
             disk.write(volume, Page::Stripe(chunks.len() as u32), encode(&pieces))?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use proofs::row::{Borrowed, Packed};
 use proofs::run::Link;
 use proofs::table::Entry;
-use proofs::tree::{Damaged, Rows, Tree};
+use proofs::tree::{BadRows, Rows, Tree};
 use proofs::trie::Span;
 use proofs::{Height, Shard};
 
@@ -37,13 +37,13 @@ impl<'a> Layered<'a> {
         layers: &'a [Layer],
         disk: &'a dyn Disk,
         shard: Shard,
-    ) -> Result<Self, Damaged> {
+    ) -> Result<Self, BadRows> {
         Ok(Self { height, layers, disk: disk.rows(shard)? })
     }
 }
 
 impl Rows for Layered<'_> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows> {
         let mut visit = |lent: Borrowed| lent.row.position.height > self.height || visit(lent);
         let (own, later) =
             self.layers.split_at(self.layers.partition_point(|layer| layer.height <= self.height));
@@ -138,12 +138,12 @@ impl Versions {
     }
 
     /// Compares the trees that were worked out here with those that the seats have certified since.
-    pub fn confirm<'a>(&mut self, newest_first: impl Iterator<Item = &'a Entry>) -> Result<(), Damaged> {
+    pub fn confirm<'a>(&mut self, newest_first: impl Iterator<Item = &'a Entry>) -> Result<(), BadRows> {
         let mut unconfirmed = newest_first.take_while(|entry| entry.folded.height > self.confirmed);
         let tree =
             |entry: &'a Entry| Some((entry, self.find(|version| version.link == entry.folded)?.tree.root()));
         match unconfirmed.find_map(tree) {
-            Some((entry, root)) if root != entry.tree => return Err(Damaged),
+            Some((entry, root)) if root != entry.tree => return Err(BadRows::Damaged),
             Some((entry, _)) => self.confirmed = entry.folded.height,
             None => {}
         }

@@ -120,7 +120,7 @@ impl Salvage {
             certificates,
             shares,
             has_every_vote,
-            shards: rows.shards().unwrap_or_default().into_iter().filter_map(held).collect(),
+            shards: settings.shards.all().filter_map(held).collect(),
             inventory: Inventory::of(stored),
         };
         Self { signature: secret.sign(&unsigned.digest(genesis.id())), ..unsigned }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use harborline_protocol::keeper::{self, Change, Disk, Effect, Input, Job, Keeper, Lane, Mark, MemoryDisk};
@@ -21,7 +21,7 @@ use proofs::row::Row;
 use proofs::run::Run;
 use proofs::settings::Settings;
 use proofs::table::{Cadence, Table};
-use proofs::tree::{Damaged, Rows};
+use proofs::tree::{BadRows, Rows};
 use proofs::{
     BrokerId, CertifiedHeader, Contact, Genesis, Header, Height, Key, PeerId, PeerKey, Position,
     SealedHeader, Shard, Shards, Time, Writer,
@@ -70,19 +70,21 @@ fn genesis(shards: Shards, imported: Vec<proofs::Hash>) -> Genesis {
 pub struct TestDisk {
     pub memory: MemoryDisk,
     pub is_full: AtomicBool,
+    /// What every read of rows gives, for now.
+    pub fault: Mutex<Option<BadRows>>,
 }
 
 impl Disk for TestDisk {
-    fn shards(&self) -> Result<Vec<Shard>, Damaged> {
+    fn shards(&self) -> Result<Vec<Shard>, BadRows> {
         self.memory.shards()
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, Damaged> {
+    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows> {
         self.memory.marked(shard)
     }
 
-    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged> {
-        self.memory.rows(shard)
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows> {
+        self.fault.lock().unwrap().map_or_else(|| self.memory.rows(shard), Err)
     }
 
     fn write(&self, changes: &[Change]) -> io::Result<()> {

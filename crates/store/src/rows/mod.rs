@@ -1,7 +1,7 @@
 //! A keeper's rows and runs, in one file.
 //!
-//! A write is all or nothing, and durable when it returns, and no read waits for it. A shard that turns out to be
-//! damaged is thrown away: the keeper notices that its rows are gone, and fetches them again.
+//! A write is all or nothing, and durable when it returns, and no read waits for it. Nothing is dropped for being
+//! damaged or unreadable. Such a shard keeps its space and gives errors, until the keeper clears it.
 
 mod format;
 mod levels;
@@ -10,24 +10,25 @@ mod sstable;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use proofs::codec::{decode, encode};
 use proofs::row::Borrowed;
 use proofs::run::Run;
-use proofs::tree::{Damaged, Rows};
+use proofs::tree::{BadRows, Rows};
 use proofs::trie::{Span, start_of};
 use proofs::{Height, Shard};
 use protocol::keeper::{Change, Disk, Mark, Save};
 
 use self::format::Line;
 use self::levels::Levels;
-use self::space::{Extent, Space};
+use self::space::{Extent, Space, is_damage, unless_damaged};
 use self::sstable::SsTable;
+use crate::files::set_aside;
 use crate::{Directory, Files};
 
 pub struct RowFile {
@@ -35,7 +36,49 @@ pub struct RowFile {
     /// Held for the whole of a write.
     space: Mutex<Space>,
     /// Its encoding is the file's root.
-    shards: RwLock<BTreeMap<Shard, Arc<Stored>>>,
+    shards: RwLock<BTreeMap<Shard, Slot>>,
+}
+
+#[derive(Clone)]
+enum Slot {
+    Written(Arc<Stored>),
+    /// It is read whole, and so checked, before its first use.
+    Listed(Arc<(Listed, OnceLock<Arc<Stored>>)>),
+}
+
+impl Slot {
+    fn of(listed: Listed) -> Self {
+        Self::Listed(Arc::new((listed, OnceLock::new())))
+    }
+
+    /// The same extents, to be checked again.
+    fn doubted(&self) -> Self {
+        Self::of(match self {
+            Self::Listed(listed) => listed.0.clone(),
+            Self::Written(stored) => {
+                let extents = |level: &Vec<SsTable>| level.iter().map(SsTable::extent).cloned().collect();
+                (stored.mark.clone(), stored.runs.clone(), stored.levels.0.iter().map(extents).collect())
+            }
+        })
+    }
+
+    fn open(&self, file: &File) -> io::Result<Arc<Stored>> {
+        let (listed, checked) = match self {
+            Self::Written(stored) => return Ok(stored.clone()),
+            Self::Listed(listed) => &**listed,
+        };
+        let stored = checked.get().cloned().map_or_else(|| Stored::open(file, listed.clone()).map(Arc::new), Ok)?;
+        Ok(checked.get_or_init(|| stored).clone())
+    }
+}
+
+impl BorshSerialize for Slot {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Written(stored) => stored.serialize(writer),
+            Self::Listed(listed) => listed.0.serialize(writer),
+        }
+    }
 }
 
 #[derive(Clone, Default, BorshSerialize)]
@@ -59,11 +102,7 @@ struct Runs {
 
 impl Stored {
     /// Reads all of it, and so checks it.
-    fn open(file: &File, space: &mut Space, (mark, runs, levels): Listed) -> io::Result<Self> {
-        runs.iter()
-            .map(|runs| &runs.extent)
-            .chain(levels.iter().flatten())
-            .for_each(|extent| space.hold(extent));
+    fn open(file: &File, (mark, runs, levels): Listed) -> io::Result<Self> {
         runs.iter().try_for_each(|runs| runs.extent.read(file).map(drop))?;
         let level = |level: Vec<_>| level.into_iter().map(|extent| SsTable::read(file, extent)).collect();
         Ok(Self { mark, runs, levels: Levels(levels.into_iter().map(level).collect::<io::Result<_>>()?) })
@@ -87,36 +126,65 @@ impl Stored {
     }
 }
 
-fn warn_of(shard: Shard) {
-    tracing::warn!(%shard, "a shard's stored rows are damaged, so they will be fetched again");
+fn fault(error: io::Error) -> BadRows {
+    if is_damage(&error) { BadRows::Damaged } else { BadRows::Unreadable }
+}
+
+/// What the newest root lists. If that root is damaged, the one before will do while all that it lists is still there.
+fn read_root(file: &File) -> io::Result<Option<(Space, BTreeMap<Shard, Slot>)>> {
+    for (age, root) in Space::roots(file)?.into_iter().enumerate() {
+        let bytes = unless_damaged(root.1.read(file))?;
+        let Some(listed) = bytes.and_then(|bytes| decode::<BTreeMap<Shard, Listed>>(&bytes).ok()) else {
+            continue;
+        };
+        let mut space = Space::under(root);
+        for (_, runs, levels) in listed.values() {
+            let extents = runs.iter().map(|runs| &runs.extent).chain(levels.iter().flatten());
+            extents.for_each(|extent| space.hold(extent));
+        }
+        let shards = BTreeMap::from_iter(listed.into_iter().map(|(shard, listed)| (shard, Slot::of(listed))));
+        if age == 0 || unless_damaged(shards.values().try_for_each(|slot| slot.open(file).map(drop)))?.is_some() {
+            return Ok(Some((space, shards)));
+        }
+    }
+    Ok((file.metadata()?.len() == 0).then(Default::default))
 }
 
 impl RowFile {
-    /// Creates the file if need be. Fails if another process has it open.
+    /// Creates the file if need be. Fails if another process has it open, or if the disk gives an error.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let path = path.as_ref();
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         file.try_lock()?;
-        Directory(std::path::absolute(&path)?.with_file_name("")).sync_names()?;
+        let folder = Directory(std::path::absolute(path)?.with_file_name(""));
+        folder.sync_names()?;
         // A kill may have left the newest root unsynced, and the next write uses the space of the one before.
         file.sync_data()?;
-        let mut space = Space::open(&file);
-        let root =
-            space.root().and_then(|root| decode::<BTreeMap<Shard, Listed>>(&root.read(&file).ok()?).ok());
-        if root.is_none() && file.metadata()?.len() > 0 {
-            tracing::warn!("{} is damaged, so its rows will be fetched again", path.as_ref().display());
-        }
-        let open = |(shard, listed)| {
-            Some((
-                shard,
-                Stored::open(&file, &mut space, listed).inspect_err(|_| warn_of(shard)).ok()?.into(),
-            ))
+        let mut rows = Self { file, space: Mutex::default(), shards: RwLock::default() };
+        let Some((space, shards)) = read_root(&rows.file)? else {
+            drop(rows);
+            let kept = set_aside(&folder, &path.file_name().unwrap_or_default().to_string_lossy())?;
+            tracing::warn!(
+                "{} is damaged, so its rows will be fetched again. It is kept as {kept}: delete that once this peer \
+                 is serving",
+                path.display()
+            );
+            return Self::open(path);
         };
-        let shards = RwLock::new(root.into_iter().flatten().filter_map(open).collect());
-        Ok(Self { file, space: Mutex::new(space), shards })
+        (rows.space, rows.shards) = (space.into(), shards.into());
+        Ok(rows)
     }
 
-    fn stored(&self, shard: Shard) -> Option<Arc<Stored>> {
-        self.shards.read().get(&shard).cloned()
+    fn stored(&self, shard: Shard) -> Result<Option<Arc<Stored>>, BadRows> {
+        let slot = self.shards.read().get(&shard).cloned();
+        slot.map(|slot| slot.open(&self.file).map_err(fault)).transpose()
+    }
+
+    /// `slot` with `save` made to it.
+    fn saved(&self, space: &mut Space, slot: Option<Slot>, save: &Save) -> io::Result<Slot> {
+        let mut stored = slot.map(|slot| slot.open(&self.file)).transpose()?.unwrap_or_default();
+        Arc::make_mut(&mut stored).save(&self.file, space, save)?;
+        Ok(Slot::Written(stored))
     }
 }
 
@@ -128,16 +196,16 @@ impl Drop for RowFile {
 }
 
 impl Disk for RowFile {
-    fn shards(&self) -> Result<Vec<Shard>, Damaged> {
+    fn shards(&self) -> Result<Vec<Shard>, BadRows> {
         Ok(self.shards.read().keys().copied().collect())
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, Damaged> {
-        let Some(stored) = self.stored(shard) else { return Ok(None) };
+    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows> {
+        let Some(stored) = self.stored(shard)? else { return Ok(None) };
         let mut by_height = BTreeMap::new();
         for Runs { extent, dropped, .. } in &stored.runs {
             let runs: Vec<Run> =
-                decode(&extent.read(&self.file).map_err(|_| Damaged)?).map_err(|_| Damaged)?;
+                decode(&extent.read(&self.file).map_err(fault)?).map_err(|_| BadRows::Damaged)?;
             by_height.extend(
                 runs.into_iter().map(|run| (run.height(), run)).filter(|(height, _)| height > dropped),
             );
@@ -145,8 +213,8 @@ impl Disk for RowFile {
         Ok(Some((stored.mark.clone(), by_height.into_values().collect())))
     }
 
-    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged> {
-        Ok(Box::new(Snapshot { file: &self.file, stored: self.stored(shard).unwrap_or_default() }))
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows> {
+        Ok(Box::new(Snapshot { file: &self.file, stored: self.stored(shard)?.unwrap_or_default() }))
     }
 
     fn write(&self, changes: &[Change]) -> io::Result<()> {
@@ -156,14 +224,12 @@ impl Disk for RowFile {
         for change in changes {
             match change {
                 Change::Clear(shard) => drop(shards.remove(shard)),
+                Change::Move { from, to } => drop(shards.remove(from).map(|slot| shards.insert(*to, slot.doubted()))),
                 Change::Save(save) => {
-                    let saved =
-                        Arc::make_mut(shards.entry(save.shard).or_default()).save(&self.file, space, save);
-                    if saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
-                        warn_of(save.shard);
-                        self.shards.write().remove(&save.shard);
-                    }
-                    saved?;
+                    // If the fault is in what was stored before, the keeper then finds it on opening the shard.
+                    let doubt = |_: &_| _ = self.shards.write().entry(save.shard).and_modify(|it| *it = it.doubted());
+                    let saved = self.saved(space, shards.remove(&save.shard), save).inspect_err(doubt)?;
+                    shards.insert(save.shard, saved);
                 }
             }
         }
@@ -180,7 +246,7 @@ struct Snapshot<'a> {
 }
 
 impl Rows for Snapshot<'_> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
-        self.stored.levels.lend(self.file, span, visit).map_err(|_| Damaged)
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows> {
+        self.stored.levels.lend(self.file, span, visit).map_err(fault)
     }
 }

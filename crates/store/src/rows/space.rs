@@ -3,6 +3,7 @@
 //! The file's first two pages take turns to name one stretch, the *root*. So a power cut leaves either the new root
 //! and all that was written before it, or the old root and all that was held for it.
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -30,6 +31,16 @@ pub fn damage() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "some rows are not as they were written")
 }
 
+/// Whether `error` shows that the file lacks what was written. Any other says nothing about what the file holds.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+}
+
+/// `None` for damage. Any other error remains one.
+pub fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
+}
+
 impl Extent {
     /// Reads `part` of it into `bytes`, unchecked.
     pub fn peek(&self, file: &File, part: Range<u64>, bytes: &mut Vec<u8>) -> io::Result<()> {
@@ -37,12 +48,11 @@ impl Extent {
         file.read_exact_at(bytes, self.offset + part.start)
     }
 
-    /// Fails with [`damage`] unless all of it can be read, and is as it was written.
+    /// Fails with [`damage`] unless it is as it was written.
     pub fn read(&self, file: &File) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        let is_sound =
-            self.peek(file, 0..self.len, &mut bytes).is_ok() && checksum(&[], &bytes) == self.checksum;
-        if is_sound { Ok(bytes) } else { Err(damage()) }
+        self.peek(file, 0..self.len, &mut bytes)?;
+        if checksum(&[], &bytes) == self.checksum { Ok(bytes) } else { Err(damage()) }
     }
 }
 
@@ -58,21 +68,23 @@ pub struct Space {
 }
 
 impl Space {
-    /// Whatever the root leads to must be given to [`Self::hold`] before anything is written.
-    pub fn open(file: &File) -> Self {
-        let slot = |page| {
+    /// The roots that the file names, each with its number, newest first.
+    pub fn roots(file: &File) -> io::Result<Vec<(u64, Arc<Extent>)>> {
+        let mut roots: Vec<(u64, _)> = Vec::new();
+        for page in 0..2 {
             let mut bytes = [0; SLOT_BYTES];
-            file.read_exact_at(&mut bytes, page * PAGE_BYTES).ok()?;
-            decode::<(u64, Arc<Extent>)>(unseal(FORMAT, &bytes)?).ok()
-        };
-        let mut space =
-            Self { root: (0..2).filter_map(slot).max_by_key(|(count, _)| *count), ..Self::default() };
-        space.root().into_iter().for_each(|root| space.hold(&root));
-        space
+            unless_damaged(file.read_exact_at(&mut bytes, page * PAGE_BYTES))?;
+            roots.extend(unseal(FORMAT, &bytes).and_then(|slot| decode(slot).ok()));
+        }
+        roots.sort_by_key(|(count, _)| Reverse(*count));
+        Ok(roots)
     }
 
-    pub fn root(&self) -> Option<Arc<Extent>> {
-        self.root.as_ref().map(|(_, root)| root.clone())
+    /// Whatever the root leads to must be given to [`Self::hold`] before anything is written.
+    pub fn under((count, root): (u64, Arc<Extent>)) -> Self {
+        let mut space = Self::default();
+        space.hold(&root);
+        Self { root: Some((count, root)), ..space }
     }
 
     /// The next root's number, and the offset of its page.

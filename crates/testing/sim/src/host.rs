@@ -10,7 +10,7 @@ use std::time::Duration;
 use proofs::bls::VotingSecret;
 use proofs::registry::{Action, Report};
 use proofs::transaction::Transaction;
-use proofs::tree::{Damaged, Rows};
+use proofs::tree::{BadRows, Rows};
 use proofs::{FederationId, Genesis, PeerKey, SecretKey, Shard, Time};
 use protocol::Message;
 use protocol::keeper::{self, Change, Disk as _, Keeper, Lane, MemoryDisk};
@@ -138,15 +138,15 @@ impl Disks {
 }
 
 impl keeper::Disk for RowDisk {
-    fn shards(&self) -> Result<Vec<Shard>, Damaged> {
+    fn shards(&self) -> Result<Vec<Shard>, BadRows> {
         self.rows.shards()
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(keeper::Mark, Vec<proofs::run::Run>)>, Damaged> {
+    fn marked(&self, shard: Shard) -> Result<Option<(keeper::Mark, Vec<proofs::run::Run>)>, BadRows> {
         self.rows.marked(shard)
     }
 
-    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged> {
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows> {
         self.rows.rows(shard)
     }
 

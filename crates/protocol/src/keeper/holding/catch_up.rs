@@ -17,6 +17,7 @@ use super::serve::{BULK_BYTES, is_ample};
 use super::{Holding, REPLAY_RUNS, Stage, UNWRITTEN_CHUNKS_MAX};
 use crate::keeper::Context;
 use crate::keeper::chain::AHEAD_MAX;
+use crate::keeper::job::Opening;
 use crate::runtime::{Tick, ms};
 use crate::wire::AskId;
 use crate::wire::keeper::{Answer, Query};
@@ -83,6 +84,13 @@ impl Holding {
         let (missing, rounds) = (self.chain.missing(entry.head), self.failed_rounds());
         let has_start = self.mark.whole.is_some() || self.mark.copied.is_some();
         let gap = missing.map_or(0, |last| last.height.since(self.chain.through()));
+        let is_stuck = matches!(self.stage, Stage::Filling { .. })
+            && rounds >= 3
+            && self.mark.copied.is_none()
+            && (!has_start || missing.is_some());
+        if self.aside.is_due(context.now, is_stuck.then_some(self.chain.through())) {
+            return self.close(Opening::Aside, Duration::ZERO, context);
+        }
         if self.restore(rounds >= 3, gap, context) {
             return self.search.asked = None;
         }
@@ -145,10 +153,10 @@ impl Holding {
         };
     }
 
-    /// Drops what the fellows gave, to start again from the archive's snapshot.
+    /// Sets aside what the fellows gave, to start again from the archive's snapshot.
     pub fn start_afresh(&mut self, context: &mut Context) {
         let Search { rests, copying_since, quiet_until, .. } = self.search;
-        self.close(true, Duration::ZERO, context);
+        self.close(Opening::Afresh, Duration::ZERO, context);
         self.search = Search { rests, copying_since, quiet_until, ..Search::default() };
         self.rest(context);
     }

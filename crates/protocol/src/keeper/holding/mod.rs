@@ -1,7 +1,7 @@
 //! One shard, from opening what the disk has of it to serving it.
 //!
 //! A shard is served only from a tree whose root the seats have certified, through runs that lead to a certified
-//! entry. Whatever does not add up sends it back to the start.
+//! entry. Whatever does not add up sends it back to the start, with the old copy set aside.
 
 mod catch_up;
 mod folds;
@@ -15,16 +15,17 @@ use std::time::Duration;
 use proofs::row::Packed;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
-use proofs::tree::Damaged;
+use proofs::tree::BadRows;
 use proofs::{Contact, Hash, Height};
 
 use self::catch_up::Search;
 use self::folds::Turn;
 use self::serve::Waiting;
 pub use self::serve::is_ample;
+use super::aside::Aside;
 use super::chain::Chain;
 use super::disk::{Mark, Save};
-use super::job::{Errand, Finding, Spell};
+use super::job::{Errand, Finding, Opening, Spell};
 use super::versions::Versions;
 use super::{Context, HEIGHTS_SERVED, Progress};
 use crate::runtime::{Tick, ms};
@@ -46,12 +47,16 @@ const WATCHED_BLOCKS: u64 = 32;
 /// A run is seldom opened once its fold is this many blocks old.
 const OPEN_BLOCKS: u64 = 8;
 
+/// A shard that cannot be read is opened again at these gaps. After so many failures it is fetched, as if damaged.
+const UNREADABLE_PAUSE: Duration = ms(1000);
+const UNREADABLE_TRIES_MAX: u32 = 30;
+
 pub const UNWRITTEN_CHUNKS_MAX: usize = 2;
 
 pub enum Stage {
     /// The disk is to be read, no sooner than `at`.
     Closed {
-        clear: bool,
+        opening: Opening,
         at: Tick,
     },
     Opening,
@@ -90,13 +95,16 @@ pub struct Holding {
     has_served: bool,
     /// Runs that were read back from the disk stay until this height, so no one can have that done often.
     recalled_until: Height,
+    aside: Aside,
+    /// How often the disk has given an error since the shard was last read whole.
+    failed_reads: u32,
 }
 
 impl Holding {
     pub fn new(spell: Spell, began_empty: bool) -> Self {
         Self {
             spell,
-            stage: Stage::Closed { clear: false, at: Tick::default() },
+            stage: Stage::Closed { opening: Opening::AsStored, at: Tick::default() },
             fellows: Vec::new(),
             place: 0,
             entries: BTreeMap::new(),
@@ -112,6 +120,8 @@ impl Holding {
             flushes: Hash::of("flushes", &spell.shard).number() % FLUSHES_FOR_ROWS,
             has_served: false,
             recalled_until: Height(0),
+            aside: Aside::default(),
+            failed_reads: 0,
         }
     }
 
@@ -132,15 +142,23 @@ impl Holding {
     }
 
     /// Drops all that came from the disk or was on its way there, and opens the shard again after `pause`.
-    pub fn close(&mut self, clear: bool, pause: Duration, context: &mut Context) {
+    pub fn close(&mut self, opening: Opening, pause: Duration, context: &mut Context) {
         self.spell = context.spell(self.spell.shard);
-        self.stage = Stage::Closed { clear, at: context.now + pause };
+        self.stage = Stage::Closed { opening, at: context.now + pause };
         (self.chain, self.mark, self.search, self.turn) = Default::default();
     }
 
-    pub fn damaged(&mut self, context: &mut Context) {
-        tracing::warn!(shard = %self.spell.shard, "a shard's rows are damaged, so it will be fetched again");
-        self.close(true, ms(100), context);
+    pub fn failed(&mut self, fault: BadRows, context: &mut Context) {
+        let shard = self.spell.shard;
+        if fault == BadRows::Unreadable && self.failed_reads < UNREADABLE_TRIES_MAX {
+            if self.failed_reads == 0 {
+                tracing::warn!(%shard, "{fault}, so they will be read again");
+            }
+            self.failed_reads += 1;
+            return self.close(Opening::AsStored, UNREADABLE_PAUSE, context);
+        }
+        tracing::warn!(%shard, "{fault}, so they are set aside until the shard has been fetched again");
+        self.close(Opening::Afresh, ms(100), context);
     }
 
     /// Takes a certified entry, and anyone's word for the run at its height.
@@ -180,9 +198,10 @@ impl Holding {
         heights.filter(move |height| self.entries.get(height).is_none_or(lacks_run))
     }
 
-    pub fn found(&mut self, finding: Finding, context: &mut Context) -> Result<(), Damaged> {
+    pub fn found(&mut self, finding: Finding, context: &mut Context) -> Result<(), BadRows> {
         match (finding, &mut self.stage) {
-            (Finding::Opened(marked), _) => {
+            (Finding::Opened { marked, has_aside }, _) => {
+                self.aside.exists = has_aside;
                 let blank = if self.began_empty { Mark::genesis() } else { Mark::default() };
                 let (mark, runs) = marked.unwrap_or((blank, Vec::new()));
                 self.chain.resume(mark.start(), &runs, mark.head, mark.through);
@@ -190,9 +209,9 @@ impl Holding {
                 self.stage = Stage::Filling { chunks: Vec::new() };
             }
             (Finding::Loaded(link, tree), _) if self.loading == Some(tree.root()) => {
-                self.stage = Stage::Serving(Versions::new(link, tree));
+                (self.stage, self.failed_reads) = (Stage::Serving(Versions::new(link, tree)), 0);
             }
-            (Finding::Loaded(..), _) => return Err(Damaged),
+            (Finding::Loaded(..), _) => return Err(BadRows::Damaged),
             (Finding::Saved(up_to), Stage::Serving(versions)) => versions.save(up_to),
             (Finding::Folded(link, tree, layer), Stage::Serving(versions)) => {
                 versions.folding = None;
@@ -214,13 +233,13 @@ impl Holding {
             self.entries.pop_first();
         }
         self.unlinked.retain(|height, _| *height > oldest.max(self.chain.through()));
-        if self.follow(context).is_err() {
-            self.damaged(context);
+        if let Err(fault) = self.follow(context) {
+            self.failed(fault, context);
         }
         let layers = if let Stage::Serving(versions) = &self.stage { versions.layers() } else { 0 };
         if self.chain.len() > RUNS_MAX || layers > LAYERS_MAX {
             tracing::warn!(shard = %self.spell.shard, "this machine is not keeping up with a shard's writes");
-            self.close(false, Duration::ZERO, context);
+            self.close(Opening::AsStored, Duration::ZERO, context);
         }
         self.has_served = matches!(self.stage, Stage::Serving(_))
             && (self.has_served && self.chain.through() >= context.oldest_fed()
@@ -229,11 +248,11 @@ impl Holding {
     }
 
     /// Has the chain reach back to height `after`, or else to the oldest tree.
-    pub fn recall(&mut self, after: Height, context: &Context) -> Result<(), Damaged> {
+    pub fn recall(&mut self, after: Height, context: &Context) -> Result<(), BadRows> {
         let Stage::Serving(versions) = &self.stage else { return Ok(()) };
         let oldest = versions.oldest().link;
         if self.chain.base().height > after.max(oldest.height) {
-            let (_, stored) = context.disk.marked(self.spell.shard)?.ok_or(Damaged)?;
+            let (_, stored) = context.disk.marked(self.spell.shard)?.ok_or(BadRows::Damaged)?;
             self.chain.recall(oldest, &stored)?;
             self.recalled_until = context.tip().plus(HEIGHTS_SERVED);
         }
@@ -248,7 +267,7 @@ impl Holding {
         lately.map_or(Height(0), |(_, lately)| lately.entry.folded.height)
     }
 
-    fn follow(&mut self, context: &mut Context) -> Result<(), Damaged> {
+    fn follow(&mut self, context: &mut Context) -> Result<(), BadRows> {
         let Some((oldest, newest)) = self.entries.values().next().zip(self.entries.values().next_back())
         else {
             return Ok(());
@@ -275,9 +294,9 @@ impl Holding {
     pub fn errand(&mut self, now: Tick, is_flush: bool) -> Option<Errand> {
         let long_folded = if is_flush { self.long_folded() } else { Height(0) };
         match &mut self.stage {
-            &mut Stage::Closed { clear, at } if at <= now => {
+            &mut Stage::Closed { opening, at } if at <= now => {
                 self.stage = Stage::Opening;
-                Some(Errand::Open { clear })
+                Some(Errand::Open(opening))
             }
             Stage::Filling { chunks } if !chunks.is_empty() => {
                 let chunks = std::mem::take(chunks);
@@ -288,6 +307,10 @@ impl Holding {
                 })
             }
             Stage::Filling { .. } => self.replay(is_flush),
+            Stage::Serving(_) if self.has_served && self.aside.exists => {
+                self.aside = Aside::default();
+                Some(Errand::Discard)
+            }
             Stage::Serving(versions) if is_flush => {
                 self.flushes += 1;
                 let has_runs = self.chain.up_to(self.mark.head).is_some();

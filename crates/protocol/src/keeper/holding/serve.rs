@@ -9,7 +9,7 @@ use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, ScanProof, 
 use proofs::row::Kept;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
-use proofs::tree::Damaged;
+use proofs::tree::BadRows;
 
 use super::{Holding, Stage};
 use crate::keeper::context::Request;
@@ -57,12 +57,12 @@ enum Unanswered {
     /// It might be answered at a later height.
     NotYet,
     NotHeld,
-    Damaged,
+    Failed(BadRows),
 }
 
-impl From<Damaged> for Unanswered {
-    fn from(_: Damaged) -> Self {
-        Self::Damaged
+impl From<BadRows> for Unanswered {
+    fn from(fault: BadRows) -> Self {
+        Self::Failed(fault)
     }
 }
 
@@ -159,9 +159,9 @@ impl Holding {
                 context.refuse(&request, Cannot::Behind(self.served(context.tip()).unwrap_or_default()));
             }
             Err(Unanswered::NotHeld) => context.refuse(&request, Cannot::NotHeld),
-            Err(Unanswered::Damaged) => {
+            Err(Unanswered::Failed(fault)) => {
                 context.refuse(&request, Cannot::NotHeld);
-                self.damaged(context);
+                self.failed(fault, context);
                 context.wake_by(context.now);
             }
         }
