@@ -42,6 +42,10 @@ const ARCHIVE_NICENESS: i32 = 8;
 /// While more reads wait, a keeper holds its answers for up to this long. Answers that are sent together share their
 /// wake-ups and their write, which cost more than a proof does.
 const ANSWERS_HELD_MAX: Duration = Duration::from_micros(500);
+/// The archive's files are looked over so often that it takes one part in this many of a thread, within these bounds.
+const STOCK_TIME_SHARE: u32 = 500;
+const STOCK_PERIOD_MIN: Duration = Duration::from_secs(10);
+const STOCK_PERIOD_MAX: Duration = Duration::from_secs(600);
 const STATUS_PERIOD: Duration = Duration::from_millis(50);
 
 /// What the threads share, from one opening of the disk to its closing.
@@ -378,9 +382,21 @@ impl Roles {
 
     fn work_for_archivist(&self) {
         yield_to_the_round(ARCHIVE_NICENESS);
-        while let Taken::Item(job) = self.archive_jobs.take(Rank::Bulk, None) {
-            let done = self.post.metrics.archive_job_time.time(|| job.run());
-            self.post.node.put(Rank::Own, node::Input::Done(done));
+        let mut stock_at = Instant::now() + STOCK_PERIOD_MIN;
+        loop {
+            match self.archive_jobs.take(Rank::Bulk, Some(stock_at)) {
+                Taken::Item(job) => {
+                    let done = self.post.metrics.archive_job_time.time(|| job.run());
+                    self.post.node.put(Rank::Own, node::Input::Done(done));
+                }
+                Taken::TimedOut => {}
+                Taken::Closed => return,
+            }
+            let began = Instant::now();
+            if began >= stock_at {
+                self.stored.block_store.archive().take_stock();
+                stock_at = began + (STOCK_TIME_SHARE * began.elapsed()).clamp(STOCK_PERIOD_MIN, STOCK_PERIOD_MAX);
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! An archivist's volumes. Each is a file of sealed pages that only grows, and a small file that says where each is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,9 +21,19 @@ const PAGE_BYTES_MAX: u32 = 256 << 20;
 pub struct Volumes {
     files: Arc<dyn Files>,
     federation: FederationId,
-    /// Where the next page of each goes.
-    ends: Mutex<BTreeMap<Volume, u64>>,
+    known: Mutex<BTreeMap<Volume, Known>>,
+    suspects: Mutex<BTreeSet<Volume>>,
     failed_reads: AtomicU64,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Where the next page goes.
+    end: u64,
+    /// The least lengths that the file and its index should have.
+    lens: [u64; 2],
+    /// Whether a page has failed to be read since the last write. One that no one repairs is suspected only once.
+    has_bad_page: bool,
 }
 
 /// A pre-recovery epoch has two lines for each item, and any other bundle one.
@@ -39,13 +49,43 @@ fn line(volume: Volume, page: Page) -> u64 {
 
 impl Volumes {
     pub fn open(files: Arc<dyn Files>, federation: FederationId) -> io::Result<Self> {
-        let volumes = Self { files, federation, ends: Mutex::default(), failed_reads: AtomicU64::new(0) };
-        for name in volumes.files.names()? {
-            if let Some(volume) = volumes.parse(name.strip_suffix(".index").unwrap_or(&name)) {
-                volumes.ends.lock().insert(volume, volumes.files.len(&volumes.names(volume)[0])?);
-            }
+        let (known, suspects, failed_reads) = Default::default();
+        let volumes = Self { files, federation, known, suspects, failed_reads };
+        let names = volumes.files.names()?;
+        let found = names.iter().filter_map(|name| volumes.parse(name.strip_suffix(".index").unwrap_or(name)));
+        for volume in BTreeSet::from_iter(found) {
+            let lens = volumes.lens(volume)?;
+            volumes.known.lock().insert(volume, Known { end: lens[0], lens, has_bad_page: false });
         }
         Ok(volumes)
+    }
+
+    fn lens(&self, volume: Volume) -> io::Result<[u64; 2]> {
+        let [file, index] = self.names(volume);
+        Ok([self.files.len(&file)?, self.files.len(&index)?])
+    }
+
+    /// Suspects `volume` if one of its files is shorter than it was.
+    fn measure(&self, volume: Volume) -> io::Result<()> {
+        let Some(least) = self.known.lock().get(&volume).map(|known| known.lens) else { return Ok(()) };
+        let lens = self.lens(volume)?;
+        if (lens[0] < least[0] || lens[1] < least[1])
+            && let Some(known) = self.known.lock().get_mut(&volume).filter(|known| known.lens == least)
+        {
+            (known.end, known.lens) = (lens[0], lens);
+            self.suspects.lock().insert(volume);
+        }
+        Ok(())
+    }
+
+    /// The page that `line` of the index leads to.
+    fn read_by(&self, line: &[u8], volume: Volume, page: Page) -> Option<Vec<u8>> {
+        let (offset, len): (u64, u32) = decode(line).ok()?;
+        let mut sealed = self.read_file(&self.names(volume)[0], offset, len.min(PAGE_BYTES_MAX).into())?;
+        // A length that has grown would pass while its page is the last, and never again.
+        (sealed.len() == len as usize).then_some(())?;
+        sealed.truncate(unseal(&encode(&(self.federation, volume, page)), &sealed)?.len());
+        Some(sealed)
     }
 
     /// Reads one of the folder's files, and counts an error.
@@ -87,11 +127,11 @@ impl Volumes {
 
 impl Disk for Volumes {
     fn bytes(&self) -> u64 {
-        self.ends.lock().values().sum()
+        self.known.lock().values().map(|known| known.end).sum()
     }
 
     fn vaults(&self) -> Vec<Shard> {
-        let mut vaults: Vec<_> = self.ends.lock().keys().map(|volume| volume.vault).collect();
+        let mut vaults: Vec<_> = self.known.lock().keys().map(|volume| volume.vault).collect();
         vaults.dedup();
         vaults
     }
@@ -100,18 +140,32 @@ impl Disk for Volumes {
         let first = Volume { vault, bundle: only.unwrap_or(Bundle::Epoch(Epoch(0))), assignment: Height(0) };
         let is_wanted =
             |volume: &Volume| volume.vault == vault && only.is_none_or(|only| only == volume.bundle);
-        self.ends.lock().range(first..).map(|(volume, _)| *volume).take_while(is_wanted).collect()
+        self.known.lock().range(first..).map(|(volume, _)| *volume).take_while(is_wanted).collect()
     }
 
     fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
-        let [file, index] = self.names(volume);
-        let (offset, len): (u64, u32) =
-            decode(&self.read_file(&index, line(volume, page), LINE_BYTES)?).ok()?;
-        let mut sealed = self.read_file(&file, offset, len.min(PAGE_BYTES_MAX).into())?;
-        // A length that has grown would pass while its page is the last, and never again.
-        (sealed.len() == len as usize).then_some(())?;
-        sealed.truncate(unseal(&encode(&(self.federation, volume, page)), &sealed)?.len());
-        Some(sealed)
+        let line = self.read_file(&self.names(volume)[1], line(volume, page), LINE_BYTES);
+        if line.as_ref().is_some_and(|line| line.iter().all(|byte| *byte == 0)) {
+            return None;
+        }
+        let bytes = line.and_then(|line| self.read_by(&line, volume, page));
+        if bytes.is_none()
+            && let Some(known) = self.known.lock().get_mut(&volume)
+            && !std::mem::replace(&mut known.has_bad_page, true)
+        {
+            self.suspects.lock().insert(volume);
+        }
+        bytes
+    }
+
+    fn take_stock(&self) {
+        let all = Vec::from_iter(self.known.lock().keys().copied());
+        // An error shows no loss, and the volume is measured again next time.
+        all.into_iter().for_each(|volume| _ = self.measure(volume));
+    }
+
+    fn take_suspects(&self) -> Vec<Volume> {
+        std::mem::take(&mut *self.suspects.lock()).into_iter().collect()
     }
 
     fn failed_reads(&self) -> u64 {
@@ -121,26 +175,34 @@ impl Disk for Volumes {
     fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()> {
         let ([file, index], sealed) =
             (self.names(volume), seal(&encode(&(self.federation, volume, page)), bytes));
-        let offset = {
-            let mut ends = self.ends.lock();
-            let end = ends.entry(volume).or_default();
-            std::mem::replace(end, *end + sealed.len() as u64)
+        // To write at the old end of a file that has gone would hide the loss.
+        self.measure(volume)?;
+        let (offset, end) = {
+            let mut all = self.known.lock();
+            let end = &mut all.entry(volume).or_default().end;
+            (std::mem::replace(end, *end + sealed.len() as u64), *end)
         };
         // A full disk is tried again and again, and must not leave a gap each time.
         self.files
             .write(&file, offset, &sealed)
-            .inspect_err(|_| _ = self.ends.lock().insert(volume, offset))?;
-        self.files.write(&index, line(volume, page), &encode(&(offset, sealed.len() as u32)))
+            .inspect_err(|_| self.known.lock().entry(volume).or_default().end = offset)?;
+        let line = line(volume, page);
+        self.files.write(&index, line, &encode(&(offset, sealed.len() as u32)))?;
+        if let Some(Known { lens, has_bad_page, .. }) = self.known.lock().get_mut(&volume) {
+            (*lens, *has_bad_page) = ([lens[0].max(end), lens[1].max(line + LINE_BYTES)], false);
+        }
+        Ok(())
     }
 
     fn sync(&self, volume: Volume) -> io::Result<()> {
+        self.measure(volume)?;
         self.names(volume).iter().try_for_each(|name| self.files.sync(name))?;
         self.files.sync_names()
     }
 
     fn remove(&self, volume: Volume) -> io::Result<()> {
         self.names(volume).iter().try_for_each(|name| self.files.remove(name))?;
-        self.ends.lock().remove(&volume);
+        self.known.lock().remove(&volume);
         Ok(())
     }
 }
@@ -165,6 +227,26 @@ mod tests {
             std::fs::remove_file(&path).unwrap();
             std::os::unix::fs::symlink(&path, &path).unwrap();
             assert_eq!(read(1), (None, 1));
+        }
+    }
+
+    #[test]
+    fn a_volume_that_has_lost_a_file_is_suspected_once_whatever_comes_upon_it() {
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Epoch(Epoch(1)), assignment: Height(9) };
+        let finders: [&dyn Fn(&Volumes); 3] = [
+            &|volumes| volumes.take_stock(),
+            &|volumes| volumes.write(volume, Page::Stripe(0), vec![7]).unwrap(),
+            &|volumes| volumes.sync(volume).unwrap(),
+        ];
+        for (find, nth) in finders.into_iter().flat_map(|find| [(find, 0), (find, 1)]) {
+            let disk = Simulated::default();
+            let volumes = Volumes::open(Arc::new(disk.clone()), FederationId(proofs::Hash::ZERO)).unwrap();
+            volumes.write(volume, Page::Manifest, vec![7]).unwrap();
+            disk.remove(&volumes.names(volume)[nth]).unwrap();
+            for expected in [vec![volume], Vec::new()] {
+                find(&volumes);
+                assert_eq!(volumes.take_suspects(), expected);
+            }
         }
     }
 

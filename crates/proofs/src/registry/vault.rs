@@ -313,6 +313,11 @@ impl Assignment {
         !self.is_draining || self.may_return
     }
 
+    /// Whether it has failed the present audit, or the one before.
+    pub fn has_failed_lately(&self) -> bool {
+        self.has_failed() || self.faults.1
+    }
+
     pub(super) fn has_failed(&self) -> bool {
         usize::from(self.faults.0) > PANEL / 2
     }

@@ -166,7 +166,7 @@ struct Standing {
     /// The last call for which all has been done but the backlog.
     put_off: Option<Height>,
     is_listed: bool,
-    /// Its disk has not been seen, since this peer started, to have all that the log says that it holds.
+    /// Its disk has not been seen, since this peer started or last suspected a loss, to have all that the log says that it holds.
     is_in_doubt: bool,
     rest_until: Tick,
     held: Holdings,
@@ -282,6 +282,12 @@ impl Archivist {
             self.read_duties(cx, own);
         } else if self.rest.is_some_and(|(at, until)| at == tip && !cx.is_time(until)) {
             return Vec::new();
+        }
+        for volume in cx.chain.stored.block_store.archive().take_suspects() {
+            if let Some(standing) = self.vaults.get_mut(&volume.vault) {
+                standing.held.suspects.insert(volume);
+                standing.called = standing.called.or(Some(tip));
+            }
         }
         for Standing { called, is_in_doubt, .. } in self.vaults.values_mut() {
             *is_in_doubt |= called.is_some_and(|called| called < fresh);

@@ -38,7 +38,7 @@ enum Queue {
     Owed,
 }
 
-/// What one assignment has been seen to have on disk, since this peer started.
+/// What one assignment has been seen to have on disk, since this peer started or last suspected a loss.
 #[derive(Default)]
 pub struct Held {
     pub epochs: EpochSet<{ 1 << 16 }>,
@@ -50,6 +50,13 @@ pub struct Held {
 }
 
 impl Held {
+    fn has(&self, view: &View, bundle: Bundle) -> bool {
+        match bundle {
+            Bundle::Snapshot(_, since) => self.snapshots.contains(&since),
+            epoch => view.vault.order(epoch, view.shards).is_some_and(|at| self.epochs.has(at)),
+        }
+    }
+
     /// What it lacks of the first `count` epochs, and who has disclaimed all of that, if it has repaired some of those
     /// and holds the others.
     pub fn lacks(&self, count: u32) -> Option<(Lacks, BTreeSet<AssignmentId>)> {
@@ -92,6 +99,10 @@ pub struct Holdings {
     /// The volumes whose assignments are gone that have been compared with their fellows.
     pub compared: BTreeSet<Volume>,
     pub remnants: Remnants,
+    /// The volumes that the disk has newly found fault with.
+    pub suspects: BTreeSet<Volume>,
+    /// The last audit in which this peer saw that it had failed.
+    failed_audit: Option<Height>,
 }
 
 struct Task {
@@ -102,6 +113,8 @@ struct Task {
     filling: Option<Filling>,
     /// It has a job out. It is never dropped meanwhile, or that job's result could be taken for another's.
     is_working: bool,
+    /// The disk may have lost pages of the bundle since it was surveyed, so filling it shows nothing.
+    is_outdated: bool,
 }
 
 /// Oldest first.
@@ -174,9 +187,14 @@ impl Holdings {
     }
 
     fn has(&self, view: &View, assignment: &Assignment, bundle: Bundle) -> bool {
-        self.assignments.get(&assignment.since).is_some_and(|held| match bundle {
-            Bundle::Snapshot(_, since) => held.snapshots.contains(&since),
-            epoch => view.vault.order(epoch, view.shards).is_some_and(|at| held.epochs.has(at)),
+        self.assignments.get(&assignment.since).is_some_and(|held| held.has(view, bundle))
+    }
+
+    /// Whether it counts on all of `volume`, or on the part that could be repaired.
+    fn has_seen(&self, view: &View, Volume { bundle, assignment, .. }: Volume) -> bool {
+        let order = view.vault.order(bundle, view.shards);
+        self.assignments.get(&assignment).is_some_and(|held| {
+            held.has(view, bundle) || order.is_some_and(|order| held.seen.contains_key(&order))
         })
     }
 
@@ -270,6 +288,28 @@ impl Tasks {
         Queue::ALL.into_iter().map(|queue| count(queue).saturating_sub(1)).sum()
     }
 
+    /// If the disk or an audit says that something which was seen is lost, all of the vault is looked at again, as after a
+    /// start. The log takes back no report, so only the holder can make its word true again.
+    pub fn heed_losses(&mut self, view: &View, me: PeerId, held: &mut Holdings) {
+        let suspects = std::mem::take(&mut held.suspects);
+        let audit = view.vault.audit.map(|(since, _)| since);
+        let has_failed = view.answered_by(me).any(Assignment::has_failed_lately)
+            && std::mem::replace(&mut held.failed_audit, audit) != audit;
+        let has_lost = has_failed || suspects.iter().any(|volume| held.has_seen(view, *volume));
+        if has_lost {
+            tracing::warn!(
+                "this peer may have lost some of its files of the archive's vault {}, so it checks them all, and fetches \
+                 what is missing",
+                view.number
+            );
+            held.assignments.clear();
+            held.partial_repairs.clear();
+        }
+        for task in &mut self.0 {
+            task.is_outdated |= suspects.iter().any(|volume| volume.bundle == task.bundle);
+        }
+    }
+
     /// Drops what `view` no longer wants. Returns whether it could, which it cannot while one of those has a job out.
     pub fn drop_unwanted(&mut self, view: &View, me: PeerId, held: &mut Holdings) -> bool {
         held.assignments.retain(|since, _| view.may_have_assignment(me, *since));
@@ -341,7 +381,7 @@ impl Tasks {
             self.0.extend(wants.into_iter().map(|bundle| {
                 let old = stuck.iter_mut().find(|task| task.bundle == bundle);
                 let filling = old.and_then(|task| task.filling.take());
-                Task { bundle, queue, noted: now, filling, is_working: false }
+                Task { bundle, queue, noted: now, filling, is_working: false, is_outdated: false }
             }));
         }
         left
@@ -440,9 +480,10 @@ impl Tasks {
             }
             step => task.filling.take_if(|filling| filling.done(cx, tools, step)),
         };
-        if let Some(filling) = &filled {
+        if let Some(filling) = &filled
+            && !self.0.remove(place).is_outdated
+        {
             filling.own.iter().for_each(|assignment| held.add(view, assignment, bundle));
-            self.0.remove(place);
         }
         is_progress.then_some(filled.is_some())
     }

@@ -113,6 +113,7 @@ impl VaultTask {
         });
         self.view = newest.or(newer);
         let Some(view) = self.view.clone() else { return Left::News };
+        self.tasks.heed_losses(&view, me, held);
         let is_audited = self.audit(cx, tools, &view, me);
         if self.swept < view.height && self.tasks.drop_unwanted(&view, me, held) && !self.is_working {
             self.sweep(cx, &view, me, held);

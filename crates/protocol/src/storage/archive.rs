@@ -41,6 +41,12 @@ pub trait Disk: Send + Sync {
     fn failed_reads(&self) -> u64 {
         0
     }
+    /// Looks for volumes whose files have gone, or have been cut short, behind this peer's back.
+    fn take_stock(&self) {}
+    /// The volumes that have shown signs of a loss since the last call. This does not touch the disk.
+    fn take_suspects(&self) -> Vec<Volume> {
+        Vec::new()
+    }
     fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()>;
     fn sync(&self, volume: Volume) -> io::Result<()>;
     fn remove(&self, volume: Volume) -> io::Result<()>;
