@@ -74,8 +74,6 @@ pub const GENESIS: [(Protocol, u8); 2] = [(Protocol::V1, 9), (Protocol::V2, 10)]
 pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
 pub const LINKS: RangeInclusive<u16> = 10..=10;
-/// A peer's write-ahead log.
-pub const WAL: u16 = 3;
 /// A keeper's stored rows.
 pub const ROWS: &[u8] = b"harborline rows 2";
 /// A sealed load.
@@ -88,6 +86,12 @@ pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x03";
 /// What release 882db9df wrote. It lacks the brokers' accounts and the log's generation.
 pub const EXPORT_V1: &[u8; 21] = b"harborline snapshot\0\x02";
 pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
+
+/// The version of a peer's write-ahead log that holds encodings of `protocol`. A release that does not know the version
+/// refuses the file, where it would take those encodings for damage.
+pub fn wal(protocol: Protocol) -> u16 {
+    2 + u16::from(protocol.0)
+}
 
 /// The link versions that this process speaks: [`LINKS`], unless a test has it play the next release.
 pub fn links() -> RangeInclusive<u16> {

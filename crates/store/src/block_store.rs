@@ -15,9 +15,10 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{BlockId, CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
 use protocol::Stored;
+use protocol::ledger::Snapshot;
 use protocol::storage::{BlockStore, BlockStoreItem};
 
-use crate::Files;
+use crate::{Files, spares};
 use crate::archive::Volumes;
 use crate::checksum::{CHECKSUM_BYTES, seal, unseal};
 
@@ -75,8 +76,8 @@ fn ranges_of(names: &[String], series: &str) -> BTreeSet<u64> {
 }
 
 pub struct Reader {
-    files: Arc<dyn Files>,
-    federation: FederationId,
+    pub files: Arc<dyn Files>,
+    pub federation: FederationId,
     tip: AtomicU64,
     archive: Volumes,
     /// With whether there are more, which could not be opened.
@@ -141,6 +142,10 @@ impl BlockStore for Reader {
 
     fn archive(&self) -> &dyn protocol::storage::archive::Disk {
         &self.archive
+    }
+
+    fn spare_snapshots(&self) -> Vec<Snapshot> {
+        spares::read(&*self.files, self.federation)
     }
 
     fn retired(&self) -> &[Stored] {

@@ -5,10 +5,12 @@
 mod archive;
 mod block_store;
 mod checksum;
+mod entry;
 mod files;
 mod note;
 pub mod rows;
 mod simulated;
+mod spares;
 mod store;
 mod wal;
 

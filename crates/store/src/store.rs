@@ -11,28 +11,19 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, codec};
+use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, Protocol, codec, version};
 use protocol::Stored;
 use protocol::runtime::{Disk, SyncId};
 use protocol::storage::{AbstainReason, BlockStore, BlockStoreItem, Record};
 
 use crate::block_store::{self, Title};
+use crate::entry::{Entry, protocol_of};
 use crate::note::{Found, Note, Stamp};
+use crate::spares::Spares;
 use crate::wal::Wal;
 use crate::{CannotOpen, Files};
 
 const COPIES_BYTES_MAX: usize = 256 << 10;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Entry {
-    Record(Record),
-    Copy(BlockStoreItem),
-    Stamp(Stamp),
-    Generation(u64),
-    /// Whose votes the WAL has, from here on.
-    Owner(PeerKey),
-}
 
 pub struct Store {
     wal: Wal,
@@ -45,6 +36,9 @@ pub struct Store {
     /// What was persisted and is neither synced nor in the WAL, with its size.
     copies: Vec<BlockStoreItem>,
     copies_bytes: usize,
+    spares: Spares,
+    /// Whether this process has followed the ledger's state under protocol version 1.
+    has_followed_v1: bool,
     asked: Option<SyncId>,
     has_failed: bool,
 }
@@ -114,6 +108,8 @@ impl Store {
             block_store,
             copies: Vec::new(),
             copies_bytes: 0,
+            spares: Spares::default(),
+            has_followed_v1: false,
             asked: None,
             has_failed: false,
         };
@@ -178,9 +174,12 @@ impl Store {
                     if matches!(record, Record::Vote(_) | Record::Doubted(_)) {
                         store.stamp = store.stamp.after(&record);
                     }
+                    store.has_followed_v1 |=
+                        matches!(&record, Record::StateDelta(step) if step.leaf.header.protocol == Protocol::V1);
                     store.wal.append(encode(record));
                 }
                 Disk::Persist(item) => {
+                    store.label_for(protocol_of(&item))?;
                     let encoded = codec::encode(&item);
                     store.copies_bytes += encoded.len();
                     store.block_store.put(Title::of(&item), encoded)?;
@@ -191,6 +190,12 @@ impl Store {
                 }
                 Disk::Replace(records) => {
                     store.sync_block_store()?;
+                    let block_store::Reader { files, federation, .. } = &*store.block_store.reader;
+                    for record in &records {
+                        if let Record::Snapshot(snapshot) = record {
+                            store.spares.offer(&**files, *federation, snapshot)?;
+                        }
+                    }
                     store.generation += 1;
                     let noted = [Entry::Generation(store.generation), Entry::Stamp(store.note.stamp())];
                     let noted = noted.into_iter().chain(store.owner.map(Entry::Owner));
@@ -225,6 +230,19 @@ impl Store {
             }
             Ok(store.asked.take())
         })
+    }
+
+    /// Makes a release that does not know `protocol` refuse the folder. A version's first roster is persisted before any
+    /// record of that version is written.
+    ///
+    /// Release 9647447a runs version 2 under version 1's label, and refuses any other. So the label stays as it is on a
+    /// log that had reached version 2 before this program followed it, and its operator can still go back.
+    fn label_for(&mut self, protocol: Protocol) -> io::Result<()> {
+        let protocol = protocol.min(Protocol::known());
+        if protocol == Protocol::V2 && !self.has_followed_v1 {
+            return Ok(());
+        }
+        self.wal.raise_version(version::wal(protocol))
     }
 
     fn copy_to_wal(&mut self) {

@@ -1,7 +1,7 @@
 //! One file of entries, which is read back whole or not at all.
 //!
 //! ```text
-//! label  the format, its version and the federation
+//! label  the format, its version, which covers the block store too, and the federation
 //! marks  two lengths at which the file was synced, overwritten in turn
 //! entry  a length, then that many bytes with their checksum
 //! entry  ...
@@ -15,19 +15,16 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use proofs::{FederationId, codec};
+use proofs::{FederationId, Protocol, codec, version};
 
 use crate::Files;
 use crate::checksum::{CHECKSUM_BYTES, seal, unseal};
+use crate::files::{damaged_names, set_aside};
 
 const NAME: &str = "journal";
 const NEXT: &str = "journal.next";
-/// Kept for whoever wants to know what went wrong.
-const DAMAGED: &str = "journal.damaged";
 
 const MAGIC: [u8; 18] = *b"harborline journal";
-/// Covers the block store too.
-const VERSION: u16 = proofs::version::WAL;
 const LABEL_BYTES: usize = MAGIC.len() + 2 + 32 + CHECKSUM_BYTES;
 const MARK_BYTES: usize = 8 + CHECKSUM_BYTES;
 const ENTRIES_AT: usize = LABEL_BYTES + 2 * MARK_BYTES;
@@ -38,6 +35,8 @@ pub enum CannotOpen {
     OtherFederation,
     #[error("it is in version {0} of the format, which is too new for this program: upgrade it")]
     TooNew(u16),
+    #[error("its journal has a sound entry that this program cannot read, so a newer one wrote it: upgrade it")]
+    UnknownEntry,
     #[error(
         "it is in version {0} of the format, which this program no longer reads: remove it, and it is fetched again"
     )]
@@ -51,6 +50,7 @@ pub enum CannotOpen {
 pub struct Wal {
     files: Arc<dyn Files>,
     federation: FederationId,
+    version: u16,
     /// Where `unwritten` goes.
     len: u64,
     unwritten: Vec<u8>,
@@ -75,31 +75,33 @@ impl Wal {
         Ok(files.len(NAME)? > 0)
     }
 
-    /// Whose WAL is there, if one of this version is and its label is undamaged.
+    /// Whose WAL is there, if one of a known version is and its label is undamaged.
     pub fn federation_of(files: &dyn Files) -> io::Result<Option<FederationId>> {
         Ok(match read_label(&files.read(NAME, 0, LABEL_BYTES as u64)?) {
-            Some((MAGIC, VERSION, found)) => Some(found),
+            Some((MAGIC, version, found)) if check_version(version).is_ok() => Some(found),
             _ => None,
         })
     }
 
-    /// Returns the entries too: none if the WAL was missing or damaged, or if `decode` refuses one.
+    /// Returns the entries too: none if the WAL was missing or damaged. Fails if `decode` refuses one.
     pub fn open<T>(
         files: Arc<dyn Files>,
         federation: FederationId,
         decode: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<(Self, Vec<T>), CannotOpen> {
         let bytes = files.read(NAME, 0, u64::MAX)?;
-        let mut wal = Self { files, federation, len: 0, unwritten: Vec::new(), synced_len: 0, next_mark: 0 };
-        let found = if wal.check_label(&bytes)? { parse(&bytes, decode) } else { None };
-        let Some((entries, len)) = found else {
+        let labelled = check_label(&bytes, federation)?;
+        let version = labelled.unwrap_or(version::wal(Protocol::V1));
+        let mut wal = Self { files, federation, version, len: 0, unwritten: Vec::new(), synced_len: 0, next_mark: 0 };
+        let Some((entries, len)) = labelled.and_then(|_| parse(&bytes)) else {
             if !bytes.is_empty() {
-                tracing::error!("the journal is damaged, so this peer starts as if it had none");
-                wal.files.rename(NAME, DAMAGED)?;
+                let kept = set_aside(&*wal.files, NAME)?;
+                tracing::error!("the journal is damaged, so this peer starts as if it had none. It is kept as {kept}");
             }
             wal.replace([])?;
             return Ok((wal, Vec::new()));
         };
+        let entries = entries.into_iter().map(decode).collect::<Option<_>>().ok_or(CannotOpen::UnknownEntry)?;
         wal.len = len;
         // The other mark may be the only good one.
         wal.next_mark = usize::from(read_mark(&bytes, 1) < read_mark(&bytes, 0));
@@ -110,15 +112,25 @@ impl Wal {
         Ok((wal, entries))
     }
 
-    /// Says whether the label is undamaged.
-    fn check_label(&self, bytes: &[u8]) -> Result<bool, CannotOpen> {
-        match read_label(bytes) {
-            Some((MAGIC, VERSION, found)) if self.federation == found => Ok(true),
-            Some((MAGIC, VERSION, _)) => Err(CannotOpen::OtherFederation),
-            Some((MAGIC, version, _)) if version > VERSION => Err(CannotOpen::TooNew(version)),
-            Some((MAGIC, version, _)) => Err(CannotOpen::TooOld(version)),
-            _ => Ok(false),
+    /// Shows `visit` each entry that can still be read in the WALs that were set aside as damaged.
+    pub fn visit_damaged(files: &dyn Files, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+        let names = files.names()?;
+        for name in damaged_names(NAME).take_while(|name| names.contains(name)) {
+            frames(&files.read(&name, 0, u64::MAX)?).flatten().for_each(&mut visit);
         }
+        Ok(())
+    }
+
+    /// Gives the WAL at least `version`. After a crash it has the old label or the new, with all that was synced.
+    pub fn raise_version(&mut self, version: u16) -> io::Result<()> {
+        if version <= self.version {
+            return Ok(());
+        }
+        self.sync()?;
+        let bytes = self.files.read(NAME, 0, u64::MAX)?;
+        let (entries, _) = parse(&bytes).ok_or_else(|| io::Error::other("the journal is damaged"))?;
+        self.version = version;
+        self.replace(entries.into_iter().map(<[u8]>::to_vec))
     }
 
     /// Encodes an entry with room for its length and checksum. A buffer that grew to a snapshot's size would touch up to
@@ -175,7 +187,7 @@ impl Wal {
             self.append(entry);
             self.write_to(NEXT)?;
         }
-        let label = seal(b"label", codec::encode(&(MAGIC, VERSION, self.federation)));
+        let label = seal(b"label", codec::encode(&(MAGIC, self.version, self.federation)));
         self.files.write(NEXT, 0, &[label, mark(self.len), mark(self.len)].concat())?;
         self.files.sync(NEXT)?;
         self.files.rename(NEXT, NAME)?;
@@ -184,19 +196,39 @@ impl Wal {
     }
 }
 
-/// The entries and where they end, unless there is damage.
-fn parse<T>(bytes: &[u8], decode: impl Fn(&[u8]) -> Option<T>) -> Option<(Vec<T>, u64)> {
-    let synced_len = read_mark(bytes, 0).max(read_mark(bytes, 1))?;
-    let entry_at = |offset: usize| {
-        let (len, rest) = bytes.get(offset..)?.split_first_chunk()?;
-        unseal(&(offset as u64).to_le_bytes(), rest.get(..u32::from_le_bytes(*len) as usize)?)
-    };
-    let (mut entries, mut offset) = (Vec::new(), ENTRIES_AT);
-    while let Some(entry) = entry_at(offset) {
-        entries.push(decode(entry)?);
-        offset += 4 + entry.len() + CHECKSUM_BYTES;
+fn check_version(version: u16) -> Result<u16, CannotOpen> {
+    match version {
+        _ if version > version::wal(Protocol::known()) => Err(CannotOpen::TooNew(version)),
+        _ if version < version::wal(Protocol::V1) => Err(CannotOpen::TooOld(version)),
+        _ => Ok(version),
     }
-    (offset as u64 >= synced_len).then_some((entries, offset as u64))
+}
+
+/// The version in the label, unless that is damaged.
+fn check_label(bytes: &[u8], federation: FederationId) -> Result<Option<u16>, CannotOpen> {
+    let Some((MAGIC, version, found)) = read_label(bytes) else { return Ok(None) };
+    let version = check_version(version)?;
+    if found == federation { Ok(Some(version)) } else { Err(CannotOpen::OtherFederation) }
+}
+
+/// Each entry that the lengths lead to, or `None` if its checksum fails.
+fn frames(bytes: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    let mut offset = ENTRIES_AT;
+    std::iter::from_fn(move || {
+        let (len, rest) = bytes.get(offset..)?.split_first_chunk()?;
+        let sealed = rest.get(..u32::from_le_bytes(*len) as usize)?;
+        let entry = unseal(&(offset as u64).to_le_bytes(), sealed);
+        offset += len.len() + sealed.len();
+        Some(entry)
+    })
+}
+
+/// The entries and where they end, unless there is damage.
+fn parse(bytes: &[u8]) -> Option<(Vec<&[u8]>, u64)> {
+    let synced_len = read_mark(bytes, 0).max(read_mark(bytes, 1))?;
+    let entries = Vec::from_iter(frames(bytes).map_while(|entry| entry));
+    let len = entries.iter().fold(ENTRIES_AT, |len, entry| len + size_of::<u32>() + entry.len() + CHECKSUM_BYTES);
+    (len as u64 >= synced_len).then_some((entries, len as u64))
 }
 
 #[cfg(test)]
@@ -205,6 +237,9 @@ mod tests {
 
     use super::*;
     use crate::Simulated;
+
+    const DAMAGED: &str = "journal.damaged";
+    const VERSION: u16 = 3;
 
     fn open(disk: &Simulated) -> Result<(Wal, Vec<Vec<u8>>), CannotOpen> {
         Wal::open(Arc::new(disk.clone()), FederationId(Hash::ZERO), |entry| Some(entry.to_vec()))
@@ -270,11 +305,19 @@ mod tests {
             |version, id| disk.write(NAME, 0, &seal(b"label", codec::encode(&(MAGIC, version, [id; 32]))));
         relabel(VERSION, 1u8).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::OtherFederation)));
-        relabel(VERSION + 1, 0).unwrap();
-        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(4))));
+        relabel(VERSION + 2, 0).unwrap();
+        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(5))));
         relabel(VERSION - 1, 0).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::TooOld(2))));
         relabel(VERSION, 0).unwrap();
+        assert_eq!(open(&disk).unwrap().1.len(), 3);
+    }
+
+    #[test]
+    fn a_sound_entry_that_cannot_be_decoded_is_not_taken_for_damage() {
+        let disk = written();
+        let opened = Wal::open(Arc::new(disk.clone()), FederationId(Hash::ZERO), |_| None::<()>);
+        assert!(matches!(opened, Err(CannotOpen::UnknownEntry)));
         assert_eq!(open(&disk).unwrap().1.len(), 3);
     }
 

@@ -12,6 +12,7 @@ mod mend;
 mod place;
 mod pruner;
 mod rebuild;
+mod replay;
 mod subscription;
 mod unopened;
 mod warm;
@@ -32,6 +33,7 @@ use self::mend::{MEND_ASK, Mender};
 use self::place::{PLACE_ASK, Place};
 use self::pruner::Pruner;
 use self::rebuild::Rebuilder;
+use self::replay::Replayer;
 use self::subscription::Subscription;
 use self::unopened::{Fed, Unopened};
 use self::warm::Warmer;
@@ -40,6 +42,7 @@ use crate::archive::{self, Archivist, Unarchived};
 use crate::dissemination;
 use crate::fresh;
 use crate::keeper;
+use crate::ledger::State;
 use crate::mempool::{self, Client};
 use crate::runtime::{
     self, Chain, Disk, Enrolled, Me, NEXT_ASK, Now, Options, Origin, RoleHost, SKIPPED_ASK, Served, SyncId,
@@ -102,6 +105,7 @@ pub(crate) enum Finished {
     Headers(Verified),
     Served(Served),
     Rebuilt(Vec<archive::Rebuilt>),
+    Replayed(Option<Arc<State>>),
     NotInherited(Height),
     Scanned(mend::Scanned),
     Mended(Vec<CertifiedHeader>),
@@ -182,6 +186,7 @@ pub struct Node {
 struct Roles {
     seat: Seat,
     rebuilder: Rebuilder,
+    replayer: Replayer,
     mender: Mender,
     subscription: Subscription,
     unopened: Unopened,
@@ -233,6 +238,7 @@ impl Node {
             roles: Roles {
                 seat,
                 rebuilder: Rebuilder::default(),
+                replayer: Replayer::default(),
                 mender: Mender::default(),
                 subscription: Subscription::default(),
                 unopened: Unopened::default(),
@@ -343,8 +349,12 @@ impl Roles {
                 messages.into_iter().for_each(|(to, message)| cx.out.send(to, message));
             }
             Input::Done(Done(Finished::Rebuilt(rebuilt))) => {
-                rebuilt.into_iter().for_each(|each| self.rebuilder.deliver(cx, each))
+                for mut each in rebuilt {
+                    self.replayer.rebuilt(each.height, each.body.take());
+                    self.rebuilder.deliver(cx, each);
+                }
             }
+            Input::Done(Done(Finished::Replayed(state))) => self.replayer.done(cx.now.tick, state),
             Input::Done(Done(Finished::Scanned(scanned))) => {
                 self.mender.scanned(cx, &mut self.rebuilder, scanned)
             }
@@ -478,6 +488,7 @@ impl Roles {
         fresh.iter().for_each(|header| self.seat.compare(cx, header));
         let (has_moved, blocks) = (!fresh.is_empty(), fresh.len());
         fresh.into_iter().for_each(|header| cx.out.push(Effect::Keeper(keeper::Input::Certified(header))));
+        self.replayer.advance(cx, &mut self.seat, &mut self.rebuilder);
         self.seat.advance(cx, has_moved);
 
         let pool = cx.chain.latest_pool();

@@ -60,6 +60,11 @@ impl Rebuilder {
         self.want(height).to_mend = Some((leaf, seats));
     }
 
+    /// A block that is wanted for nothing else is dropped by the next [`Self::prune`].
+    pub fn stop_replaying(&mut self) {
+        self.blocks.values_mut().for_each(|each| each.wanted.to_replay = false);
+    }
+
     pub fn mending(&self) -> impl Iterator<Item = Height> {
         self.mending.iter().copied()
     }
@@ -76,7 +81,9 @@ impl Rebuilder {
             let has_failed = each.tries.0 > if each.gathering.is_some() { TRIES_MAX } else { 0 };
             *height <= archived && (each.wanted.by_keeper || each.tries.0 > 1) || is_closed && has_failed
         };
-        self.blocks.extract_if(.., is_for_archive).map(|(height, each)| (height, each.wanted)).collect()
+        // Only the registry says who the archivists are, so they are of no use to a peer that is recomputing it.
+        let given_up = self.blocks.extract_if(.., |height, each| !each.wanted.to_replay && is_for_archive(height, each));
+        given_up.map(|(height, each)| (height, each.wanted)).collect()
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -123,7 +130,7 @@ impl Rebuilder {
         Some(())
     }
 
-    pub fn deliver(&mut self, cx: &mut Context, Rebuilt { height, runs, share }: Rebuilt) {
+    pub fn deliver(&mut self, cx: &mut Context, Rebuilt { height, runs, share, .. }: Rebuilt) {
         if let Some(runs) = runs {
             cx.out.push(Effect::Keeper(keeper::Input::Rebuilt { height, runs }));
         }
@@ -141,7 +148,7 @@ pub fn inherited(cx: &mut Context, height: Height) {
         let body = crate::recovery::inherited(&genesis, &*block_store, height).map(|(_, body)| body);
         let runs = body.map(|body| Arc::new(body.runs(height, genesis.federation().settings.shards)));
         Done(match runs {
-            Some(_) => Finished::Rebuilt(vec![Rebuilt { height, runs, share: None }]),
+            Some(_) => Finished::Rebuilt(vec![Rebuilt { height, runs, body: None, share: None }]),
             None => Finished::NotInherited(height),
         })
     });

@@ -350,6 +350,11 @@ impl Seat {
             .then(|| self.state())
     }
 
+    /// Takes a certified state that this peer has recomputed, as it would one from its WAL.
+    pub fn adopt(&mut self, state: &State) {
+        self.held.blocks.recover(&Record::Snapshot(Box::new(state.snapshot())));
+    }
+
     pub fn link_down(&mut self, cx: &mut Context<impl Host>, peer: PeerKey) {
         self.mempool.proxy.link_down(cx, peer);
         self.prover.link_down(cx, peer);

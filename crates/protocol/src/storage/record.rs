@@ -89,6 +89,10 @@ pub trait BlockStore: Send + Sync {
     }
     /// Where the archivist's jobs read and write, without going through the WAL.
     fn archive(&self) -> &dyn archive::Disk;
+    /// Earlier states of the ledger that the disk holds outside the WAL, in no order. This may be slow.
+    fn spare_snapshots(&self) -> Vec<Snapshot> {
+        Vec::new()
+    }
     /// What this peer had in the federations that this one was recovered from. It is only read.
     fn retired(&self) -> &[Stored] {
         &[]

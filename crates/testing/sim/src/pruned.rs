@@ -53,6 +53,10 @@ impl BlockStore for Bare {
         self.keeps(block.height).and_then(|()| self.0.share(block))
     }
 
+    fn spare_snapshots(&self) -> Vec<protocol::ledger::Snapshot> {
+        self.0.spare_snapshots()
+    }
+
     fn archive(&self) -> &dyn protocol::storage::archive::Disk {
         self.0.archive()
     }

@@ -6,6 +6,7 @@ mod draining;
 mod false_folds;
 mod hogs;
 mod large_pools;
+mod lost_journals;
 mod lost_volumes;
 mod markers;
 mod oddities;

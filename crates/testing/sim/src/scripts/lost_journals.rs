@@ -1,0 +1,41 @@
+//! Every voter's WAL is lost, and the blocks and the rows are sound.
+
+use store::Files;
+
+use super::*;
+
+fn resumes_after_losing_every_journal_at(height: u64) {
+    let mut plan = calm(4);
+    plan.settings.epoch_blocks = 100;
+    play(plan, async |sim| {
+        let office = Office::open(sim, 0, Default::default(), PATIENCE);
+        let [first, second]: [Key; 2] = ["dock/1", "dock/2"].map(|key| key.parse().unwrap());
+        book(&office, &first).await.unwrap();
+        for height in (0..height).step_by(400).chain([height]) {
+            reach(sim, height).await;
+        }
+        (0..4).for_each(|place| kill(sim, place));
+        sim.with(|World { hosts, outside, .. }| {
+            for host in hosts {
+                host.disks.files.remove("journal").unwrap();
+                host.trusts_disk = true;
+                outside.oracle.damage(host.place, true);
+            }
+        });
+        let saved = sim.oracle().saved;
+        (0..4).for_each(|place| start(sim, place));
+        assert!(within(sim, 90, |world| world.outside.oracle.saved > saved.plus(3)).await, "the log has ended");
+        book(&office, &second).await.unwrap();
+        office.get(&[first]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_young_log_recomputes_its_state_from_genesis() {
+    [20, 100, 150].into_iter().for_each(resumes_after_losing_every_journal_at);
+}
+
+#[test]
+fn a_log_that_has_pruned_its_first_blocks_recomputes_its_state_from_a_spare_snapshot() {
+    resumes_after_losing_every_journal_at(3350);
+}
