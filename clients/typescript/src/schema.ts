@@ -543,7 +543,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** How this peer is doing in each of its roles. It fails while nothing can be booked through this peer. */
+        /** How this peer is doing in each of its roles. It fails while some or all bookings cannot be made through it. */
         get: operations["health"];
         put?: never;
         post?: never;
@@ -1513,7 +1513,7 @@ export interface components {
              * @description How long after that this peer had its certificate, by this machine's clock.
              */
             certified_after_ms: number;
-            /** @description Why nothing can be booked through this peer now. Null while it is healthy. */
+            /** @description Why some or all bookings cannot be made through this peer now. Null while it is healthy. */
             error?: string | null;
             in_pool: boolean;
             /** @description Whether it has shown, since it started, that it cannot vote twice. */
@@ -2169,6 +2169,8 @@ export interface components {
             stuck?: components["schemas"]["Stuck"] | null;
             /** @description What is wrong with this peer itself, such as a full disk. */
             trouble?: string | null;
+            /** @description The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none. */
+            unreadable_shards: number[];
         };
         /** @description Pallets that this broker has on a run whose owner is no longer in the federation. */
         StrandedSpace: {
@@ -4523,7 +4525,7 @@ export interface operations {
                     "application/json": components["schemas"]["Problem"];
                 };
             };
-            /** @description The log is stuck, or this peer has stopped or is revoked */
+            /** @description The log is stuck, a shard cannot be read, or this peer has stopped or is revoked */
             503: {
                 headers: {
                     [name: string]: unknown;

@@ -21,7 +21,7 @@ const REMINDER_GAP: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, ToSchema)]
 pub struct Health {
-    /// Why nothing can be booked through this peer now. Null while it is healthy.
+    /// Why some or all bookings cannot be made through this peer now. Null while it is healthy.
     error: Option<String>,
     /// What to do about absent brokers, before they stop the log. Null while over 80% of the stake is present.
     presence_warning: Option<String>,
@@ -66,7 +66,16 @@ pub fn fault(status: &Status) -> Option<String> {
         format!("the log is stuck at height {height}, which is {seconds} s old: {why}{whom}")
     };
     let revoked = || status.revoked.then(|| REVOKED.into());
-    status.trouble.clone().or_else(|| status.stuck.as_ref().map(stuck)).or_else(revoked)
+    status.trouble.clone().or_else(|| status.stuck.as_ref().map(stuck)).or_else(revoked).or_else(|| unreadable(status))
+}
+
+/// What to say of the shards that no present keeper has, if there are any.
+pub fn unreadable(Status { unreadable_shards: shards, .. }: &Status) -> Option<String> {
+    let (first, count) = (shards.first()?, shards.len());
+    Some(format!(
+        "{count} of the shards cannot be read, such as shard {first}, since no keeper that has them is present. Start the \
+         absent peers, which `harborline peers --all` shows, and wipe none of them"
+    ))
 }
 
 /// Logs when the log stops moving, again while it stays so, and when it goes on.
@@ -91,10 +100,10 @@ pub async fn log_stalls(gateway: Arc<Gateway>) {
     }
 }
 
-/// How this peer is doing in each of its roles. It fails while nothing can be booked through this peer.
+/// How this peer is doing in each of its roles. It fails while some or all bookings cannot be made through it.
 #[utoipa::path(get, path = "/v1/health", responses(
     (status = 200, description = "It is healthy", body = Health),
-    (status = 503, description = "The log is stuck, or this peer has stopped or is revoked", body = Health),
+    (status = 503, description = "The log is stuck, a shard cannot be read, or this peer has stopped or is revoked", body = Health),
 ))]
 pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
     let status = status_of(&gateway);

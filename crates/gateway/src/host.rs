@@ -4,7 +4,7 @@ use std::fmt;
 
 use client::{Host, HostView};
 use peer::Peer;
-use proofs::{Height, Leaf};
+use proofs::{Height, Leaf, Shard};
 
 pub struct OwnPeer(pub Peer);
 
@@ -17,6 +17,10 @@ impl Host for OwnPeer {
 
     fn leaf(&self, height: Height) -> Option<Leaf> {
         Some(self.0.block_store().certified(height)?.leaf().clone())
+    }
+
+    fn serves(&self, shard: Shard) -> bool {
+        self.0.serves(shard)
     }
 }
 

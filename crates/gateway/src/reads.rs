@@ -141,6 +141,11 @@ pub fn status_of(gateway: &Gateway) -> Status {
     let attendance = node.pool.roster().attendance;
     let outdated = node.outdated.map(|why| format!("This peer no longer votes or answers, since {why}."));
     let trouble = trouble.or(outdated);
+    let shards = gateway.config.genesis.federation().settings.shards;
+    let is_unreadable = |shard: &proofs::Shard| {
+        node.registry.as_ref().is_some_and(|registry| registry.serving_keepers(*shard).next().is_none())
+            && !gateway.peer.serves(*shard)
+    };
     Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
@@ -169,6 +174,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
             )
         }),
         shards: node.enrolled.iter().flat_map(|own| &own.entry.shards).map(|shard| shard.0).collect(),
+        unreadable_shards: shards.all().filter(is_unreadable).map(|shard| shard.0).collect(),
         archive: shapes::Archive {
             archived_epoch: node.archive.health.archived.0,
             weakest_places: node.archive.health.weakest,

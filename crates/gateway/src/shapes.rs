@@ -76,6 +76,10 @@ pub struct Status {
     pub presence_warning: Option<String>,
     /// The shards that it is to keep.
     pub shards: Vec<u16>,
+    /// The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none.
+    #[serde(default)]
+    #[schema(required)]
+    pub unreadable_shards: Vec<u16>,
     pub archive: Archive,
 }
 

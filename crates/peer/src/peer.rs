@@ -87,6 +87,11 @@ impl Peer {
         all
     }
 
+    /// Whether its keeper answers for `shard`.
+    pub fn serves(&self, shard: Shard) -> bool {
+        self.shared.roles().progress.iter().any(|lane| lane.lock().contains(&(shard, Progress::Serving)))
+    }
+
     /// A certified block's header, and the pool that its committee was drawn from. This reads the disk.
     pub fn block(&self, height: Height) -> Option<(CertifiedHeader, Arc<Pool>)> {
         let roles = self.shared.roles();

@@ -149,7 +149,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         vec![Input::Assigned {
             me: PeerId(0),
             shards: assigned,
-            is_current: true,
+            precarious: Vec::new(), is_current: true,
             rebuildable: Default::default(),
         }],
     );

@@ -46,8 +46,31 @@ impl Core {
             let hosts = self.host_registry();
             let registry = hosts.as_deref().or(batchers.are_most(founders).then_some(first));
             let guess = registry.into_iter().flat_map(|registry| registry.keepers(shard));
+            let guess = self.with_host(shard, guess.collect()).into_iter();
             order.write().get_or_insert_with(|| Arc::new(self.remotes.order(guess, FRONT))).clone()
         })
+    }
+
+    /// `keepers`, and then this client's host if that serves `shard`. It can be asked when no one else is in reach.
+    fn with_host(&self, shard: Shard, mut keepers: Vec<Contact>) -> Vec<Contact> {
+        let is_unlisted = |own: &Contact| keepers.iter().all(|keeper| keeper.key != own.key);
+        let serves = self.config.host.as_ref().is_some_and(|host| host.serves(shard));
+        let host = self.config.own_peer.clone().filter(|own| serves && is_unlisted(own));
+        keepers.extend(host);
+        keepers
+    }
+
+    /// Makes `contacts` the keepers of `shard`. Returns whether they were so already.
+    fn list_keepers(&self, shard: Shard, contacts: Vec<Contact>) -> bool {
+        let (listed, old) = (self.keepers.listed(shard), self.keepers_of(shard));
+        let contacts = self.with_host(shard, contacts);
+        let is_same = old.all().len() == contacts.len()
+            && old.all().iter().all(|old| contacts.contains(&old.contact()));
+        if !is_same {
+            *listed.order.write() = Some(Arc::new(self.remotes.order(contacts.into_iter(), FRONT)));
+            listed.replaced.notify_waiters();
+        }
+        is_same
     }
 
     /// Like [`Self::ask_with_grace`], among whoever keeps `shard`.
@@ -99,6 +122,8 @@ impl Core {
     }
 
     async fn refresh_keepers(&self, shard: Shard, deadline: Instant) -> Result<(), Error> {
+        // The host may have filled the shard since the list was made, and the pool may be out of reach.
+        self.list_keepers(shard, self.keepers_of(shard).all().iter().map(|keeper| keeper.contact()).collect());
         // A host that is cut off has an old registry, so one that has brought nothing new is not relied on again.
         let is_hopeful = self.keepers.listed(shard).rest.lock().1 == 0;
         let registry = match self.host_registry().filter(|_| is_hopeful) {
@@ -112,14 +137,8 @@ impl Core {
         if let Some(rest) = contacts.get_mut(FRONT..) {
             rest.sort_by_cached_key(|keeper| Reverse(tenure(keeper)));
         }
-        let (listed, old) = (self.keepers.listed(shard), self.keepers_of(shard));
-        let is_same = old.all().len() == contacts.len()
-            && old.all().iter().all(|old| contacts.contains(&old.contact()));
-        if !is_same {
-            *listed.order.write() = Some(Arc::new(self.remotes.order(contacts.into_iter(), FRONT)));
-            listed.replaced.notify_waiters();
-        }
-        let rest = &mut *listed.rest.lock();
+        let is_same = self.list_keepers(shard, contacts);
+        let rest = &mut *self.keepers.listed(shard).rest.lock();
         *rest = (Some(Instant::now()), if is_same { rest.1.saturating_add(1) } else { 0 });
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proofs::pool::Pool;
 use proofs::registry::Registry;
-use proofs::{CertifiedHeader, Height, Leaf};
+use proofs::{CertifiedHeader, Height, Leaf, Shard};
 
 /// The peer whose process a client shares. Neither method may wait for the network.
 pub trait Host: Debug + Send + Sync + 'static {
@@ -13,6 +13,11 @@ pub trait Host: Debug + Send + Sync + 'static {
 
     /// The leaf of a block below the peer's tip, if the peer has it.
     fn leaf(&self, height: Height) -> Option<Leaf>;
+
+    /// Whether the peer's own keeper answers for `shard`, whatever the registry lists.
+    fn serves(&self, _shard: Shard) -> bool {
+        false
+    }
 }
 
 /// What a peer has verified so far.

@@ -12,6 +12,7 @@ mod bundle;
 mod closing;
 mod column;
 mod cosigned;
+mod custody;
 mod enact;
 mod enrolment;
 mod epoch_set;

@@ -64,6 +64,8 @@ pub enum Input {
     Assigned {
         me: PeerId,
         shards: Vec<(Shard, Vec<Contact>)>,
+        /// Other shards, with their keepers. It goes on keeping those of them that it has, since their keepers may all go.
+        precarious: Vec<(Shard, Vec<Contact>)>,
         /// Whether that registry is from after this peer started, and has it present. An older one may lack a shard
         /// that the peer has filled since, and one that has it absent is about to give it shards.
         is_current: bool,
@@ -293,7 +295,10 @@ impl Keeper {
             }
             Input::Resting(is_resting) => context.set_resting(is_resting),
             Input::Pool(pool) => context.feeds.last_pool = Some(std::mem::replace(&mut context.pool, pool)),
-            Input::Assigned { me, shards, is_current, rebuildable } => {
+            Input::Assigned { me, mut shards, precarious, is_current, rebuildable } => {
+                let stored = context.disk.shards().map(|all| BTreeSet::from_iter(all.into_iter().map(aside::shard_of)));
+                let may_have = |shard: &Shard| stored.as_ref().ok().is_none_or(|stored| stored.contains(shard));
+                shards.extend(precarious.into_iter().filter(|(shard, _)| may_have(shard)));
                 self.must_free |= rebuildable != self.rebuildable;
                 (self.is_current, self.rebuildable) = (is_current, rebuildable);
                 self.assign(me, shards)
@@ -418,7 +423,7 @@ impl Keeper {
             if context.lane.holds(shard) {
                 let new = || Holding::new(context.spell(shard), !self.imported.contains(&shard));
                 let holding = holdings.entry(shard).or_insert(before.remove(&shard).unwrap_or_else(new));
-                holding.place = keepers.iter().position(|keeper| keeper.key == context.key).unwrap_or(0);
+                holding.place = keepers.iter().position(|keeper| keeper.key == context.key).unwrap_or(keepers.len());
                 keepers.rotate_left(holding.place);
                 keepers.retain(|keeper| keeper.key != context.key);
                 holding.fellows = keepers;

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::registry::{EpochSet, Health, Presence, Registry, RegistryProof, Topic};
-use proofs::{Hash, Height, PeerKey};
+use proofs::registry::{EpochSet, Health, Presence, Rebuildable, Registry, RegistryProof, Topic};
+use proofs::{Contact, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::Context;
 use crate::keeper;
@@ -42,6 +42,10 @@ pub struct Place {
     fresh: Option<Height>,
     /// Whether the place was read at that block or later.
     is_fresh: bool,
+    /// Whether it was read from the whole registry.
+    is_whole: bool,
+    /// The shards that this peer should not give up though they are not its own, as the last whole registry had them.
+    precarious: Vec<(Shard, Vec<Contact>)>,
     /// Who fed us last, with which block, and when it said that the place had last changed.
     feeder: Option<(PeerKey, Height, Height)>,
     feeds: BTreeSet<(Height, PeerKey)>,
@@ -54,6 +58,15 @@ pub struct Place {
     omissions: u32,
     /// The state whose keepers' addresses a member has learned, and the next pool by then.
     learned: Option<(Height, Option<Hash>)>,
+}
+
+/// The log lets laptops displace a regular voter from a shard, so that voter stays on as a keeper of its own accord.
+fn precarious(registry: &Registry, me: PeerId, shards: Shards) -> Vec<(Shard, Vec<Contact>)> {
+    if !registry.is_regular_voter(me) {
+        return Vec::new();
+    }
+    let precarious = shards.all().filter(|shard| registry.is_precarious(*shard));
+    precarious.map(|shard| (shard, registry.keepers(shard).collect())).collect()
 }
 
 impl Place {
@@ -106,7 +119,7 @@ impl Place {
         if let Some(state) = state {
             if is_news || self.learned.is_none_or(|(height, _)| height != state.id.height) {
                 self.learn_keepers(cx, state);
-                self.read(cx, &state.registry, state.id.height);
+                self.read(cx, &state.registry, state.id.height, true);
             }
             return;
         }
@@ -115,7 +128,7 @@ impl Place {
             && let Some(header) = cx.chain.header(height).filter(|_| tip.since(height) <= STALE_BLOCKS)
             && let Ok(registry) = registry_proof.check(&header, topic)
         {
-            self.read(cx, &registry, height);
+            self.read(cx, &registry, height, false);
         }
         let feeder = self.feeder(cx);
         let is_current = match self.feeder.filter(|_| feeder.is_some()) {
@@ -145,7 +158,7 @@ impl Place {
         contacts.for_each(|contact| cx.out.push(Effect::Learn(contact)));
     }
 
-    fn read(&mut self, cx: &mut Context, registry: &Registry, height: Height) -> Option<()> {
+    fn read(&mut self, cx: &mut Context, registry: &Registry, height: Height, is_whole: bool) -> Option<()> {
         let found = (height >= self.as_of).then(|| registry.find(&cx.me.key))?;
         self.omissions = if found.is_some() { 0 } else { self.omissions.saturating_add(1) };
         let (id, peer) = found?;
@@ -155,7 +168,9 @@ impl Place {
             (height, registry.archive(), registry.safe_epochs().clone());
         self.closed_at = registry.closed_at();
         let is_fresh = self.fresh.is_some_and(|fresh| height >= fresh);
+        let was_whole = std::mem::replace(&mut self.is_whole, is_whole);
         let is_same = std::mem::replace(&mut self.is_fresh, is_fresh) == is_fresh
+            && (was_whole || !is_whole)
             && self.enrolled.as_ref().is_some_and(|old| old.broker == *broker)
             && changed == self.changed;
         if is_same {
@@ -174,8 +189,15 @@ impl Place {
                 shards.iter().flat_map(|(_, keepers)| keepers).filter(|fellow| met.insert(fellow.key));
             fellows.for_each(|fellow| cx.out.push(Effect::Learn(fellow.clone())));
             let is_current = is_fresh && entry.presence.is_present();
-            let rebuildable = registry.rebuildable().clone();
-            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards, is_current, rebuildable }));
+            if is_whole {
+                self.precarious = precarious(registry, id, cx.federation().settings.shards);
+            }
+            self.precarious.retain(|(shard, _)| !entry.shards.contains(shard));
+            // A member that has restarted frees nothing until it has the state again, and knows which shards are precarious.
+            let may_free = is_whole || !cx.chain.is_member(&cx.me.key);
+            let rebuildable = if may_free { registry.rebuildable().clone() } else { Rebuildable::default() };
+            let precarious = self.precarious.clone();
+            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards, precarious, is_current, rebuildable }));
         }
         Some(())
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gateway::governance::Governance;
-use gateway::health::REVOKED;
+use gateway::health::{REVOKED, unreadable};
 use gateway::shapes::{self, Status, Stuck};
 use operator::remote::Remote;
 use proofs::Protocol;
@@ -105,7 +105,7 @@ pub fn show(gateway: &Remote, how: &How) -> Result<ExitCode> {
     if let Some(height) = status.closed_at {
         words += &format!("\nA resolution closed the log at height {height}, so it takes no more writes.");
     }
-    if let Some(warning) = &status.presence_warning {
+    for warning in status.presence_warning.iter().chain(&unreadable(status)) {
         words += &format!("\nWarning: {warning}.");
     }
     if let Some(trouble) = trouble {
