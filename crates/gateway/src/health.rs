@@ -66,7 +66,12 @@ pub fn fault(status: &Status) -> Option<String> {
         format!("the log is stuck at height {height}, which is {seconds} s old: {why}{whom}")
     };
     let revoked = || status.revoked.then(|| REVOKED.into());
-    status.trouble.clone().or_else(|| status.stuck.as_ref().map(stuck)).or_else(revoked).or_else(|| unreadable(status))
+    status
+        .trouble
+        .clone()
+        .or_else(|| status.stuck.as_ref().map(stuck))
+        .or_else(revoked)
+        .or_else(|| unreadable(status))
 }
 
 /// What to say of the shards that no present keeper has, if there are any.

@@ -90,7 +90,8 @@ pub fn salvage(
     let salvage = Salvage::gather(genesis, secret, &stored, wal, &*rows);
     // A recovery gives up whatever no salvage lists.
     if has_unread_rows || stored.block_store.archive().failed_reads() > 0 {
-        let why = "the disk gave an error when it was read, so a salvage could leave something out. Try again";
+        let why =
+            "the disk gave an error when it was read, so a salvage could leave something out. Try again";
         return Err(unusable(&data.path, io::Error::other(why)));
     }
     Ok(salvage)

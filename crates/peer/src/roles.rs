@@ -395,7 +395,8 @@ impl Roles {
             let began = Instant::now();
             if began >= stock_at {
                 self.stored.block_store.archive().take_stock();
-                stock_at = began + (STOCK_TIME_SHARE * began.elapsed()).clamp(STOCK_PERIOD_MIN, STOCK_PERIOD_MAX);
+                stock_at =
+                    began + (STOCK_TIME_SHARE * began.elapsed()).clamp(STOCK_PERIOD_MIN, STOCK_PERIOD_MAX);
             }
         }
     }

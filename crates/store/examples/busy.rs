@@ -149,7 +149,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         vec![Input::Assigned {
             me: PeerId(0),
             shards: assigned,
-            precarious: Vec::new(), is_current: true,
+            precarious: Vec::new(),
+            is_current: true,
             rebuildable: Default::default(),
         }],
     );

@@ -52,7 +52,8 @@ impl Volumes {
         let (known, suspects, failed_reads) = Default::default();
         let volumes = Self { files, federation, known, suspects, failed_reads };
         let names = volumes.files.names()?;
-        let found = names.iter().filter_map(|name| volumes.parse(name.strip_suffix(".index").unwrap_or(name)));
+        let found =
+            names.iter().filter_map(|name| volumes.parse(name.strip_suffix(".index").unwrap_or(name)));
         for volume in BTreeSet::from_iter(found) {
             let lens = volumes.lens(volume)?;
             volumes.known.lock().insert(volume, Known { end: lens[0], lens, has_bad_page: false });

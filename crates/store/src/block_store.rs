@@ -18,9 +18,9 @@ use protocol::Stored;
 use protocol::ledger::Snapshot;
 use protocol::storage::{BlockStore, BlockStoreItem};
 
-use crate::{Files, spares};
 use crate::archive::Volumes;
 use crate::checksum::{CHECKSUM_BYTES, seal, unseal};
+use crate::{Files, spares};
 
 const RANGE: u64 = 1024;
 const ROSTER_RANGE: u64 = 16;

@@ -19,7 +19,9 @@ pub enum Entry {
 /// The protocol version whose encodings `item` may have.
 pub fn protocol_of(item: &BlockStoreItem) -> Protocol {
     match item {
-        BlockStoreItem::Header(sealed) | BlockStoreItem::UncheckedHeader(sealed) => sealed.leaf.header.protocol,
+        BlockStoreItem::Header(sealed) | BlockStoreItem::UncheckedHeader(sealed) => {
+            sealed.leaf.header.protocol
+        }
         BlockStoreItem::Roster(roster) => roster.protocol,
         BlockStoreItem::Share(leaf, _) => leaf.header.protocol,
     }

@@ -44,7 +44,8 @@ pub trait Files: Send + Sync {
 
 /// The names that damaged versions of the file `name` are given, in order.
 pub fn damaged_names(name: &str) -> impl Iterator<Item = String> {
-    std::iter::once(format!("{name}.damaged")).chain((2..).map(move |nth: u64| format!("{name}.damaged-{nth}")))
+    std::iter::once(format!("{name}.damaged"))
+        .chain((2..).map(move |nth: u64| format!("{name}.damaged-{nth}")))
 }
 
 /// Renames a damaged file, and returns its new name. Part of it may be the last copy, so it replaces no other.

@@ -23,7 +23,12 @@ pub struct Spares(u64);
 
 impl Spares {
     /// Writes `snapshot` if it is the first of its period.
-    pub fn offer(&mut self, files: &dyn Files, federation: FederationId, snapshot: &Snapshot) -> io::Result<()> {
+    pub fn offer(
+        &mut self,
+        files: &dyn Files,
+        federation: FederationId,
+        snapshot: &Snapshot,
+    ) -> io::Result<()> {
         let period = snapshot.height().0 / PERIOD_BLOCKS;
         if period <= self.0 {
             return Ok(());

@@ -35,7 +35,9 @@ pub enum CannotOpen {
     OtherFederation,
     #[error("it is in version {0} of the format, which is too new for this program: upgrade it")]
     TooNew(u16),
-    #[error("its journal has a sound entry that this program cannot read, so a newer one wrote it: upgrade it")]
+    #[error(
+        "its journal has a sound entry that this program cannot read, so a newer one wrote it: upgrade it"
+    )]
     UnknownEntry,
     #[error(
         "it is in version {0} of the format, which this program no longer reads: remove it, and it is fetched again"
@@ -92,16 +94,20 @@ impl Wal {
         let bytes = files.read(NAME, 0, u64::MAX)?;
         let labelled = check_label(&bytes, federation)?;
         let version = labelled.unwrap_or(version::wal(Protocol::V1));
-        let mut wal = Self { files, federation, version, len: 0, unwritten: Vec::new(), synced_len: 0, next_mark: 0 };
+        let mut wal =
+            Self { files, federation, version, len: 0, unwritten: Vec::new(), synced_len: 0, next_mark: 0 };
         let Some((entries, len)) = labelled.and_then(|_| parse(&bytes)) else {
             if !bytes.is_empty() {
                 let kept = set_aside(&*wal.files, NAME)?;
-                tracing::error!("the journal is damaged, so this peer starts as if it had none. It is kept as {kept}");
+                tracing::error!(
+                    "the journal is damaged, so this peer starts as if it had none. It is kept as {kept}"
+                );
             }
             wal.replace([])?;
             return Ok((wal, Vec::new()));
         };
-        let entries = entries.into_iter().map(decode).collect::<Option<_>>().ok_or(CannotOpen::UnknownEntry)?;
+        let entries =
+            entries.into_iter().map(decode).collect::<Option<_>>().ok_or(CannotOpen::UnknownEntry)?;
         wal.len = len;
         // The other mark may be the only good one.
         wal.next_mark = usize::from(read_mark(&bytes, 1) < read_mark(&bytes, 0));
@@ -227,7 +233,8 @@ fn frames(bytes: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
 fn parse(bytes: &[u8]) -> Option<(Vec<&[u8]>, u64)> {
     let synced_len = read_mark(bytes, 0).max(read_mark(bytes, 1))?;
     let entries = Vec::from_iter(frames(bytes).map_while(|entry| entry));
-    let len = entries.iter().fold(ENTRIES_AT, |len, entry| len + size_of::<u32>() + entry.len() + CHECKSUM_BYTES);
+    let len =
+        entries.iter().fold(ENTRIES_AT, |len, entry| len + size_of::<u32>() + entry.len() + CHECKSUM_BYTES);
     (len as u64 >= synced_len).then_some((entries, len as u64))
 }
 

@@ -62,7 +62,10 @@ fn each_file_with_no_sound_root_is_kept_whole() {
         std::fs::read(&path).unwrap()
     });
     fill(&path, Shard(2));
-    assert!(["rows.damaged", "rows.damaged-2"].map(|it| std::fs::read(folder.path().join(it)).unwrap()) == damaged);
+    assert!(
+        ["rows.damaged", "rows.damaged-2"].map(|it| std::fs::read(folder.path().join(it)).unwrap())
+            == damaged
+    );
 }
 
 #[test]

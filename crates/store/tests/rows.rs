@@ -7,7 +7,7 @@ use std::sync::Arc;
 use harborline_store::rows::RowFile;
 use proofs::row::{Kept, Packed, Path, Row};
 use proofs::run::Run;
-use proofs::tree::{BadRows, self, Rows, Tree};
+use proofs::tree::{self, BadRows, Rows, Tree};
 use proofs::trie::Span;
 use proofs::{BrokerId, Height, Key, PeerId, Position, Shard, Value, Writer};
 use protocol::keeper::{Change, Disk, Mark, MemoryDisk, Save, import, in_order};

@@ -123,7 +123,10 @@ impl Core {
 
     async fn refresh_keepers(&self, shard: Shard, deadline: Instant) -> Result<(), Error> {
         // The host may have filled the shard since the list was made, and the pool may be out of reach.
-        self.list_keepers(shard, self.keepers_of(shard).all().iter().map(|keeper| keeper.contact()).collect());
+        self.list_keepers(
+            shard,
+            self.keepers_of(shard).all().iter().map(|keeper| keeper.contact()).collect(),
+        );
         // A host that is cut off has an old registry, so one that has brought nothing new is not relied on again.
         let is_hopeful = self.keepers.listed(shard).rest.lock().1 == 0;
         let registry = match self.host_registry().filter(|_| is_hopeful) {

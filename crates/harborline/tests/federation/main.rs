@@ -18,6 +18,7 @@ mod header_file;
 mod http;
 mod keepers;
 mod laptops;
+mod last_copies;
 mod office;
 mod overload;
 mod promises;

@@ -54,9 +54,9 @@ impl HistoryProof {
     pub fn prove(view: View, key: &Key) -> Result<Self, BadRows> {
         let (path, mut past) = (Path::of(key), Some(Past::default()));
         let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&[path.span()])));
-        let tree = view
-            .tree
-            .prove(&[path.span()], view.rows, |kept| past = kept.checked_past().map(|past| past.with_import(kept.row.lend())))?;
+        let tree = view.tree.prove(&[path.span()], view.rows, |kept| {
+            past = kept.checked_past().map(|past| past.with_import(kept.row.lend()))
+        })?;
         Ok(Self { chain, tree, past: past.ok_or(BadRows::Damaged)? })
     }
 

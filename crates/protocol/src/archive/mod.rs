@@ -186,7 +186,7 @@ impl Archivist {
     }
 
     /// This block's epoch has closed.
-    pub fn rebuild(&mut self, height: Height, Wanted { by_keeper, to_mend }: Wanted) {
+    pub fn rebuild(&mut self, height: Height, Wanted { by_keeper, to_mend, .. }: Wanted) {
         self.rest = None;
         let wanted = self.reader.blocks.entry(height).or_default();
         wanted.by_keeper |= by_keeper;

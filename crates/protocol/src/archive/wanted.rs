@@ -29,7 +29,8 @@ impl Wanted {
     pub fn rebuild(self, height: Height, pieces: &Gathered, shards: Shards) -> Rebuilt {
         let body = pieces.rebuild().and_then(|bytes| codec::decode::<Body>(&bytes).ok());
         let runs = body.as_ref().filter(|_| self.by_keeper).map(|body| Arc::new(body.runs(height, shards)));
-        let share = body.as_ref().zip(self.to_mend).map(|(body, (leaf, seats))| (leaf, body.code().share(seats)));
+        let share =
+            body.as_ref().zip(self.to_mend).map(|(body, (leaf, seats))| (leaf, body.code().share(seats)));
         Rebuilt { height, runs, body: body.filter(|_| self.to_replay), share }
     }
 

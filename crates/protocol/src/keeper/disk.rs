@@ -47,7 +47,10 @@ pub enum Change {
     /// Forgets all about the shard.
     Clear(Shard),
     /// Puts all that is stored under one number, sound or not, in place of what is under another.
-    Move { from: Shard, to: Shard },
+    Move {
+        from: Shard,
+        to: Shard,
+    },
     Save(Box<Save>),
 }
 
@@ -127,7 +130,9 @@ impl Disk for MemoryDisk {
         for change in changes {
             match change {
                 Change::Clear(shard) => drop(shards.remove(shard)),
-                Change::Move { from, to } => drop(shards.remove(from).map(|stored| shards.insert(*to, stored))),
+                Change::Move { from, to } => {
+                    drop(shards.remove(from).map(|stored| shards.insert(*to, stored)))
+                }
                 Change::Save(save) => {
                     let Save { shard, rows, runs, forgotten, mark } = &**save;
                     let stored = shards.entry(*shard).or_default();

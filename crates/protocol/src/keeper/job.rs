@@ -9,7 +9,7 @@ use proofs::fold::Fold;
 use proofs::row::{Kept, Packed, Path};
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
-use proofs::tree::{self, Changed, BadRows, Tree};
+use proofs::tree::{self, BadRows, Changed, Tree};
 use proofs::trie::Span;
 use proofs::{Height, Shard};
 
@@ -45,7 +45,10 @@ pub enum Outcome {
 
 #[derive(Clone)]
 pub enum Finding {
-    Opened { marked: Option<(Mark, Vec<Run>)>, has_aside: bool },
+    Opened {
+        marked: Option<(Mark, Vec<Run>)>,
+        has_aside: bool,
+    },
     /// The disk now starts at this height.
     Saved(Height),
     Loaded(Link, Tree),

@@ -296,8 +296,12 @@ impl Keeper {
             Input::Resting(is_resting) => context.set_resting(is_resting),
             Input::Pool(pool) => context.feeds.last_pool = Some(std::mem::replace(&mut context.pool, pool)),
             Input::Assigned { me, mut shards, precarious, is_current, rebuildable } => {
-                let stored = context.disk.shards().map(|all| BTreeSet::from_iter(all.into_iter().map(aside::shard_of)));
-                let may_have = |shard: &Shard| stored.as_ref().ok().is_none_or(|stored| stored.contains(shard));
+                let stored = context
+                    .disk
+                    .shards()
+                    .map(|all| BTreeSet::from_iter(all.into_iter().map(aside::shard_of)));
+                let may_have =
+                    |shard: &Shard| stored.as_ref().ok().is_none_or(|stored| stored.contains(shard));
                 shards.extend(precarious.into_iter().filter(|(shard, _)| may_have(shard)));
                 self.must_free |= rebuildable != self.rebuildable;
                 (self.is_current, self.rebuildable) = (is_current, rebuildable);
@@ -360,7 +364,8 @@ impl Keeper {
                 );
                 self.is_storing = false;
                 let holdings = self.holdings.iter_mut().flatten();
-                holdings.for_each(|(_, holding)| holding.close(Opening::AsStored, DISK_PAUSE, &mut self.context));
+                holdings
+                    .for_each(|(_, holding)| holding.close(Opening::AsStored, DISK_PAUSE, &mut self.context));
             }
             Outcome::Nothing => {}
         }
@@ -423,7 +428,8 @@ impl Keeper {
             if context.lane.holds(shard) {
                 let new = || Holding::new(context.spell(shard), !self.imported.contains(&shard));
                 let holding = holdings.entry(shard).or_insert(before.remove(&shard).unwrap_or_else(new));
-                holding.place = keepers.iter().position(|keeper| keeper.key == context.key).unwrap_or(keepers.len());
+                holding.place =
+                    keepers.iter().position(|keeper| keeper.key == context.key).unwrap_or(keepers.len());
                 keepers.rotate_left(holding.place);
                 keepers.retain(|keeper| keeper.key != context.key);
                 holding.fellows = keepers;

@@ -197,7 +197,13 @@ impl Place {
             let may_free = is_whole || !cx.chain.is_member(&cx.me.key);
             let rebuildable = if may_free { registry.rebuildable().clone() } else { Rebuildable::default() };
             let precarious = self.precarious.clone();
-            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards, precarious, is_current, rebuildable }));
+            cx.out.push(Effect::Keeper(keeper::Input::Assigned {
+                me: id,
+                shards,
+                precarious,
+                is_current,
+                rebuildable,
+            }));
         }
         Some(())
     }

@@ -82,7 +82,8 @@ impl Rebuilder {
             *height <= archived && (each.wanted.by_keeper || each.tries.0 > 1) || is_closed && has_failed
         };
         // Only the registry says who the archivists are, so they are of no use to a peer that is recomputing it.
-        let given_up = self.blocks.extract_if(.., |height, each| !each.wanted.to_replay && is_for_archive(height, each));
+        let given_up =
+            self.blocks.extract_if(.., |height, each| !each.wanted.to_replay && is_for_archive(height, each));
         given_up.map(|(height, each)| (height, each.wanted)).collect()
     }
 

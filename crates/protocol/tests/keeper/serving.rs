@@ -229,7 +229,10 @@ fn a_keeper_frees_nothing_and_is_not_serving_on_a_registry_from_before_its_start
     let mut world = World::new(1, Vec::new());
     world.traffic(150);
     let (me, rebuildable) = (proofs::PeerId(0), [Shard(0), Shard(1)].into_iter().collect());
-    world.give(0, Input::Assigned { me, shards: Vec::new(), precarious: Vec::new(), is_current: false, rebuildable });
+    world.give(
+        0,
+        Input::Assigned { me, shards: Vec::new(), precarious: Vec::new(), is_current: false, rebuildable },
+    );
     world.wait(10);
     assert_eq!((world.machines[0].disk.shards(), world.is_serving(0)), (Ok(vec![Shard(0), Shard(1)]), false));
     world.assign(0, &[Shard(0)]);
@@ -242,7 +245,10 @@ fn a_keeper_frees_no_shard_that_the_archive_cannot_rebuild() {
     let mut world = World::new(1, Vec::new());
     world.traffic(150);
     let (me, rebuildable) = (proofs::PeerId(0), [Shard(1)].into_iter().collect());
-    world.give(0, Input::Assigned { me, shards: Vec::new(), precarious: Vec::new(), is_current: true, rebuildable });
+    world.give(
+        0,
+        Input::Assigned { me, shards: Vec::new(), precarious: Vec::new(), is_current: true, rebuildable },
+    );
     world.wait(10);
     assert_eq!(world.machines[0].disk.shards(), Ok(vec![Shard(0)]));
     world.assign(0, &[]);

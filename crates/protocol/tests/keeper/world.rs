@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use harborline_protocol::keeper::{self, Change, Disk, Effect, Input, Job, Keeper, Lane, Mark, MemoryDisk};
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
@@ -205,7 +205,10 @@ impl World {
         let keepers: Vec<_> = (0..self.machines.len()).map(contact).collect();
         let shards = shards.iter().map(|shard| (*shard, keepers.clone())).collect();
         let (me, rebuildable) = (PeerId(index as u32), [Shard(0), Shard(1)].into_iter().collect());
-        self.give(index, Input::Assigned { me, shards, precarious: Vec::new(), is_current: true, rebuildable });
+        self.give(
+            index,
+            Input::Assigned { me, shards, precarious: Vec::new(), is_current: true, rebuildable },
+        );
     }
 
     pub fn is_serving(&self, index: usize) -> bool {

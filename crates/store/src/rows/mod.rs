@@ -67,7 +67,8 @@ impl Slot {
             Self::Written(stored) => return Ok(stored.clone()),
             Self::Listed(listed) => &**listed,
         };
-        let stored = checked.get().cloned().map_or_else(|| Stored::open(file, listed.clone()).map(Arc::new), Ok)?;
+        let stored =
+            checked.get().cloned().map_or_else(|| Stored::open(file, listed.clone()).map(Arc::new), Ok)?;
         Ok(checked.get_or_init(|| stored).clone())
     }
 }
@@ -143,7 +144,9 @@ fn read_root(file: &File) -> io::Result<Option<(Space, BTreeMap<Shard, Slot>)>> 
             extents.for_each(|extent| space.hold(extent));
         }
         let shards = BTreeMap::from_iter(listed.into_iter().map(|(shard, listed)| (shard, Slot::of(listed))));
-        if age == 0 || unless_damaged(shards.values().try_for_each(|slot| slot.open(file).map(drop)))?.is_some() {
+        if age == 0
+            || unless_damaged(shards.values().try_for_each(|slot| slot.open(file).map(drop)))?.is_some()
+        {
             return Ok(Some((space, shards)));
         }
     }
@@ -224,10 +227,13 @@ impl Disk for RowFile {
         for change in changes {
             match change {
                 Change::Clear(shard) => drop(shards.remove(shard)),
-                Change::Move { from, to } => drop(shards.remove(from).map(|slot| shards.insert(*to, slot.doubted()))),
+                Change::Move { from, to } => {
+                    drop(shards.remove(from).map(|slot| shards.insert(*to, slot.doubted())))
+                }
                 Change::Save(save) => {
                     // If the fault is in what was stored before, the keeper then finds it on opening the shard.
-                    let doubt = |_: &_| _ = self.shards.write().entry(save.shard).and_modify(|it| *it = it.doubted());
+                    let doubt =
+                        |_: &_| _ = self.shards.write().entry(save.shard).and_modify(|it| *it = it.doubted());
                     let saved = self.saved(space, shards.remove(&save.shard), save).inspect_err(doubt)?;
                     shards.insert(save.shard, saved);
                 }

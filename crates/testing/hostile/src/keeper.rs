@@ -57,7 +57,13 @@ impl World {
         self.give(&mut keeper, Input::Certified(HISTORY.headers[self.height as usize].clone()));
         self.give(
             &mut keeper,
-            Input::Assigned { me: PeerId(0), shards, precarious: Vec::new(), is_current: true, rebuildable: Default::default() },
+            Input::Assigned {
+                me: PeerId(0),
+                shards,
+                precarious: Vec::new(),
+                is_current: true,
+                rebuildable: Default::default(),
+            },
         );
         keeper
     }

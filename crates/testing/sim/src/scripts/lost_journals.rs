@@ -24,7 +24,10 @@ fn resumes_after_losing_every_journal_at(height: u64) {
         });
         let saved = sim.oracle().saved;
         (0..4).for_each(|place| start(sim, place));
-        assert!(within(sim, 90, |world| world.outside.oracle.saved > saved.plus(3)).await, "the log has ended");
+        assert!(
+            within(sim, 90, |world| world.outside.oracle.saved > saved.plus(3)).await,
+            "the log has ended"
+        );
         book(&office, &second).await.unwrap();
         office.get(&[first]).await.unwrap();
     });

@@ -1,0 +1,73 @@
+//! Shards whose last keepers may go.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, Peer, eventually, has};
+
+/// One peer that has no vote, and four that have.
+const WITH_A_CLERK: &str = "--peers 5 --brokers 4 --voters 4 --shards 8";
+
+/// Enough folders to reach each of eight shards.
+fn keys() -> impl Iterator<Item = String> {
+    (0..40).map(|yard| format!("dock/yard-{yard}/0800"))
+}
+
+fn write_all(peer: &Peer, value: &str) -> Value {
+    peer.put(keys().map(|key| (key, json!(value))).collect())
+}
+
+#[test]
+fn offices_go_on_serving_the_shards_that_laptops_displace_them_from() {
+    let federation = Federation::start("--peers 1 --shards 8 --keepers 1 --epoch-blocks 4 --keys 200");
+    let (code, office) = (federation.out("invite --laptops 2 --broker b0"), &federation.peers[0]);
+    let laptops =
+        ["ann", "bob"].map(|name| federation.serving(&format!("join {code} --dir {name} --name {name}")));
+    eventually("the laptops have displaced the office", || {
+        write_all(office, "by day");
+        (office.get("/v1/status")["shards"].as_array().unwrap().len() < 6).then_some(())
+    });
+    let assert_serves_all = || {
+        office.wait_until_serving();
+        let health = office.get("/v1/health");
+        let kept = health["shards"].as_array().unwrap().iter().map(|it| it["shard"].as_u64().unwrap());
+        assert_eq!(BTreeSet::from_iter(kept), (0..8).collect());
+    };
+    assert_serves_all();
+    office.kill();
+    let _office = office.restart();
+    assert_serves_all();
+
+    drop(laptops);
+    let written = write_all(office, "by night");
+    keys().for_each(|key| has(&office.read(&key, &written), json!({"value": "by night"})));
+}
+
+#[test]
+fn status_and_health_tell_of_a_shard_whose_only_keeper_is_away() {
+    let federation = Federation::start(&format!("{WITH_A_CLERK} --keepers 1 --keys 200 --epoch-blocks 1000"));
+    let (office, clerk) = (&federation.peers[0], &federation.peers[4]);
+    let (kept, health) =
+        (clerk.get("/v1/status")["shards"].clone(), || office.ask("GET /v1/health", &[], ""));
+    assert_eq!(health().0, 200);
+    federation.out("stop --dir p4");
+    eventually("health fails", || (health().0 == 503).then_some(()));
+    has(&office.get("/v1/status"), json!({"unreadable_shards": kept}));
+    federation.run("status --dir p0").says(0, "of the shards cannot be read");
+    let _clerk = clerk.restart();
+    eventually("health passes again", || (health().0 == 200).then_some(()));
+}
+
+#[test]
+fn a_keeper_reads_its_own_shards_while_no_voter_is_in_reach() {
+    let federation = Federation::start(WITH_A_CLERK);
+    let (clerk, voters) = federation.peers.split_last().unwrap();
+    let written = write_all(clerk, "load");
+    eventually("the clerk is past that block", || {
+        (Some(clerk.height()) > written["height"].as_u64()).then_some(())
+    });
+    clerk.wait_until_serving();
+    voters.iter().for_each(Peer::kill);
+    keys().for_each(|key| has(&clerk.read(&key, &written), json!({"value": "load"})));
+}
