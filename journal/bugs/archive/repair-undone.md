@@ -1,0 +1,21 @@
+# The archive undid its own repair, and said that all was well
+
+**Who found it.** A separate test of the core.
+
+**How it showed.** A running peer's `archive-*` files were deleted. Audits found that, and the others made spare copies. Two audits later the peer had its places back with no copy, the spares were deleted, and `status` said 200 sound places. After four peers had done so in turn, a booking's history was gone.
+
+**The cause.** The log never takes back a holder's report, and a draining assignment's faults age away. That is sound only if the holder makes its report true again, and a holder looked at its volumes only once after each start.
+
+**The fix.** A holder forgets what it has seen of a vault, warns, says `mending` and refills it, on any sign of a loss (`Tasks::heed_losses`): a failed audit, a page that cannot be read back, or a file that is shorter than it was.
+The store measures a volume before each write and sync, since a write at the old end of a deleted file would hide the loss. The peer measures all volumes every 10 s or more.
+
+**Tests.** `a_running_peer_refills_the_volumes_that_it_has_lost`, and `a_volume_that_has_lost_a_file_is_suspected_once_whatever_comes_upon_it`.
+
+**The cost.** Two `stat` calls for each page written, and about a five-hundredth of one thread. A false audit costs its victim up to two readings of one vault.
+
+**Wrong guess.** That to heed audits would be enough. With 64 vaults, each is audited once in 64 epochs. And a panel samples bundles at random, so it stops noticing once most of them are newer than the loss.
+
+## What is left
+
+A holder that cannot refill, or that lies, still gets its places back on its old word. The next protocol version should empty an assignment's `epochs` and `has_snapshot` when it fails two audits running, so that it returns, and its spares go, only after a new report.
+Bits that rot in place are found only when the page is read, by an audit or at a start.
