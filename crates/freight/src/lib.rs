@@ -48,13 +48,14 @@ pub use ops::amending::LoadChanges;
 pub use ops::appointment::{Appointment, AppointmentHistory, Appointments, Revision};
 pub use ops::bars::Barred;
 pub use ops::batch::{Batch, BatchRequest, BatchRow, RowResult};
-pub use ops::board::{DoorSlot, FacilityDay, FacilityWatch, FreeDoors};
+pub use ops::board::{DoorSlot, FacilityDay, FreeDoors};
 pub use ops::booking::AppointmentRequest;
 pub use ops::changes::{AppointmentChange, AppointmentChanges, ChangeFeed};
 pub use ops::dock::{
     BrokerReport, Dock, Evicted, EvictionRequest, Feed, Report, Ruling, VisitFeed, Whereabouts,
 };
 pub use ops::facility::{PlanChanges, Stranding};
+pub use ops::follow::facility::FacilityWatch;
 pub use ops::maker::doubted;
 pub use ops::moving::MoveRequest;
 pub use ops::old_receipt::{appointments_in, receipt};

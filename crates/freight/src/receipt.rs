@@ -10,12 +10,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use client::{KeyRange, Snapshot};
 use futures::future::try_join_all;
 use jiff::tz::TimeZone;
-use proofs::claims::{Entry, Fact, Label, Limits, Moment, Page, Position, Shown, Tag, Target, Tenure, View};
+use proofs::claims::{
+    self, Entry, Fact, Hold, Label, Limits, Moment, Page, Position, Shown, Tag, Target, Tenure, View,
+};
 use proofs::codec::{self, List};
 use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
 use proofs::read::{Scan, ScanProof, Sieve};
 use proofs::row::Row;
-use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key};
+use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key, Time};
 
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
@@ -67,8 +69,10 @@ pub struct DoorHeld {
     pub minutes: u32,
     /// It has no position if the door was booked under protocol version 1.
     pub from: Moment,
-    /// There is none if the door is still held at the receipt's own height.
+    /// There is none if the door is still held at the receipt's own height. It has no position if the claim lapsed.
     pub until: Option<Moment>,
+    /// Present if the claim had not been confirmed or approved by then, and so was no firm booking.
+    pub hold: Option<Hold>,
 }
 
 /// The rows that have been proved, by range.
@@ -170,21 +174,27 @@ impl Evidence {
             .iter()
             .flat_map(View::claims)
             .filter(|claim| (claim.holder, claim.tag) == (holder, tag));
+        let lapses = own.clone().filter(|claim| claim.state == claims::State::Lapsed);
+        let lapse = lapses.filter_map(|claim| Some(Moment { time: claim.hold?.lapse, position: None })).max();
+        let lapse = lapse.filter(|_| !own.clone().any(|claim| claim.is_live()));
         let mut changes = own.flat_map(|claim| &claim.amendments).map(Entry::moment);
         let mut end = |position| changes.find(|moment| moment.position == Some(position));
-        let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?;
+        let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?.or(lapse);
         let shown = if subject.skips_evicted { Shown::SinceEvictions } else { Shown::All };
 
-        let (mut tenures, mut are_cells) = (Vec::<Tenure>::new(), true);
+        let (mut tenures, mut are_cells, mut holds) = (Vec::<Tenure>::new(), true, Vec::new());
         for sheet in &survey.sheets {
             let earlier = end.map_or_else(|| sheet.clone(), |end| sheet.before(end));
             let mut later = sheet.counted()[earlier.counted().len()..].iter();
             if subject.skips_evicted && later.any(|entry| entry.fact == Fact::Eviction) {
                 return Err(Unproved::Untrue("rows of that time have been evicted since, and are not shown"));
             }
-            let now = end.map_or(header.time, |end| end.time);
+            // A hold stands until just before its lapse.
+            let now =
+                end.map_or(header.time, |end| Time(end.time.0.saturating_sub(end.position.is_none().into())));
             let view = earlier.at(now);
             let live = view.live().filter(|claim| (claim.holder, claim.tag) == (holder, tag));
+            holds.extend(live.clone().filter_map(|claim| claim.hold));
             for target in std::collections::BTreeSet::from_iter(live.map(|claim| claim.target))
                 .into_iter()
                 .take(CLAIMS_MAX)
@@ -210,6 +220,7 @@ impl Evidence {
             minutes: span.minutes(),
             from,
             until: end,
+            hold: holds.into_iter().min_by_key(|hold| hold.lapse),
         })
     }
 }
@@ -270,11 +281,18 @@ impl Freight {
             (self.parse_id(id)?, &self.at_least(height.unwrap_or_default()).snapshot().await?);
         let story = self.story(snapshot, id).await?;
         let moments = Vec::from_iter(story.moments());
-        let index =
-            moments.iter().rposition(|moment| height.is_none_or(|_| self.height_of(*moment) == height));
+        let (newest, mut heights) =
+            (story.newest(), Vec::from_iter(moments.iter().map(|it| self.height_of(*it))));
+        if let Some(height) = height.filter(|height| *height > Height(0) && newest.is_lapse()) {
+            let dates =
+                try_join_all([height.previous(), height].map(|it| self.client().block_time(it))).await?;
+            let is_then = dates[0] < newest.moment.time && newest.moment.time <= dates[1];
+            heights[moments.len() - 1] = is_then.then_some(height);
+        }
+        let index = heights.iter().rposition(|each| height.is_none() || *each == height);
         let placed = index.map(|index| (index, story.revision(index)));
         let has_claims = |placed: &crate::ops::story::Placed| {
-            placed.moment.position.is_some()
+            placed.moment != Moment::default()
                 || placed.state == State::Booked && self.era(snapshot) == Era::Frozen
         };
         let Some((index, placed)) = placed.filter(|(_, placed)| has_claims(placed)) else {

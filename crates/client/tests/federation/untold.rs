@@ -1,5 +1,7 @@
 //! A holder's feed tells of a stranding whatever the owner does.
 
+mod cursors;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +30,7 @@ impl Dock {
         (dock, id, height)
     }
 
-    async fn publish_doors(&self, doors: &[&str]) {
+    pub async fn publish_doors(&self, doors: &[&str]) {
         let plan = format!(
             r#"{{"name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": {doors:?}, "hours": {{"mon": ["00:00", "24:00"]}}}}"#
         );

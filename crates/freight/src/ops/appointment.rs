@@ -14,6 +14,7 @@ use crate::holding::State;
 use crate::model::name::Id;
 use crate::model::time::Minute;
 use crate::model::{keys, old_keys};
+use crate::ops::follow::lapses::LapseHeights;
 use crate::ops::frozen::{Record, Recorded};
 use crate::ops::load::Load;
 use crate::ops::story::{ChangeKind, Placed};
@@ -39,8 +40,8 @@ pub struct Appointment {
     /// The change that left the appointment as it is.
     #[serde(default)]
     pub change: ChangeKind,
-    /// 0 when it is booked, and one more with each change, whether its holder or its facility's owner made that. Its first
-    /// change after a recovery or a restore leaps further, past the numbers of any changes that were lost.
+    /// 0 when it is booked, and one more with each change, whether its holder, its facility's owner or a lapse made that. Its
+    /// first change after a recovery or a restore leaps further, past the numbers of any changes that were lost.
     pub sequence: u32,
     /// What a move or a cancellation of this revision `replaces`.
     pub version: u64,
@@ -90,13 +91,14 @@ pub struct AppointmentHistory {
     pub revisions: Vec<Revision>,
 }
 
-/// An appointment as one certified transaction left it.
+/// An appointment as one certified transaction, or its lapse, left it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Revision {
     pub height: u64,
     /// The block's time, in Unix milliseconds.
     pub time: u64,
     /// Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
+    /// A lapse has no transaction, and has `lapse-height`.
     pub transaction: String,
     pub appointment: Appointment,
 }
@@ -271,17 +273,22 @@ impl Freight {
             }
         }
         for (placed, load) in placed {
-            let Some((height, at)) = self.height_of(placed.moment).zip(placed.moment.position) else {
-                continue;
+            let made = if placed.is_lapse() {
+                let before = Height(revisions.last().map_or(0, |last| last.height));
+                let lapsed =
+                    LapseHeights::new(self.client(), [before, height]).of(placed.moment.time).await?;
+                lapsed.map(|height| (height, format!("lapse-{height}")))
+            } else {
+                let made = self.height_of(placed.moment).zip(placed.moment.position);
+                made.map(|(height, at)| (height, format!("{}-{height}-{}", at.generation, at.index)))
             };
-            let (transaction, appointment) =
-                (format!("{}-{height}-{}", at.generation, at.index), placed.show(load));
-            revisions.push(Revision {
-                height: height.0,
-                time: placed.moment.time.0,
+            let (time, appointment) = (placed.moment.time.0, placed.show(load));
+            revisions.extend(made.map(|(Height(height), transaction)| Revision {
+                height,
+                time,
                 transaction,
                 appointment,
-            });
+            }));
         }
         Ok(AppointmentHistory { height: height.0, revisions })
     }

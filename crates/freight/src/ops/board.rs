@@ -2,23 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use client::{Changes, Place, Snapshot, Watched};
+use client::Snapshot;
 use futures::future::try_join;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
-use proofs::claims::{Kind, View};
+use proofs::claims::View;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::model::day::parse_day;
+use crate::model::keys;
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
 use crate::model::site::Published;
 use crate::model::time::{DAY_MINUTES, Span};
-use crate::model::{keys, old_keys};
 use crate::ops::doors::Wanted;
-use crate::ops::follow::Follower;
 use crate::ops::holding::{Stretch, page_of};
 use crate::ops::load::Load;
 use crate::ops::lookup::Sighted;
@@ -65,37 +64,6 @@ pub struct FreeDoors {
     pub day: String,
     /// Earliest first, and then in the order of the facility's doors.
     pub free: Vec<DoorSlot>,
-}
-
-/// A place in the changes to a facility's plan and doors.
-pub struct FacilityWatch {
-    freight: Freight,
-    id: Name,
-    watch: Follower,
-}
-
-impl FacilityWatch {
-    /// Every change up to here has been returned.
-    pub fn place(&self) -> Place {
-        self.watch.place()
-    }
-
-    /// Waits for at least one change.
-    pub async fn next(&mut self) -> Result<Changes, Error> {
-        loop {
-            if self.watch.has_switched() {
-                let deed = Watched::Key(self.id.of_kind(Kind::Facility).deed_key());
-                let snapshot = self.freight.at_least(self.freight.client().tip().height).snapshot().await?;
-                let title = self.freight.title(&snapshot, &self.id, None).await?;
-                let watched = title.map_or(deed, |title| Watched::Folder(title.resource.folder()));
-                return Ok(self.watch.next(Some(watched)).await?);
-            }
-            match self.watch.next(None).await? {
-                changes if changes.rows.is_empty() => {}
-                changes => return Ok(changes),
-            }
-        }
-    }
 }
 
 impl Freight {
@@ -219,13 +187,6 @@ impl Freight {
         let edited = stories.iter().map(Story::newest).filter(|it| it.remarks.load.is_some()).collect();
         let opened = self.open_all(edited, survey.header.height).await?;
         Ok(opened.into_iter().map(|(it, load)| ((it.holder, it.id), load)).collect())
-    }
-
-    /// Follows every change to the plan or the doors of `facility` after `from`.
-    pub fn watch_facility(&self, facility: &str, from: impl Into<Place>) -> Result<FacilityWatch, Error> {
-        let id = Name::new("facility", facility)?;
-        let watch = Follower::new(self.client(), old_keys::facility(&id), from.into());
-        Ok(FacilityWatch { freight: self.clone(), id, watch })
     }
 
     /// Where an appointment of `minutes`, or else of one slot, could start at `facility` on `day`.

@@ -1,7 +1,7 @@
 //! Following every change to a broker's appointments, whether one of its own peers or a facility's owner made it.
 //!
-//! Seats copy every row about the broker's claims into one folder, so one watch misses no revision. A stranding that its
-//! owner has not noted becomes a revision once the feed's [`Portfolio`] has found it.
+//! Seats copy every row about the broker's claims into one folder, so one watch that stops at each lapse misses no
+//! revision. A stranding that its owner has not noted becomes a revision once the feed's [`Portfolio`] has found it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +18,8 @@ use utoipa::ToSchema;
 use crate::model::name::Id;
 use crate::model::old_keys;
 use crate::ops::abandoned::StrandedSpace;
-use crate::ops::follow::Follower;
+use crate::ops::follow::follower::Follower;
+use crate::ops::follow::lapses::{Lapse, LapseHeights};
 use crate::ops::frozen::Recorded;
 use crate::ops::lookup::unsieved;
 use crate::ops::portfolio::{Polls, Portfolio, Suspects};
@@ -118,14 +119,15 @@ impl Freight {
             .collect())
     }
 
-    /// The revisions that `copies` made, which were written up to height `to`.
+    /// The revisions that `copies` and `lapses` made, after one height and up to another.
     async fn new_changes(
         &self,
         portfolio: &Portfolio,
-        copies: &[Row],
-        to: Height,
+        (copies, lapses): (&[Row], &[Lapse]),
+        [from, to]: [Height; 2],
     ) -> Result<Vec<AppointmentChange>, Error> {
-        let (mut tags, mut moments) = (BTreeSet::new(), BTreeSet::new());
+        let (mut tags, mut moments): (BTreeSet<_>, BTreeSet<_>) =
+            lapses.iter().map(|lapse| (lapse.tag, lapse.moment())).unzip();
         let mut amended = Targets::new();
         for (resource, entry) in copies.iter().filter_map(Entry::parse_copy) {
             moments.insert(entry.moment());
@@ -152,28 +154,38 @@ impl Freight {
             }
         }
         moments.last().into_iter().for_each(|last| portfolio.prune(last.time));
-        Ok(self.changes_made(&stories, &moments, to).await?.into_iter().map(|(_, change)| change).collect())
+        Ok(self
+            .changes_made(&stories, &moments, [from, to])
+            .await?
+            .into_iter()
+            .map(|(_, change)| change)
+            .collect())
     }
 
-    /// The revisions of `stories` that were made at `moments`, up to height `to`, each with its holder.
+    /// The revisions of `stories` that were made at `moments`, after one height and up to another, each with its holder.
     pub(crate) async fn changes_made(
         &self,
         stories: &[Story],
         moments: &BTreeSet<Moment>,
-        to: Height,
+        [from, to]: [Height; 2],
     ) -> Result<Vec<(BrokerId, AppointmentChange)>, Error> {
         let mut revisions = Vec::new();
         for story in stories {
             let made = story.moments().enumerate().filter(|(_, moment)| moments.contains(moment));
             revisions.extend(made.map(|(index, _)| story.revision(index)));
         }
-        revisions.sort_by_key(|placed| (placed.moment.position, placed.id));
-        let opened = self.open_all(revisions, to).await?.into_iter();
-        Ok(opened
-            .map(|(it, load)| {
-                (it.holder, it.show(load).changed_at(it.moment.position.unwrap_or_default().height))
-            })
-            .collect())
+        let (mut dated, mut lapses) = (Vec::new(), LapseHeights::new(self.client(), [from, to]));
+        for placed in revisions {
+            let height = match placed.moment.position {
+                Some(position) => Some(position.height),
+                None => lapses.of(placed.moment.time).await?,
+            };
+            dated.extend(height.map(|height| (height, placed)));
+        }
+        dated.sort_by_key(|(height, placed)| (*height, placed.moment, placed.id));
+        let (heights, revisions): (Vec<_>, _) = dated.into_iter().unzip();
+        let opened = self.open_all(revisions, to).await?.into_iter().zip(heights);
+        Ok(opened.map(|((it, load), height)| (it.holder, it.show(load).changed_at(height))).collect())
     }
 
     /// The tags of this broker's claims among `targets`.
@@ -244,15 +256,18 @@ impl ChangeFeed {
             if self.pending.is_none() {
                 self.pending = Some(self.step().await?);
             }
-            let (_, Changes { rows, to }) = self.pending.clone().expect("there has been a step");
+            let (from, Changes { rows, to }) = self.pending.clone().expect("there has been a step");
             let (freight, portfolio, to) = (self.freight.clone(), self.portfolio.clone(), to.height());
             let (suspects, unsaved) = (self.suspects_by(to), self.unsaved.clone());
             let tell = async move {
                 let Some(portfolio) = portfolio else { return freight.old_changes(&rows, to).await };
-                let mut changes = freight.new_changes(&portfolio, &rows, to).await?;
+                let lapses = portfolio.lapses.due_at(freight.client(), to).await?;
+                let mut changes =
+                    freight.new_changes(&portfolio, (&rows, &lapses), [from.height(), to]).await?;
                 if !suspects.is_empty() {
                     changes.extend(freight.unsaved_changes(&suspects, &unsaved, to).await?);
                 }
+                lapses.last().into_iter().for_each(|last| portfolio.lapses.pass(last.time));
                 Ok(changes)
             };
             let changes = self.telling.finish(tell).await?;
@@ -279,7 +294,8 @@ impl ChangeFeed {
         if let Some(portfolio) = &self.portfolio {
             return Ok(portfolio.clone());
         }
-        let loaded = self.loading.finish(Portfolio::load(self.freight.clone(), self.watch.place())).await?;
+        let load = Portfolio::load(self.freight.clone(), self.watch.place(), self.watch.lapses.clone());
+        let loaded = self.loading.finish(load).await?;
         Ok(self.portfolio.insert(loaded.into()).clone())
     }
 
@@ -322,6 +338,7 @@ impl ChangeFeed {
                     // A new claim's owner may have amended that claim within these very blocks.
                     let first = changes.rows[0].position.height;
                     self.watch.go_back(self.freight.client().vouched_place(first.previous()));
+                    return Ok((from, Changes { rows: Vec::new(), to: self.watch.place() }));
                 }
                 () = sleep(SUSPECT_PAUSE), if !self.suspects.is_empty() => {}
             }

@@ -19,7 +19,7 @@ use crate::model::remark::Remark;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::frozen::{Era, Recorded};
-use crate::ops::story::{Claimed, Placed, Story};
+use crate::ops::story::{Claimed, Generation, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::{Error, Freight, State};
 
@@ -290,7 +290,7 @@ impl Freight {
             wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), pages));
         }
 
-        let (mut stories, generation) = (BTreeMap::new(), self.client().genesis().federation().generation.0);
+        let (mut stories, generation) = (BTreeMap::new(), Generation::of(self.client().genesis()));
         for (survey, all) in
             self.surveys(snapshot, &wanted, Doors::All).await?.into_iter().zip(facilities.into_values())
         {

@@ -19,6 +19,7 @@ use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::time::{DAY_MINUTES, Minute};
 use crate::ops::abandoned::{BookedRuns, StrandedSpace};
+use crate::ops::follow::lapses::{Lapse, Lapses};
 use crate::ops::frozen::Recorded;
 use crate::ops::story::{Placed, Story};
 use crate::{Error, Freight, State};
@@ -37,6 +38,7 @@ pub struct Portfolio {
     unowned: Mutex<BTreeMap<Label, BTreeSet<Page>>>,
     owners: Mutex<Owners>,
     runs: BookedRuns,
+    pub lapses: Lapses,
 }
 
 /// The owners with whom the broker has ever had a claim. They can amend one that is long past, and a feed tells of that too.
@@ -136,21 +138,20 @@ impl Polls {
 
 impl Portfolio {
     /// Reads the claims that matter to a feed that goes on `from` a place after the switch to version 2.
-    pub async fn load(freight: Freight, from: Place) -> Result<Self, Error> {
-        let (client, from) = (freight.client(), freight.client().height_of(from).await?);
-        let time = if from == Height(0) {
-            Time(0)
-        } else {
-            client.block_time(from.min(client.tip().height)).await?
-        };
-        Self::read(&freight, Minute::of_block(time).minus(FOLLOWED_MINUTES).page(), from).await
+    /// Their holds are added to `lapses`.
+    pub async fn load(freight: Freight, from: Place, lapses: Lapses) -> Result<Self, Error> {
+        let time = freight.date_of(from).await?;
+        let first = Minute::of_block(time).minus(FOLLOWED_MINUTES).page();
+        let portfolio = Self::read(&freight, first, from.height(), lapses).await?;
+        portfolio.lapses.pass(time);
+        Ok(portfolio)
     }
 
     /// The claims in the page `first` and later ones, at the height `from` or later.
-    async fn read(freight: &Freight, first: Page, from: Height) -> Result<Self, Error> {
+    async fn read(freight: &Freight, first: Page, from: Height, lapses: Lapses) -> Result<Self, Error> {
         let owners = Owners { are_all_known: first == Page::FIRST, ..Owners::default() }.into();
         let (facilities, unowned, runs) = Default::default();
-        let portfolio = Self { freight: freight.clone(), facilities, unowned, owners, runs };
+        let portfolio = Self { freight: freight.clone(), facilities, unowned, owners, runs, lapses };
         let (client, height) = (freight.client(), from.max(freight.client().tip().height));
         let own = Copies(freight.broker_id()).own(first..=Page::LAST);
         let add = |row| {
@@ -195,7 +196,7 @@ impl Portfolio {
 
     async fn find_former_owners(&self) -> Result<(), Error> {
         if self.wants_former_owners() {
-            let all = Self::read(&self.freight, Page::FIRST, Height(0)).await?.owners();
+            let all = Self::read(&self.freight, Page::FIRST, Height(0), Lapses::default()).await?.owners();
             let owners = &mut *self.owners.lock();
             owners.known.extend(all);
             owners.are_all_known = true;
@@ -210,7 +211,10 @@ impl Portfolio {
     /// Adds the claims among `copies`.
     pub fn add(&self, copies: &[Row]) {
         for row in copies {
-            if let Some((resource, Entry { page, fact: Fact::Claim { .. }, .. })) = Entry::parse_copy(row) {
+            if let Some((resource, entry @ Entry { page, fact: Fact::Claim { .. }, .. })) =
+                Entry::parse_copy(row)
+            {
+                self.lapses.extend(Lapse::of(&entry));
                 match resource.name.kind {
                     Kind::Facility => self.hold(resource, [page], row.position.height),
                     Kind::Trailer => self.runs.add(resource, page),

@@ -1,13 +1,14 @@
 //! An appointment's revisions, by a replay of its claims and their amendments.
 //!
 //! Nothing stores an appointment's door, time, state or sequence, so no row can disagree with the claims. Each transaction
-//! that touches a live claim makes one revision, whether the holder or the owner signed it.
+//! that touches a live claim makes one revision, whether the holder or the owner signed it. So does a hold's lapse, once
+//! the header that was read is dated at that or later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
-use proofs::{BrokerId, Height, Time, Value};
+use proofs::{BrokerId, Genesis, Height, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -46,10 +47,33 @@ pub struct Story {
     releases: Vec<Vec<Entry>>,
     /// Oldest first, and never empty.
     steps: Vec<Step>,
-    /// The log's present generation.
-    generation: u32,
+    generation: Generation,
     /// Whether the facility's owner has left the federation, or been expelled.
     pub is_owner_gone: bool,
+}
+
+/// The log's present generation.
+#[derive(Clone, Copy)]
+pub struct Generation {
+    number: u32,
+    /// The date of its first header.
+    began: Time,
+}
+
+impl Generation {
+    pub fn of(genesis: &Genesis) -> Self {
+        Self { number: genesis.federation().generation.0, began: genesis.founding().time }
+    }
+
+    /// The generation that `moment` counts in. Only the present one's beginning is known, so any earlier lapse counts in
+    /// the one before. A sequence then never falls.
+    fn at(self, moment: Moment) -> u32 {
+        match moment.position {
+            Some(position) => position.generation,
+            None if moment == Moment::default() => 0,
+            None => self.number.saturating_sub((moment.time <= self.began).into()),
+        }
+    }
 }
 
 /// Every claim that an appointment has had.
@@ -61,12 +85,14 @@ pub struct Claimed {
     pub holds: BTreeMap<Target, Hold>,
 }
 
-/// What one transaction did.
+/// What one transaction did, or a lapse.
 #[derive(Clone, Default)]
 struct Step {
     moment: Moment,
     sequence: u32,
     by_holder: bool,
+    /// The hold that lapsed.
+    lapsed: Option<Hold>,
     /// Whether it took or released any time.
     has_moved: bool,
     /// The owner's last notice since the holder's last change.
@@ -121,6 +147,8 @@ pub enum ChangeKind {
     NoShow,
     /// The facility's owner took a mark back.
     Unmarked,
+    /// It was not confirmed or approved in time, and has lost its door.
+    Lapsed,
 }
 
 impl Step {
@@ -150,7 +178,7 @@ fn sealed(bytes: &[u8]) -> Option<Value> {
     Value::new(Some(bytes).filter(|bytes| !bytes.is_empty())?.to_vec()).ok()
 }
 
-/// An appointment as one transaction left it.
+/// An appointment as one transaction, or its lapse, left it.
 #[derive(Clone)]
 pub struct Placed {
     pub holder: BrokerId,
@@ -167,7 +195,7 @@ pub struct Placed {
     /// The sequence that one more change would give it.
     pub next_sequence: u32,
     pub version: u64,
-    /// It has no position if version 1 made this revision.
+    /// It has no position if version 1 made this revision, or if that [is a lapse](Self::is_lapse).
     pub moment: Moment,
     /// The time of the holder's last change.
     pub changed: Time,
@@ -185,6 +213,22 @@ pub struct Placed {
     pub remarks: Remarks,
     /// The owner's reason, once that has been opened.
     pub reason: Option<String>,
+}
+
+impl Placed {
+    pub fn is_lapse(&self) -> bool {
+        self.moment.position.is_none() && self.moment != Moment::default()
+    }
+}
+
+/// When `claim` lapsed, and as which hold.
+fn lapse(claim: &Claim) -> Option<(Moment, Hold)> {
+    let hold = claim.hold.filter(|_| claim.state == claims::State::Lapsed)?;
+    Some((Moment { time: hold.lapse, position: None }, hold))
+}
+
+fn ended(claim: &Claim) -> Option<Moment> {
+    claim.ending().map(Entry::moment).or(lapse(claim).map(|(moment, _)| moment))
 }
 
 fn made(claim: &Claim) -> Moment {
@@ -213,14 +257,17 @@ impl Story {
         survey: Arc<Survey>,
         (booked, old): (Option<Booked>, Option<Recorded>),
         Claimed { claims, holds }: Claimed,
-        generation: u32,
+        generation: Generation,
     ) -> Option<Self> {
         let mut steps = BTreeMap::<Moment, Step>::new();
         for moment in claims.iter().map(made).chain(old.as_ref().map(|_| Moment::default())) {
             steps.insert(moment, Step { by_holder: true, has_moved: true, ..Step::default() });
         }
         for claim in &claims {
-            let end = claim.ending().map(Entry::moment);
+            if let Some((moment, hold)) = lapse(claim) {
+                steps.entry(moment).or_default().lapsed = Some(hold);
+            }
+            let end = ended(claim);
             for entry in
                 claim.amendments.iter().take_while(|entry| end.is_none_or(|end| entry.moment() <= end))
             {
@@ -270,13 +317,13 @@ impl Story {
         for (moment, mut step) in steps {
             // The owner and the holder may both note one edit.
             let is_known = story.steps.last().is_some_and(|last| says_stranded(last) == says_stranded(&step));
-            if (is_known || step.notice.is_none()) && !step.by_holder && !step.has_moved && !step.has_act() {
+            let is_note = !step.by_holder && !step.has_moved && !step.has_act() && step.lapsed.is_none();
+            if is_note && (is_known || step.notice.is_none()) {
                 continue;
             }
             // An owner evicts its own appointment by rows that it signs as the holder.
             step.by_holder &= step.ruled.is_none();
-            (step.moment, step.sequence) =
-                (moment, story.sequence_in(moment.position.unwrap_or_default().generation));
+            (step.moment, step.sequence) = (moment, story.sequence_in(generation.at(moment)));
             match story.steps.last().filter(|_| !step.by_holder) {
                 Some(last) => {
                     step.notice = step.notice.or_else(|| last.notice.clone());
@@ -297,8 +344,8 @@ impl Story {
             return self.old.as_ref().map_or(0, |old| old.record.sequence);
         };
         let was_imported =
-            last.moment.position.is_none() && self.old.as_ref().is_some_and(|old| old.written == Height(0));
-        let leaps = generation.saturating_sub(last.moment.position.unwrap_or_default().generation);
+            last.moment == Moment::default() && self.old.as_ref().is_some_and(|old| old.written == Height(0));
+        let leaps = generation.saturating_sub(self.generation.at(last.moment));
         last.sequence.saturating_add(leaps.max(was_imported.into()).saturating_mul(LEAP).max(1))
     }
 
@@ -333,32 +380,16 @@ impl Story {
         (0..self.steps.len()).map(|index| self.revision(index)).collect()
     }
 
-    /// The appointment as it is, which is its last revision unless that has lapsed since.
+    /// The appointment as it is.
     pub fn newest(&self) -> Placed {
-        self.placed(self.steps.len() - 1)
-    }
-
-    /// No transaction lapses an appointment, so no revision shows that.
-    pub fn revision(&self, index: usize) -> Placed {
-        let placed = self.placed(index);
-        let Some(hold) =
-            placed.hold.filter(|hold| placed.state == State::Lapsed && placed.moment.time < hold.lapse)
-        else {
-            return placed;
-        };
-        let state = State::awaiting(Some(hold.confirmer));
-        Placed {
-            state,
-            version: version(self.id, &placed.door, placed.span, state, placed.sequence),
-            ..placed
-        }
+        self.revision(self.steps.len() - 1)
     }
 
     /// Each claim that had time left after revision `index`, with that time.
     fn live_after(&self, index: usize) -> Vec<(&Claim, Vec<Area>)> {
         let moment = self.steps[index].moment;
         let left = |(claim, releases): (_, &Vec<Entry>)| {
-            let has_ended = Claim::ending(claim).is_some_and(|entry| entry.moment() <= moment);
+            let has_ended = ended(claim).is_some_and(|end| end <= moment);
             let releases = if index + 1 == self.steps.len() { &claim.amendments } else { releases };
             let so_far = releases.iter().take_while(|entry| entry.moment() <= moment);
             (made(claim) <= moment && !has_ended).then(|| (claim, left_after(claim, so_far)))
@@ -423,7 +454,7 @@ impl Story {
         self.steps[..index].last().is_none_or(|last| last.notice == self.steps[index].notice)
     }
 
-    fn placed(&self, index: usize) -> Placed {
+    pub fn revision(&self, index: usize) -> Placed {
         let (step, live) = (&self.steps[index], self.live_after(index));
         let stretch = |live: Vec<(_, Vec<Area>)>| {
             first_stretch(live.into_iter().flat_map(|(_, areas)| areas).collect())
@@ -432,6 +463,7 @@ impl Story {
             match live.iter().map(|(claim, _)| self.state_of(claim, index)).max_by_key(|it| it.0) {
                 Some((State::Booked, _)) => (step.remarks.mark.unwrap_or_default(), None),
                 Some(found) => found,
+                None if step.lapsed.is_some() => (State::Lapsed, step.lapsed),
                 None if step.by_holder => (State::Cancelled, None),
                 None => (State::Evicted, None),
             };
@@ -452,8 +484,10 @@ impl Story {
         let change = match state {
             State::Cancelled => ChangeKind::Cancelled,
             State::Evicted => ChangeKind::Evicted,
+            State::Lapsed => ChangeKind::Lapsed,
             _ if step.sequence == 0 => ChangeKind::Booked,
-            _ if step.by_holder => ChangeKind::Moved,
+            // Only a modified client's claims lapse apart.
+            _ if step.by_holder || step.lapsed.is_some() => ChangeKind::Moved,
             _ if step.has_act() && !step.has_moved && self.tells_nothing_new(index) => {
                 match (step.confirmed, step.ruled) {
                     (Some(Party::Holder), None) => ChangeKind::Confirmed,
@@ -489,7 +523,7 @@ impl Story {
             next_sequence: self
                 .steps
                 .get(index + 1)
-                .map_or_else(|| self.sequence_in(self.generation), |it| it.sequence),
+                .map_or_else(|| self.sequence_in(self.generation.number), |it| it.sequence),
             version,
             moment: step.moment,
             changed: step.changed,

@@ -8,7 +8,7 @@ use gateway::shapes::Content;
 use home::date;
 use operator::audit::{self, PROOF_TIME_MAX};
 use operator::import::snapshot;
-use proofs::claims::Moment;
+use proofs::claims::{Hold, Moment, Party};
 use proofs::provenance::{ReceiptFile, Vouched, Witnesses};
 use proofs::{BrokerId, CertifiedHeader, Genesis, Height, legacy};
 
@@ -106,12 +106,13 @@ fn broker_in_words(genesis: &Genesis, broker: BrokerId) -> String {
 
 fn read_appointment(file: &[u8], genesis: &Genesis) -> Result<(Vouched, String)> {
     let (under, held) = ClaimReceipt::verify(file, genesis, Witnesses::Believed)?;
-    let DoorHeld { holder, id, facility, door, start, minutes, from, until } = held;
+    let DoorHeld { holder, id, facility, door, start, minutes, from, until, hold } = held;
     let when = |Moment { time, position }| match position {
         Some(at) => format!("height {} of generation {}, on {}", at.height, at.generation, date(time)),
         None => "the switch to protocol version 2".into(),
     };
     let end = match until {
+        Some(Moment { time, position: None }) => format!("until {}, when it lapsed", date(time)),
         Some(until) => format!("until {}, when it was moved or ended", when(until)),
         None => format!(
             "and still stood at height {}, on {}. It may have been changed since, which `harborline appointment \
@@ -120,12 +121,20 @@ fn read_appointment(file: &[u8], genesis: &Genesis) -> Result<(Vouched, String)>
             date(under.header.time)
         ),
     };
+    let proviso = hold.map(|Hold { lapse, confirmer }| {
+        let what = match confirmer {
+            Party::Holder => "a hold that its holder had not confirmed",
+            Party::Owner => "a request that the facility's owner had not approved",
+        };
+        format!("\nThat was NOT A FIRM BOOKING, but {what}, and was good only until {}.", date(lapse))
+    });
     let words = format!(
         "The claim of appointment {id} stood from {}, {end}.\nSo {} held door {door:?} at {facility:?} from {start} for \
-         {minutes} minutes{}.",
+         {minutes} minutes{}.{}",
         when(from),
         broker_in_words(genesis, holder),
-        until.map_or("", |_| ", but only until that change")
+        until.map_or("", |_| ", but only until that change"),
+        proviso.unwrap_or_default()
     );
     Ok((under, words))
 }

@@ -1,20 +1,22 @@
-//! Following every change to the appointments at one facility. One watch of the facility's folder misses no revision.
+//! Following every change to the appointments at one facility. One [`FacilityWatch`] misses no revision.
 
 use std::collections::BTreeSet;
 
 use client::{Changes, Errand, Place};
 use proofs::Height;
-use proofs::claims::{Entry, Fact};
+use proofs::claims::{Entry, Fact, Target};
 
 use super::visits::{Dock, by_appointment};
+use crate::ops::follow::facility::Passed;
+use crate::ops::follow::lapses::Lapse;
 use crate::{Appointment, AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
 
 /// A place in the changes to a facility's appointments. An error or a cancelled call loses no change.
 pub struct VisitFeed {
     dock: Dock,
     watch: FacilityWatch,
-    /// Rows that the watch has passed and that have not been told yet, with a place that they follow.
-    pending: Option<(Place, Changes)>,
+    /// What the watch has passed, and has not been told yet.
+    pending: Option<Passed>,
     telling: Errand<Result<Vec<AppointmentChange>, Error>>,
 }
 
@@ -47,19 +49,22 @@ impl Dock {
         Ok(VisitFeed { dock: self.clone(), watch, pending: None, telling: Errand::default() })
     }
 
-    /// The revisions that some rows of the facility's folder made.
-    async fn revisions(self, Changes { rows, to }: Changes) -> Result<Vec<AppointmentChange>, Error> {
+    /// The revisions that some rows of the facility's folder and some lapses made.
+    async fn revisions(self, passed: Passed) -> Result<Vec<AppointmentChange>, Error> {
+        let Passed { from, changes: Changes { rows, to }, lapses } = passed;
         let entries = Vec::from_iter(rows.iter().filter_map(Entry::parse).map(|(_, entry)| entry));
-        let moments = BTreeSet::from_iter(entries.iter().map(Entry::moment));
-        let touched = BTreeSet::from_iter(entries.iter().map(|entry| {
+        let moments =
+            BTreeSet::from_iter(entries.iter().map(Entry::moment).chain(lapses.iter().map(Lapse::moment)));
+        let mut touched = BTreeSet::from_iter(entries.iter().map(|entry| {
             let target = match entry.fact {
-                Fact::Claim { .. } => Some(proofs::claims::Target::Claim(entry.position)),
+                Fact::Claim { .. } => Some(Target::Claim(entry.position)),
                 Fact::Amendment { target, .. } => Some(target),
                 Fact::Eviction => None,
             };
             (entry.page, entry.holder, target)
         }));
-        let pages = BTreeSet::from_iter(entries.iter().map(|entry| [entry.page; 2]));
+        touched.extend(lapses.iter().map(|it| (it.page, it.holder, Some(Target::Claim(it.claim)))));
+        let pages = BTreeSet::from_iter(touched.iter().map(|(page, ..)| [*page; 2]));
         let snapshot = &self.freight.at_least(to.height()).snapshot().await?;
         let (_, mut sightings) = self.sightings(snapshot, Vec::from_iter(pages)).await?;
         sightings.retain(|it| {
@@ -67,7 +72,9 @@ impl Dock {
         });
         let stories = self.stories(snapshot, by_appointment(sightings)).await?;
         let mut changes = Vec::new();
-        for (holder, change) in self.freight.changes_made(&stories, &moments, to.height()).await? {
+        for (holder, change) in
+            self.freight.changes_made(&stories, &moments, [from.height(), to.height()]).await?
+        {
             let appointment =
                 Appointment { holder: Some(self.freight.name_of(holder).await?), ..change.appointment };
             changes.push(AppointmentChange { appointment, ..change });
@@ -79,18 +86,18 @@ impl Dock {
 impl VisitFeed {
     /// The cursor to store: every change up to this place has been returned.
     pub fn place(&self) -> Place {
-        self.pending.as_ref().map_or(self.watch.place(), |(from, _)| *from)
+        self.pending.as_ref().map_or(self.watch.place(), |passed| passed.from)
     }
 
     /// Waits for at least one change.
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         loop {
             if self.pending.is_none() {
-                self.pending = Some((self.watch.place(), self.watch.next().await?));
+                self.pending = Some(self.watch.pass().await?);
             }
-            let (_, rows) = self.pending.clone().expect("the watch has given rows");
-            let height = rows.to.height().0;
-            let changes = self.telling.finish(self.dock.clone().revisions(rows)).await?;
+            let passed = self.pending.clone().expect("the watch has given rows");
+            let height = passed.changes.to.height().0;
+            let changes = self.telling.finish(self.dock.clone().revisions(passed)).await?;
             self.pending = None;
             if !changes.is_empty() {
                 return Ok(AppointmentChanges { height, changes, ..Default::default() });
@@ -121,7 +128,7 @@ impl Feed {
     pub async fn kept_bytes(&mut self) -> Result<usize, Error> {
         match self {
             Self::Own(feed) => feed.kept_bytes().await,
-            Self::Visits(_) => Ok(0),
+            Self::Visits(feed) => Ok(feed.watch.kept_bytes()),
         }
     }
 }
