@@ -32,6 +32,7 @@ Change = Literal[
     "completed",
     "no_show",
     "unmarked",
+    "lapsed",
 ]
 Request = Mapping[str, Any]
 """The arguments of `Freight.book` by name, but for `warn` and `request_key`."""
@@ -525,10 +526,15 @@ class Dock:
         *,
         reason: str | None = None,
         holder: str | None = None,
+        replaces: int | None = None,
         request_key: str | None = None,
     ) -> None:
-        """Approves, marks or evicts an appointment. Its holder is told, and can read the reason."""
-        self._core.rule(self._facility, id, _json(state=state, reason=reason, holder=holder), request_key)
+        """Approves, marks or evicts an appointment. Its holder is told, and can read the reason.
+
+        `replaces` is the `version` that was read. If the appointment has changed since, the ruling is refused.
+        """
+        ruling = _json(state=state, reason=reason, holder=holder, replaces=replaces)
+        self._core.rule(self._facility, id, ruling, request_key)
 
     def evict_all(self, broker: str, *, reason: str | None = None, request_key: str | None = None) -> Evicted:
         """Evicts each of `broker`'s appointments that has not ended or been marked. Bar the broker first."""

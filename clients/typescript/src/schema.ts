@@ -2037,6 +2037,11 @@ export interface components {
             /** @description Up to 200 bytes, which are sealed to the owner and the holder. */
             reason?: string | null;
             /**
+             * Format: int64
+             * @description The appointment's `version` when it was read. If it has changed since, the ruling is refused, as a move would be.
+             */
+            replaces?: number | null;
+            /**
              * @description `booked` approves a request, or takes a mark back. `evicted` frees the door, and so also declines a request.
              * @example arrived
              */

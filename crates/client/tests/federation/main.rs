@@ -9,6 +9,7 @@ mod doors;
 mod evicting;
 mod forwarding;
 mod freshness;
+mod full_pages;
 mod harness;
 mod hindrances;
 mod hosted;

@@ -13,7 +13,7 @@ use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::Time;
-use proofs::claims::{Copies, Entry, Kind, Label, Page, Sheet, State};
+use proofs::claims::{Copies, Entry, Kind, Label, Limits, Moment, Page, Sheet, State};
 use proofs::read::Sieve;
 use proofs::row::Row;
 
@@ -70,9 +70,12 @@ fn live_claims(copies: &[Arc<[Row]>], time: Time, has_cancelled: bool) -> ByFaci
     for ((resource, page), entries) in pages {
         // An owner evicts its own appointment by a release and a ruling that it signs as the holder.
         let evicts = |it| matches!(Remark::in_entry(it), Some(Remark::Ruling(crate::State::Evicted, _)));
-        let has_released = has_cancelled || entries.iter().any(evicts);
+        // Beyond the count, only the owner's bulk evictions say which claims and releases count.
+        let has_released =
+            has_cancelled || entries.len() > Limits::PROTOCOL.counted_rows || entries.iter().any(evicts);
+        let limits = Limits { counted_rows: entries.len(), ..Limits::PROTOCOL };
         // These rows lack the owner's, so a request that was approved looks as if it had lapsed.
-        let view = Sheet::new(resource.owner, page, entries, []).at(time);
+        let view = Sheet::within(limits, resource.owner, page, entries, []).at(time);
         let claims = view.claims().iter().filter(|it| has_released || it.state != State::Released);
         let claims = claims.filter_map(|it| Some((Id::in_tag(it.tag)?, Span::of_claim(it.area.span))));
         found.entry(resource.name.label).or_default().extend(claims);
@@ -154,7 +157,8 @@ impl Freight {
         let (height, day) = (header_of(snapshot).height, day.map(Date::to_string).unwrap_or_default());
         let changed = found
             .iter()
-            .filter_map(|it| it.moment.position.map(|_| (it.id.to_string(), it.moment.time)))
+            .filter(|it| it.moment != Moment::default())
+            .map(|it| (it.id.to_string(), it.moment.time))
             .collect();
         let (now, mut appointments) = (self.now(), Vec::new());
         for (placed, load) in self.open_all(found, height).await? {

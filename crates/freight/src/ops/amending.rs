@@ -1,7 +1,7 @@
 //! A holder's changes that leave an appointment where it is: confirming a hold, and editing the load.
 
 use client::Tx;
-use proofs::claims::{Claims, Edit, Party};
+use proofs::claims::{Claims, Edit};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -9,7 +9,6 @@ use crate::error::require;
 use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
-use crate::ops::holding::page_of;
 use crate::ops::load::Load;
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision};
@@ -44,13 +43,15 @@ impl Freight {
         let id = self.parse_id(id)?;
         let ask = &Ask::of(request_key, &("confirm", id.to_string()))?;
         let body = |tx: Tx| async move {
-            let placed = Box::pin(self.find(&tx.snapshot(), id)).await?;
+            let story = Box::pin(self.story(&tx.snapshot(), id)).await?;
+            let placed = story.newest();
             placed.check_live()?;
             match placed.state {
                 State::Held => {
                     let (amendments, deadline) =
                         (list(placed.amend_all(Edit::Confirm))?, placed.hold.map(|hold| hold.lapse));
-                    tx.claim(Claims { amendments, deadline, ..Claims::default() });
+                    let claims = Claims { amendments, deadline, ..Claims::default() };
+                    tx.claim(story.survey.admit(self.broker_id(), claims)?);
                 }
                 State::Requested => {
                     return Err(Error::Conflict(format!(
@@ -108,16 +109,14 @@ impl Freight {
             tx.require_fresh()?;
             return Ok(Decision::storing((), &()));
         }
-        if !story.survey.has_room(page_of(&placed.claims[0]), placed.holder, Party::Holder) {
-            return Err(self.can_only_cancel(placed.site.resource()));
-        }
         let place = keys::edited_load(self.broker_name(), id);
         let sealed = self.seal_to_owner(tx, ask, (&new, &place), (&placed.site.title, None)).await?;
-        tx.claim(Claims {
+        let claims = Claims {
             amendments: list(Remark::load(&sealed).map(|piece| placed.note(piece)))?,
             deadline: placed.hold.map(|hold| hold.lapse),
             ..Claims::default()
-        });
+        };
+        tx.claim(story.survey.admit(self.broker_id(), claims)?);
         Ok(Decision::storing((), &()))
     }
 }

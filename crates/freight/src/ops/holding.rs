@@ -1,8 +1,9 @@
 //! Who holds which door and when: the claims of some pages, joined where one appointment has several.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
-use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, Party, Sheet, Target};
+use proofs::claims::{self, Area, Claim, Claims, Edit, Entry, Fact, Lane, Old, Page, Party, Sheet, Target};
 use proofs::{BrokerId, Time};
 
 use crate::holding::Holding;
@@ -11,6 +12,7 @@ use crate::model::notice::Notice;
 use crate::model::remark::Remark;
 use crate::model::site::Terms;
 use crate::model::time::{Minute, Span};
+use crate::ops::room::PagesRead;
 use crate::ops::survey::Survey;
 use crate::{Error, Freight, State};
 
@@ -35,6 +37,11 @@ pub fn is_confirmation(entry: &Entry) -> bool {
     matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. })
 }
 
+/// Whether `entry` is the note with which `owner` evicts.
+pub fn is_eviction_ruling(entry: &Entry, owner: BrokerId) -> bool {
+    matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Evicted, _)))
+}
+
 /// Whether `entry` is part of its holder's own booking, move or cancellation. Only those accept the plan in force.
 pub fn is_holders(entry: &Entry) -> bool {
     entry.party() == Party::Holder
@@ -54,12 +61,16 @@ pub fn last_changed(claims: &[Claim]) -> Time {
 }
 
 /// The mark that `owner` has left on an appointment's `claims`, and where.
-pub fn mark_of(claims: &[Claim], owner: BrokerId) -> Option<(State, claims::Position)> {
+pub fn mark_of(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(State, claims::Position)> {
     let ruled = |entry: &Entry| match Remark::valid_in(entry, owner)? {
         Remark::Ruling(state, _) if state != State::Evicted => Some((state, entry.position)),
         _ => None,
     };
-    let last = claims.iter().flat_map(|claim| &claim.amendments).filter_map(ruled).max_by_key(|(_, at)| *at);
+    let last = claims
+        .iter()
+        .flat_map(|claim| &claim.borrow().amendments)
+        .filter_map(ruled)
+        .max_by_key(|(_, at)| *at);
     last.filter(|(state, _)| *state != State::Booked)
 }
 
@@ -109,9 +120,10 @@ impl Stretch {
 }
 
 impl Survey {
-    /// Whether `party` may add rows about `holder` to `page`, sure that they will count.
-    pub fn has_room(&self, page: Page, holder: BrokerId, party: Party) -> bool {
-        self.page(page).is_some_and(|(sheet, _)| sheet.has_room(holder, party))
+    /// See [`PagesRead::admit`].
+    pub fn admit(&self, signer: BrokerId, claims: Claims) -> Result<Claims, Error> {
+        PagesRead { resource: self.site.resource(), sheets: &self.sheets, views: &self.views }
+            .admit(signer, claims)
     }
 
     /// Every live claim at a door, queued ones included, in order of start.

@@ -6,9 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{KeyRange, Snapshot};
-use proofs::claims::{
-    self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Limits, Old, Page, Resource, Sheet, Tag,
-};
+use proofs::claims::{self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Old, Page, Resource, Sheet, Tag};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Position};
@@ -21,6 +19,7 @@ use crate::model::{keys, old_keys};
 use crate::ops::frozen::{Era, Recorded};
 use crate::ops::story::{Claimed, Generation, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
+use crate::ops::swept::{rows_ever, settle_departed};
 use crate::{Error, Freight, State};
 
 /// A hostile holder can name any number of empty pages, so beyond this many a facility's are read as one range.
@@ -336,14 +335,9 @@ impl Freight {
             if evicted.is_some() || !old.is_empty() {
                 let mut entries =
                     Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == holder).cloned());
-                // A page is read without the rows that were evicted, but the holder's copies have them.
                 if evicted.is_some() {
-                    let [signed, by_owner] = Copies(holder).at(resource, sheet.page());
-                    let by_owner =
-                        KeyRange::from(by_owner).sieved(Sieve::first(Limits::PROTOCOL.counted_rows));
-                    let rows = Box::pin(snapshot.scan(&[unsieved(signed), by_owner])).await?;
                     entries.extend(
-                        rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy).map(|it| it.1),
+                        Box::pin(rows_ever(snapshot, (resource, sheet.page()), holder, old.len())).await?,
                     );
                 }
                 rulings.extend(evictions(&entries, holder));
@@ -370,6 +364,11 @@ impl Freight {
                 claimed.holds.extend(holds.remove_entry(&claim.target));
                 claimed.claims.push(claim);
             }
+        }
+        if survey.sheets.iter().any(|sheet| sheet.evicted(holder).is_some())
+            && self.client().is_expelled(holder, &survey.header).await?
+        {
+            claims.values_mut().for_each(|claimed| settle_departed(&mut claimed.claims, resource.owner));
         }
         Ok(claims)
     }

@@ -203,7 +203,7 @@ impl Freight {
             .into_iter()
             .chain([old.span.end.min(wanted.span().start).time()])
             .min();
-        let claims = Claims { amendments, deadline, ..taking };
+        let claims = story.survey.admit(self.broker_id(), Claims { amendments, deadline, ..taking })?;
         let placing = Placing::new(id, candidates, claims, hold, old.next_sequence)?;
         tx.claim(placing.claims.clone());
         self.file_pages(tx, &old, span).await?;
@@ -244,7 +244,8 @@ impl Freight {
         let old_record = old_keys::record_key(self.broker_name(), id);
         let ask = &Ask::new(request_key, &(&verb, id.to_string()), &(&verb, old_record.as_str()))?;
         let body = |tx: Tx| async move {
-            let old = Box::pin(self.find(&tx.snapshot(), id)).await?;
+            let story = Box::pin(self.story(&tx.snapshot(), id)).await?;
+            let old = story.newest();
             if !old.claims.is_empty() {
                 self.check_changeable(&old, replaces)?;
                 // A release goes in the owner's folder, so the next owner's readers would not see one that is made now.
@@ -255,7 +256,8 @@ impl Freight {
                     )));
                 }
                 let (amendments, deadline) = (list(old.giving_up(None))?, Some(old.span.end.time()));
-                tx.claim(Claims { amendments, deadline, ..Claims::default() });
+                let claims = Claims { amendments, deadline, ..Claims::default() };
+                tx.claim(story.survey.admit(self.broker_id(), claims)?);
             }
             Ok(Decision::storing((), &()))
         };

@@ -6,7 +6,7 @@ use client::{KeyRange, Snapshot};
 use futures::TryFutureExt;
 use futures::future::try_join;
 use jiff::civil::Date;
-use proofs::claims::{self, Claim, Entry, Lane, Page, Sheet, State, Target, View};
+use proofs::claims::{self, Claim, Claims, Entry, Lane, Page, Sheet, State, Target, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Height, Position};
@@ -21,6 +21,7 @@ use crate::model::old_keys;
 use crate::model::time::{Minute, Span};
 use crate::model::title::{Title, why_abandoned};
 use crate::ops::load::Load;
+use crate::ops::room::PagesRead;
 use crate::ops::survey::{counted, header_of, sheets};
 use crate::{Details, Error, Freight};
 
@@ -117,6 +118,14 @@ pub struct RunSurvey {
     pub sheet: Sheet,
     pub view: View,
     pub header: CertifiedHeader,
+}
+
+impl RunSurvey {
+    /// See [`PagesRead::admit`].
+    pub fn admit(&self, signer: BrokerId, claims: Claims) -> Result<Claims, Error> {
+        let (sheets, views) = (std::slice::from_ref(&self.sheet), std::slice::from_ref(&self.view));
+        PagesRead { resource: &self.title.resource, sheets, views }.admit(signer, claims)
+    }
 }
 
 impl Which {

@@ -10,7 +10,6 @@ use proofs::claims::{
     Span, Take, View, Wish,
 };
 use proofs::codec::List;
-use proofs::transaction::BadTransaction;
 use proofs::{BrokerId, CertifiedHeader, Key, Value};
 
 use crate::model::booked::Booked;
@@ -19,21 +18,21 @@ use crate::model::title::Title;
 use crate::model::{keys, time};
 use crate::ops::holding::page_of;
 use crate::ops::load::Load;
+use crate::ops::room::PagesRead;
+pub use crate::ops::room::list;
 use crate::ops::write::Ask;
 use crate::{Error, Freight, SealingKey, Taken};
 
 /// What is free to one transaction, once that has ended the claims that it means to.
 pub struct FreeSpace {
     resource: Resource,
+    taker: BrokerId,
+    sheets: Vec<claims::Sheet>,
     views: Vec<View>,
     /// Of the expelled brokers whose claims were in the way.
     evictions: Vec<Amendment>,
     /// What an answer of "taken" rests on, besides that nothing has been freed.
     grounds: Vec<Guard>,
-}
-
-pub fn list<T, const MAX: usize>(all: impl IntoIterator<Item = T>) -> Result<List<T, MAX>, Error> {
-    List::new(all.into_iter().collect()).map_err(|_| client::Error::from(BadTransaction::TooLarge).into())
 }
 
 /// The claims of one transaction that makes several new bookings.
@@ -42,6 +41,7 @@ pub fn joined(parts: &[Arc<Claims>]) -> Result<Claims, Error> {
         takes: list(parts.iter().flat_map(|part| part.takes.iter().cloned()))?,
         amendments: list(parts.iter().flat_map(|part| part.amendments.iter().cloned()))?,
         guards: list(parts.iter().flat_map(|part| part.guards.iter().cloned()))?,
+        deadline: parts.iter().filter_map(|part| part.deadline).min(),
         ..Claims::default()
     })
 }
@@ -96,7 +96,8 @@ impl FreeSpace {
             wishes: List::first_of(wishes),
         };
         let (takes, amendments) = (list(takes.into_iter().map(take))?, list(self.evictions.iter().cloned())?);
-        Ok(Claims { takes, amendments, ..Claims::default() })
+        let pages = PagesRead { resource: &self.resource, sheets: &self.sheets, views: &self.views };
+        pages.admit(self.taker, Claims { takes, amendments, ..Claims::default() })
     }
 }
 
@@ -110,9 +111,6 @@ impl Freight {
         span: time::Span,
         own: &[Claim],
     ) -> Result<FreeSpace, Error> {
-        if !sheets.iter().all(|sheet| sheet.has_room(self.broker_id(), claims::Party::Holder)) {
-            return Err(self.can_only_cancel(resource));
-        }
         let is_in_the_way =
             |claim: &&Claim| claim.live.iter().any(|area| time::Span::of_claim(area.span).overlaps(span));
         let in_the_way =
@@ -139,15 +137,8 @@ impl Freight {
             is_guarded: false,
         };
         let evictions = evicted.into_iter().map(evict).collect();
-        Ok(FreeSpace { resource: resource.clone(), views, evictions, grounds: Vec::new() })
-    }
-
-    pub(crate) fn can_only_cancel(&self, resource: &Resource) -> Error {
-        Error::Conflict(format!(
-            "{} has made so many bookings and changes at {} for that day that it can now only cancel there",
-            self.broker_name(),
-            resource.name
-        ))
+        let (taker, sheets) = (self.broker_id(), sheets.to_vec());
+        Ok(FreeSpace { resource: resource.clone(), taker, sheets, views, evictions, grounds: Vec::new() })
     }
 
     /// Fetches all that [`Self::record`] reads, and gives the broker's sealing key. The client fetches the record of a

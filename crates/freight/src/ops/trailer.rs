@@ -356,11 +356,8 @@ impl Freight {
                 return Err(none());
             }
             self.check_to_come(which)?;
-            tx.claim(Claims {
-                amendments,
-                deadline: Some(end_of_run(which.page).time()),
-                ..Claims::default()
-            });
+            let deadline = Some(end_of_run(which.page).time());
+            tx.claim(survey.admit(self.broker_id(), Claims { amendments, deadline, ..Claims::default() })?);
             Ok(Decision::storing((), &()))
         };
         let written = self.write(ask, &BY_CLAIMS, body).await;

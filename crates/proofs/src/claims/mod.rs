@@ -14,6 +14,7 @@ mod naming;
 mod parts;
 mod replayed;
 mod request;
+mod room;
 mod rows;
 mod sheet;
 mod tenure;
@@ -36,6 +37,7 @@ pub use self::request::{
     AMENDMENTS_MAX, Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Hold, NAMINGS_MAX, Namings,
     Note, PUBLICATIONS_MAX, Publication, TAKES_MAX, Tag, Take, Target, WISHES_MAX, Wish,
 };
+pub use self::room::{Added, Room};
 pub use self::rows::Commit;
 pub use self::sheet::{Limits, Old, Sheet};
 pub use self::tenure::{Moment, Shown, Tenure};

@@ -39,7 +39,7 @@ pub struct Sheet {
     pub(super) old: Vec<Old>,
     /// By position.
     pub(super) counted: Arc<Vec<Entry>>,
-    limits: Limits,
+    pub(super) limits: Limits,
     accounts: BTreeMap<BrokerId, Account>,
 }
 
@@ -119,18 +119,13 @@ impl Sheet {
         &self.counted
     }
 
-    /// Whether `party` may add rows about `holder`'s claims, sure that they will count. If not, an honest client only
-    /// cancels, or evicts in bulk: half of the count is kept for one cancellation of each claim.
-    pub fn has_room(&self, holder: BrokerId, party: Party) -> bool {
-        2 * (self.rows(holder, party) + self.limits.window_rows) <= self.limits.counted_rows
+    /// How many more of `party`'s rows about `holder` will count.
+    pub fn rows_left(&self, holder: BrokerId, party: Party) -> usize {
+        let old = self.accounts.get(&holder).filter(|_| party == Party::Holder).map_or(0, |it| it.old);
+        (self.limits.counted_rows + old).saturating_sub(self.rows(holder, party))
     }
 
-    /// How many more of those rows will count, for a transaction that conflicts with any other that adds one.
-    pub fn room(&self, holder: BrokerId, party: Party) -> usize {
-        self.limits.counted_rows.saturating_sub(self.rows(holder, party))
-    }
-
-    fn rows(&self, holder: BrokerId, party: Party) -> usize {
+    pub(super) fn rows(&self, holder: BrokerId, party: Party) -> usize {
         self.accounts.get(&holder).map_or(0, |account| account.rows[party as usize])
     }
 

@@ -42,7 +42,7 @@ pub struct Evicted {
     /// How many appointments it ended.
     pub evicted: usize,
     /// How many the broker still had afterwards that were neither over nor marked. The broker booked or moved those meanwhile,
-    /// or protocol version 1 booked them with an earlier owner, or their day has no room for more of the owner's rows.
+    /// or protocol version 1 booked them with an earlier owner.
     pub remaining: usize,
 }
 
@@ -138,7 +138,9 @@ impl Dock {
                 let (batch, ruling) =
                     (hoard.batch(from, horizon), Remark::ruling(State::Evicted, reason.as_ref()));
                 let progress = (from.day(), batch.next.map(Page::day));
-                hoard.claims(batch, &ruling, against)?.into_iter().for_each(|claims| tx.claim(claims));
+                if let Some(claims) = hoard.claims(batch, &ruling, against)? {
+                    tx.claim(survey.admit(self.freight.broker_id(), claims)?);
+                }
                 Ok(Decision::storing(progress, &progress))
             })
         };

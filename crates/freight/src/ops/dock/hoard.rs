@@ -1,7 +1,7 @@
 //! Which of one broker's claims `evict-all` ends, and how those are split into transactions.
 //!
-//! One row sweeps a whole page. A page that also has a visit which is over or marked is never swept, and gets a release for
-//! each other claim.
+//! One row sweeps a whole page. A page that also has a visit which is over or marked gets a release for each other claim
+//! instead, unless readers would not count that many. Only a modified client leaves so little room.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +14,7 @@ use proofs::claims::{
 use crate::Error;
 use crate::model::time::{Minute, Span};
 use crate::ops::holding::mark_of;
+use crate::ops::room::party_of;
 use crate::ops::survey::Survey;
 use crate::ops::taking::list;
 
@@ -33,9 +34,10 @@ pub struct Hoard {
 
 /// What is to be evicted in one page.
 struct Doomed {
+    /// Those of one appointment are next to each other.
     claims: Vec<(Target, Tag)>,
     is_swept: bool,
-    /// How many releases readers will still count, besides a ruling.
+    /// How many releases readers will still count.
     room: usize,
     /// How many rows the page has, of any broker.
     rows: usize,
@@ -72,20 +74,20 @@ impl Hoard {
                 .get(&claim.tag)
                 .is_some_and(|mark| mark.is_none_or(|(_, at)| Target::Claim(at) < claim.target))
         };
-        let party = if holder == resource.owner { Party::Holder } else { Party::Owner };
+        let party = party_of(resource.owner, holder);
         let (mut pages, mut tags) = (BTreeMap::new(), BTreeSet::new());
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
             let own = view.live().filter(|claim| claim.holder == holder);
             tags.extend(own.clone().filter(is_doomed).map(|claim| claim.tag));
             let claims =
                 own.clone().filter(is_doomed).filter(|claim| !claim.is_inherited || party == Party::Holder);
-            let claims = Vec::from_iter(claims.map(|claim| (claim.target, claim.tag)));
+            let mut claims = Vec::from_iter(claims.map(|claim| (claim.target, claim.tag)));
+            claims.sort_by_key(|(_, tag)| appointments[tag][0].target);
             // A sweep also hides the late cancellations of a day that has begun, so only a flood is swept there.
             let is_flooded = claims.len() > AMENDMENTS_MAX || !sheet.has_room(holder, party);
-            let is_swept = claims.len() == own.count()
-                && view.can_be_swept()
-                && (is_flooded || view.page() > now.page());
-            let (room, rows) = (sheet.room(holder, party).saturating_sub(1), sheet.counted().len());
+            let (room, rows) = (sheet.rows_left(holder, party), sheet.counted().len());
+            let is_all_doomed = claims.len() == own.count() && (is_flooded || view.page() > now.page());
+            let is_swept = view.can_be_swept() && (is_all_doomed || claims.len() > room);
             pages.insert(view.page(), Doomed { claims, is_swept, room, rows });
         }
         Self { resource, holder, appointments: tags.len(), pages }
@@ -119,6 +121,9 @@ impl Hoard {
                 claims.truncate(doomed.room);
                 let halves = claims.partition_point(|(_, tag)| begun.contains(tag));
                 let fit = halves.max(if is_full { 0 } else { AT_ONCE - rows });
+                // So does one that a move has extended, or its record would keep only the extension.
+                let last = fit.checked_sub(1).and_then(|last| claims.get(last)).map(|(_, tag)| *tag);
+                let fit = fit + claims.iter().skip(fit).take_while(|(_, tag)| Some(*tag) == last).count();
                 let fit = fit.min(AMENDMENTS_MAX.saturating_sub(rows + 1));
                 has_more |= claims.len() > fit;
                 claims.truncate(fit);

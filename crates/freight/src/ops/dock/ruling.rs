@@ -1,7 +1,7 @@
 //! Approving, marking or evicting one appointment. Seats copy the ruling to its holder in the same transaction.
 
 use client::{Snapshot, Tx};
-use proofs::claims::{Claims, Edit, Party};
+use proofs::claims::{Claims, Edit, Target};
 use proofs::{BrokerId, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,7 +17,7 @@ use crate::ops::load::Load;
 use crate::ops::story::Story;
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision};
-use crate::{Error, Saved, State};
+use crate::{Error, Replaces, Saved, State};
 
 /// The state that an owner gives an appointment at its facility.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -32,6 +32,10 @@ pub struct Ruling {
     pub holder: Option<String>,
     /// The day on which it starts. Only that day is then read, which is quicker at a busy facility.
     pub day: Option<String>,
+    /// The appointment's `version` when it was read. If it has changed since, the ruling is refused, as a move would be.
+    #[schema(maximum = 9007199254740991u64)]
+    #[serde(default, deserialize_with = "crate::whole_or_none", skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<u64>,
 }
 
 impl Dock {
@@ -39,7 +43,7 @@ impl Dock {
     pub async fn rule(
         &self,
         id: &str,
-        Ruling { state, reason, holder, day }: &Ruling,
+        Ruling { state, reason, holder, day, replaces }: &Ruling,
         request_key: Option<&str>,
     ) -> Result<Saved<()>, Error> {
         require!(
@@ -48,7 +52,8 @@ impl Dock {
         );
         let (id, reason) = (self.parse_id(id)?, &Load::of_reason(reason.as_deref())?);
         let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref().map(Load::folded));
-        let ask = Ask::of(request_key, &("rule", self.id.folded(), id.to_string(), state, reason, &holder))?;
+        let verb = replaces.map_or(Replaces::Any, Replaces::Version).qualify("rule");
+        let ask = Ask::of(request_key, &(verb, self.id.folded(), id.to_string(), state, reason, &holder))?;
         let ask = &if reason.is_some() { ask.sealing() } else { ask };
 
         // A rival can fill more pages than a transaction has time to search.
@@ -63,6 +68,7 @@ impl Dock {
         let body = |tx: Tx| {
             Box::pin(async move {
                 let story = story(tx.snapshot()).await?;
+                self.freight.check_revision(&story.newest(), *replaces)?;
                 self.decide_ruling(&tx, ask, &story, *state, reason.as_ref())
                     .await
                     .map(|()| Decision::storing((), &()))
@@ -107,20 +113,24 @@ impl Dock {
             }
             _ => None,
         };
-        if !placed
-            .claims
-            .iter()
-            .all(|claim| story.survey.has_room(page_of(claim), placed.holder, Party::Owner))
-        {
-            return refuse(
-                "is on a day with too many rulings about its holder. Evict all of that broker's appointments",
-            );
+        if self.freight.client().is_expelled(placed.holder, &story.survey.header).await? {
+            let was_swept = story.survey.sheets.iter().any(|sheet| {
+                let evicted = sheet.evicted(placed.holder).map(Target::Claim);
+                placed
+                    .claims
+                    .iter()
+                    .any(|claim| page_of(claim) == sheet.page() && Some(claim.target) < evicted)
+            });
+            if was_swept || edit == Some(Edit::Confirm) {
+                return refuse("has no door, since its holder is no longer in the federation");
+            }
         }
         let reason = self.seal_reason(tx, ask, placed.holder, reason).await?;
         let ruling = placed.note(Remark::ruling(state, reason.as_ref()));
         let amendments =
             list([ruling].into_iter().chain(edit.into_iter().flat_map(|edit| placed.amend_all(edit))))?;
-        tx.claim(Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..Claims::default() });
+        let claims = Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..Claims::default() };
+        tx.claim(story.survey.admit(self.freight.broker_id(), claims)?);
         Ok(())
     }
 

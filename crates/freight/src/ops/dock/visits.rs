@@ -6,7 +6,7 @@ use client::Snapshot;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
-use proofs::claims::{Entry, Fact, Page, Target, View};
+use proofs::claims::{Entry, Fact, Limits, Page, Party, Target, View};
 use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -21,6 +21,7 @@ use crate::ops::lookup::Sighted;
 use crate::ops::site::no_facility;
 use crate::ops::story::Story;
 use crate::ops::survey::{Doors, Survey, counted};
+use crate::ops::swept::rows_ever;
 use crate::{Appointment, Appointments, Error, Freight, Search};
 
 /// One facility, as its owner works with it. Every method fails with [`Error::NotOwner`] for any other broker.
@@ -136,9 +137,16 @@ impl Dock {
         let swept = Vec::from_iter(
             swept.map(|sheet| counted(survey.site.resource(), [sheet.page(); 2], 0, Sieve::first)),
         );
-        for (_, entry) in
-            snapshot.scan(&swept).await?.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse)
-        {
+        let rows = snapshot.scan(&swept).await?;
+        let mut entries =
+            Vec::from_iter(rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse).map(|it| it.1));
+        entries.retain(|entry| entry.party() == Party::Holder);
+        let groups = entries.chunk_by(|a, b| (a.page, a.holder) == (b.page, b.holder));
+        let cut_short = groups.filter(|rows| rows.len() > Limits::PROTOCOL.counted_rows);
+        for (page, holder) in Vec::from_iter(cut_short.map(|rows| (rows[0].page, rows[0].holder))) {
+            entries.extend(Box::pin(rows_ever(snapshot, (survey.site.resource(), page), holder, 0)).await?);
+        }
+        for entry in entries {
             if let Fact::Claim { tag, .. } = entry.fact {
                 all.insert((entry.holder, tag, entry.page, Target::Claim(entry.position)));
             }

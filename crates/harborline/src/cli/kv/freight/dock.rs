@@ -86,6 +86,9 @@ pub struct Visit {
     /// The broker that booked it, if two have that id
     #[arg(long)]
     holder: Option<String>,
+    /// Refuse unless its `version`, which `visits --json` prints, is still this
+    #[arg(long, value_name = "VERSION")]
+    replaces: Option<u64>,
     #[command(flatten)]
     how: HowOnce,
 }
@@ -108,10 +111,10 @@ pub enum Mark {
 
 impl Visit {
     fn rule(self, state: State) -> ExitCode {
-        let Self { facility, id, reason, holder, how } = self;
+        let Self { facility, id, reason, holder, replaces, how } = self;
         let target = target(&["facilities", &facility, "appointments", &id, "state"]);
         how.run(|gateway| {
-            let ruling = Ruling { state, reason, holder, day: None };
+            let ruling = Ruling { state, reason, holder, day: None, replaces };
             let code = how.book(gateway, ("POST", &target), &ruling)?;
             if code == ExitCode::SUCCESS && matches!(state, State::Arrived | State::Completed | State::NoShow)
             {
