@@ -1,4 +1,4 @@
-//! A federation that release 882db9df made. `scripts/make-v1-fixture` says what is in it.
+//! The federations that earlier releases made. `scripts/make-v1-fixture` and `make-v2-fixture` say what is in each.
 
 use std::fs;
 use std::net::TcpListener;
@@ -9,11 +9,12 @@ use serde_json::Value;
 
 use crate::harness::{Federation, PATIENCE, eventually, run};
 
-/// The certified rosters have the peers' ports, which are the four after this one. `dev` never chooses any so low.
-/// Whoever listens on this port has them, and the next four for gateways, so tests that use the fixture take turns.
-const CLAIMED_PORT: u16 = 9880;
+/// Made by release 882db9df.
+pub type Version1 = Released<1>;
+/// Made by release 9647447a.
+pub type Version2 = Released<2>;
 
-pub struct Version1 {
+pub struct Released<const PROTOCOL: u16> {
     pub federation: Federation,
     /// The tokens, the webhook's secret and, by request key, each request with the answer that it got.
     pub made: Value,
@@ -21,23 +22,27 @@ pub struct Version1 {
     pub receiver: TcpListener,
 }
 
-impl Version1 {
-    /// Unpacks the fixture and resumes it with this program. Its log is still on protocol version 1.
+impl<const PROTOCOL: u16> Released<PROTOCOL> {
+    /// The certified rosters have the peers' ports, which are the four after this one. `dev` never chooses any so low.
+    /// Whoever listens on this port has them, and the next four for gateways, so tests that use a fixture take turns.
+    const CLAIMED_PORT: u16 = 9900 - 20 * PROTOCOL;
+
+    /// Unpacks the fixture and resumes it with this program. Its log is still on the protocol version that made it.
     pub fn open() -> Self {
         let deadline = Instant::now() + 10 * PATIENCE;
         let receiver = loop {
-            match TcpListener::bind(("127.0.0.1", CLAIMED_PORT)) {
+            match TcpListener::bind(("127.0.0.1", Self::CLAIMED_PORT)) {
                 Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(100)),
                 bound => break bound.expect("another program has the fixture's ports"),
             }
         };
         let dir = tempfile::tempdir().unwrap();
-        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/v1.tar.xz");
+        let archive = &format!("{}/tests/v{PROTOCOL}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         run(Command::new("tar").args(["-xf", archive]).current_dir(&dir)).says(0, "");
         for peer in 0..4 {
             let path = dir.path().join(format!("p{peer}/settings.toml"));
             let mut settings: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-            settings["http_port"] = i64::from(CLAIMED_PORT + 5 + peer).into();
+            settings["http_port"] = i64::from(Self::CLAIMED_PORT + 5 + peer).into();
             fs::write(path, settings.to_string()).unwrap();
         }
         let made = serde_json::from_slice(&fs::read(dir.path().join("made.json")).unwrap()).unwrap();

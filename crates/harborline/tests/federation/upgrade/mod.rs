@@ -1,9 +1,10 @@
-//! What the last release stored is all there under this one, before the switch and after it.
+//! What earlier releases stored is all there under this one, before the switch and after it.
 
 pub mod fixture;
 mod freight;
 #[cfg(debug_assertions)]
 mod rolling;
+mod version_2;
 
 use std::io::{Read, Write};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use self::fixture::Version1;
+use self::fixture::{Released, Version1};
 use crate::harness::{Federation, Peer, eventually, has};
 
 const DAY: &str = "2100-01-04";
@@ -107,7 +108,7 @@ fn check_files(federation: &Federation) {
 }
 
 /// The receiver had taken every change but the last.
-fn check_webhook(old: &Version1) {
+fn check_webhook<const PROTOCOL: u16>(old: &Released<PROTOCOL>) {
     old.receiver.set_nonblocking(true).unwrap();
     let secret = old.made["webhook_secret"].as_str().unwrap().trim_start_matches("whsec_");
     let (secret, mut calls) = (BASE64_STANDARD.decode(secret).unwrap(), 0);
