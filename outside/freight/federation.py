@@ -33,7 +33,7 @@ class Peer:
         self.federation, self.name, self.broker = federation, name, broker
         self.dir = federation.dir / name
         self.public_port, self.http_port = public_port or port + 1, port + 2
-        self.process, self.flags = None, flags
+        self.process, self.flags, self.program = None, flags, federation.program
         self.port = federation.wires.add(name, self.public_port, port)
 
     def place(self):
@@ -51,7 +51,7 @@ class Peer:
 
     def start(self):
         with open(self.dir / "output", "ab") as output:
-            command = [self.federation.program, "peer", "--dir", self.dir, *self.flags]
+            command = [self.program, "peer", "--dir", self.dir, *self.flags]
             # In this program's own group, a paused peer would get SIGHUP if the shell that started the run ended.
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True, group=self.federation.wires.groups.get(self.name))
         self.federation.wires.pids[self.name] = self.process.pid
@@ -197,9 +197,17 @@ class Federation:
         self.program = os.path.abspath(program)
         meanwhile()
         for peer in self.everyone():
+            peer.program = self.program
             peer.start()
         for peer in self.peers:
             peer.wait_until_well()
+
+    def swap_program(self, peer, program):
+        """Restarts one peer on another release, while the others serve."""
+        peer.kill()
+        peer.program = os.path.abspath(program)
+        peer.start()
+        peer.wait_until_well()
 
     def switch(self):
         for peer in self.everyone():

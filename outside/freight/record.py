@@ -17,7 +17,7 @@ from listeners import Follower, receive_webhooks
 
 def record_run(how):
     """Returns the path of the record."""
-    shape = (how.old_program or how.program, how.dir, how.peers, how.brokers, how.base_port + 1, how.patience, how.epoch_blocks)
+    shape = (how.old_program or how.beside or how.program, how.dir, how.peers, how.brokers, how.base_port + 1, how.patience, how.epoch_blocks)
     with (LargePool if how.large_pool else WithLiars)(how.liars, *shape) if how.liars else Federation(*shape) as federation:
         path = federation.dir / "record.jsonl"
         record, stop = Record(path), threading.Event()
@@ -43,6 +43,8 @@ def record_run(how):
             try:
                 if how.old_program:
                     upgrade(office, how, strike)
+                if how.beside:
+                    side_by_side(office, how, strike)
                 running.append(pool.submit(strike, stop))
                 time.sleep(how.seconds)
                 until(60 * how.patient, "an appointment and some space to be booked", lambda: office.booked >= {"book", "trip" if how.dock else "space"})
@@ -72,17 +74,31 @@ def note_exits(office):
             office.record.write("stuck", why=f"{peer.name} exited by itself, with {peer.process.returncode}")
 
 
+def amid_faults(strike, step):
+    with ThreadPoolExecutor(1) as pool:
+        striking = pool.submit(strike, stop := threading.Event())
+        try:
+            step()
+        finally:
+            stop.set()
+    striking.result()
+
+
+def side_by_side(office, how, strike):
+    """Half of each broker's gateways go to the new program. Then the halves trade places, and at last all are new."""
+    federation = office.federation
+    halves = [[peer for broker in federation.brokers for peer in federation.of(broker)[first::2]] for first in (0, 1)]
+    for new in [*halves, federation.peers]:
+        note_exits(office)
+        for peer in federation.peers:
+            federation.swap_program(peer, how.program if peer in new else how.beside)
+        if new is not federation.peers:
+            amid_faults(strike, lambda: time.sleep(how.seconds))
+    federation.program = federation.peers[0].program
+
+
 def upgrade(office, how, strike):
     """Follows docs/guide/runbook.md while the dispatchers work. Faults go on, except while the program is replaced."""
-
-    def amid_faults(step):
-        with ThreadPoolExecutor(1) as pool:
-            striking = pool.submit(strike, stop := threading.Event())
-            try:
-                step()
-            finally:
-                stop.set()
-        striking.result()
 
     def switch():
         time.sleep(how.seconds / 6)
@@ -95,10 +111,10 @@ def upgrade(office, how, strike):
         office.old_keys = len(office.keyed)
         office.record.write("replaced", at=time.time())
 
-    amid_faults(lambda: time.sleep(how.seconds / 2))
+    amid_faults(strike, lambda: time.sleep(how.seconds / 2))
     note_exits(office)
     office.federation.replace_program(how.program, note_the_replacement)
-    amid_faults(switch)
+    amid_faults(strike, switch)
 
 
 def settle(office):
