@@ -112,7 +112,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Found(command) => found::run(command)?,
         Command::Recover(command) => recover::run(command)?,
         Command::Upgrade(command) => upgrade::run(command)?,
-        Command::Past(command) => Runtime::new()?.block_on(audit::run(command))?,
+        Command::Past(command) => return Runtime::new()?.block_on(audit::run(command)),
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", load::bench::run(&args)?),
         Command::Check(args) => {

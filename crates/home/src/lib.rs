@@ -202,6 +202,10 @@ impl Home {
         Ok(self.retired_from(read_front(&self.0)?.id()))
     }
 
+    pub fn has_retired(&self) -> Result<bool> {
+        Ok(self.retired()?.try_exists()? || self.salvage()?.try_exists()?)
+    }
+
     fn retired_from(&self, federation: FederationId) -> PathBuf {
         self.0.join(format!("{RETIRED}{}", hex::encode(&federation.0.0[..4])))
     }
@@ -362,7 +366,7 @@ impl Home {
     pub fn fit_genesis(&self, secrets: &Secrets) -> Result<Genesis> {
         let genesis = self.genesis(&secrets.key())?;
         ensure!(
-            !self.retired()?.exists() && !self.salvage()?.exists(),
+            !self.has_retired()?,
             "this peer has retired, so that its federation can be recovered: give it the new genesis with `harborline \
              accept`"
         );
@@ -550,7 +554,8 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, explain: fn(&toml::de::Error)
 
 /// Settings that a peer need not have.
 pub fn read_optional_toml<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    path.exists().then(|| read_toml(path, |error| error.message().into())).transpose()
+    let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
+    exists.then(|| read_toml(path, |error| error.message().into())).transpose()
 }
 
 pub fn remove_if_present(path: &Path) -> Result<()> {

@@ -41,7 +41,7 @@ extended!(Founding { name, time, settings, registry, imported, predecessor } + {
 pub struct FoundingV2 {
     /// The generation of the log's first federation: 0, unless that was restored from an export.
     pub first_generation: Generation,
-    /// Set by a recovery that lost no block, of a log that had never [reused a height](Genesis::may_reuse_heights).
+    /// Set if no recovery of this log is known to have lost a block. It is part of the identity, and nothing rests on it.
     pub keeps_heights: bool,
 }
 

@@ -78,11 +78,12 @@ impl Genesis {
     }
 
     /// Whether a height that names no federation may be of a lost block, or of a log that this one was restored from.
-    /// A genesis of protocol version 1 records neither, so there any recovery or import counts.
+    /// No recovery can prove that it lost no block. A genesis of protocol version 1 does not tell a restore from another
+    /// import, so there any import counts.
     pub fn may_reuse_heights(&self) -> bool {
         match self.registry().protocol() {
             Protocol::V1 => self.follows_another(),
-            _ => self.federation().generation > Generation(0) && !self.founding().v2.keeps_heights,
+            _ => self.federation().generation > Generation(0),
         }
     }
 

@@ -12,4 +12,7 @@ A real peer, started by `harborline peer`, never vouches for a copy.
 A note outside the folder, of how far the federation at that path has gone, could tell that the folder is old. But the booking is on no disk any more, so all that `dev` could do is refuse.
 And a script that copies a prepared federation to the same path for each run makes just the steps of the test, and has been promised that `dev` resumes on an existing folder. No rule can both resume and refuse.
 
-**Tests.** `it_does_not_go_on_from_an_old_backup_of_its_whole_folder` is expected to fail. `it_resumes_a_folder_that_was_renamed` passes.
+**The fix, again.** A reading of the journal for known losses listed this as one that takes only plain use. A warning does not keep a slot from being booked twice, so the promise to resume a copy was withdrawn.
+`dev` refuses a copy of its whole folder unless it is given `--trust-disk`. The cost is that a script which copies a prepared federation must add that flag.
+
+**Tests.** `it_does_not_go_on_from_an_old_backup_of_its_whole_folder`, which was expected to fail until then, and `it_resumes_a_folder_that_was_renamed`.

@@ -1,6 +1,7 @@
 //! The commands that trust no peer, not even their own: they check what they are given against the genesis file.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use freight::{Appointment, ClaimReceipt, DoorHeld};
@@ -30,7 +31,9 @@ pub enum Command {
         trust_witnesses: bool,
     },
     /// Write every row, as of one block, to a file that `verify` checks and `--import` takes
-    #[command(after_help = "Example:\n  harborline export rows.snapshot")]
+    #[command(
+        after_help = "In a stall it writes the newest rows that it can get, and exits with 7.\n\nExample:\n  harborline export rows.snapshot"
+    )]
     Export {
         file: PathBuf,
         /// A peer's folder, or a test federation's
@@ -40,7 +43,10 @@ pub enum Command {
     Audit(audit::Args),
 }
 
-pub async fn run(command: Command) -> Result<()> {
+/// The exit code of an export that is written, and may lack confirmed bookings.
+const NOT_PROVED_NEWEST: u8 = 7;
+
+pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Verify { file, genesis: path, dir, trust_witnesses } => {
             let genesis = home::read_front_of(&path)?;
@@ -50,7 +56,7 @@ pub async fn run(command: Command) -> Result<()> {
                 format!("{} proves nothing about federation {}", file.display(), genesis.id())
             })?;
             say!("Verified. {words}");
-            Ok(())
+            Ok(ExitCode::SUCCESS)
         }
         Command::Export { file, dir } => {
             let (client, _) = operator::caught_up(&dir).await?;
@@ -64,9 +70,9 @@ pub async fn run(command: Command) -> Result<()> {
                      to move, so later bookings may be missing. {words}"
                 ),
             }
-            Ok(())
+            Ok(if newest.is_proved { ExitCode::SUCCESS } else { NOT_PROVED_NEWEST.into() })
         }
-        Command::Audit(args) => audit::run(&args).await,
+        Command::Audit(args) => audit::run(&args).await.map(|()| ExitCode::SUCCESS),
     }
 }
 

@@ -92,7 +92,8 @@ fn a_receipt_that_rests_on_a_landmark_passes_only_if_the_log_has_its_block() {
     };
     copy_over(&federation.path(""), copy.path());
     let book = |federation: &mut Federation, load: &str| {
-        federation.resume();
+        federation.begin_again_with("--trust-disk");
+        federation.wait_until_ready();
         let (peer, genesis) = (&federation.peers[0], fs::read(federation.path("genesis")).unwrap());
         let height = peer.book(SLOT, load)["height"].as_u64().unwrap();
         while peer.put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(height + 20) {}

@@ -117,7 +117,6 @@ fn expect_to_abstain(peer: &Peer, names: &[&str]) {
 }
 
 #[test]
-#[should_panic(expected = "it went on without the booking")]
 fn it_does_not_go_on_from_an_old_backup_of_its_whole_folder() {
     let (mut federation, backup) = (Federation::start("--shards 2"), tempfile::tempdir().unwrap());
     let (folder, backup) = (federation.path(""), backup.path().to_owned());
@@ -145,7 +144,9 @@ fn it_vouches_for_one_start_for_a_federation_that_was_copied_whole_but_not_for_l
     for wiped in [0, 1] {
         copy_folders(&mut federation, &["p0", "p1", "p2", "p3"]);
         federation.peers[..wiped].iter().for_each(|peer| fs::remove_dir_all(&peer.data).unwrap());
-        federation.begin_again().line_with(&format!("so {} of 4 get --trust-disk", 4 - wiped));
+        federation
+            .begin_again_with("--trust-disk")
+            .line_with(&format!("so {} of 4 get --trust-disk", 4 - wiped));
         federation.wait_until_ready();
         for peer in &federation.peers {
             assert_eq!(peer.command[1..], ["peer", "--dir", federation.path(&peer.name).to_str().unwrap()]);
@@ -168,7 +169,7 @@ fn it_vouches_for_no_copy_while_any_folder_is_the_original() {
 
     // The three have new notes by now, and are copies all the same.
     copy_folders(&mut federation, &["p0"]);
-    federation.begin_again().line_with("so 4 of 4 get --trust-disk");
+    federation.begin_again_with("--trust-disk").line_with("so 4 of 4 get --trust-disk");
     federation.wait_until_ready();
     has(&federation.peers[1].read(SLOT, &booked), json!({"value": "load L1"}));
 }

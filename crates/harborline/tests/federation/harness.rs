@@ -210,7 +210,11 @@ impl Federation {
     }
 
     pub fn begin_again(&mut self) -> &Running {
-        self.dev = Self::dev(self.dir.path(), "");
+        self.begin_again_with("")
+    }
+
+    pub fn begin_again_with(&mut self, flags: &str) -> &Running {
+        self.dev = Self::dev(self.dir.path(), flags);
         &self.dev
     }
 

@@ -31,6 +31,7 @@ mod roll;
 mod secrets;
 mod sheets;
 mod staleness;
+mod successors;
 mod torture;
 mod typed;
 mod upgrade;

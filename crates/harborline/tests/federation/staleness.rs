@@ -206,7 +206,7 @@ fn an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is_not_prove
             "{}",
             old.out
         );
-        old.says(0, doubt);
+        old.says(7, doubt);
     });
     federation.run("verify old.snapshot --genesis p0/genesis").says(0, "all 1 keys");
 

@@ -23,7 +23,9 @@ pub struct Owners<'a> {
 #[derive(Clone, Copy)]
 pub enum LostRoots<'a> {
     Only(&'a [Name]),
-    /// The founders have agreed already, or this is a test federation, whose keys are all new.
+    /// The same for a test federation, whose keys are all new. Its firms that have used only plain keys lose nothing.
+    OfTest(&'a [Name]),
+    /// The founders have agreed already.
     Any,
 }
 
@@ -90,9 +92,16 @@ impl<'a> Owners<'a> {
         if !rests_on_sealing || has_kept_keys {
             return Ok(true);
         }
-        if let (LostRoots::Only(lost), Some(Broker { name, .. })) =
-            (self.lost_roots, self.registry.and_then(|all| all.broker(broker)))
-        {
+        let found = (self.lost_roots, self.registry.and_then(|all| all.broker(broker)));
+        if let (LostRoots::OfTest(lost), Some(Broker { name, .. })) = found {
+            ensure!(
+                lost.contains(name) || self.kept_roots.is_none() || folder == Some(".requests"),
+                "{name} has {key}, and gets a new root key here. So it cannot read the old loads, and its old request \
+                 keys for freight can book again. A test federation keeps its root keys if both are founded with one \
+                 --seed. Otherwise `--lost-root {name}` accepts the loss"
+            );
+        }
+        if let (LostRoots::Only(lost), Some(Broker { name, .. })) = found {
             ensure!(
                 lost.contains(name) || !has_lost_keys,
                 "{name} changed its root key under release 7089d78, and its earlier sealing keys cannot be carried over. \

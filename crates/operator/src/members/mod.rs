@@ -15,6 +15,7 @@ mod reseal;
 pub mod retire;
 pub mod root;
 pub mod sibling;
+pub mod successors;
 
 use std::time::Duration;
 

@@ -112,6 +112,11 @@ impl Signer {
         Keys::read_line(&self.dir.join(ROOTS), id.0 as usize)
     }
 
+    /// The file that has the root key.
+    pub(super) fn file(&self) -> PathBuf {
+        self.root.clone().unwrap_or_else(|| self.dir.join(ROOTS))
+    }
+
     pub async fn open(&self) -> Result<Root> {
         Ok(self.open_or_as(None).await?.0)
     }

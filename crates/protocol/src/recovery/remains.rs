@@ -306,8 +306,9 @@ impl Remains {
         // Blocks that a liar may be hiding do not count, since each drafter judges that by its own peer's seats.
         let is_whole =
             self.seats_heard >= ONE_HONEST && self.abandoned.is_none() && self.unrebuilt.is_empty();
+        let was_whole = old.founding().v2.keeps_heights || !old.may_reuse_heights();
         founding.v2.keeps_heights =
-            is_whole && !old.may_reuse_heights() && founding.registry.protocol() >= proofs::Protocol::V2;
+            is_whole && was_whole && founding.registry.protocol() >= proofs::Protocol::V2;
         Ok(Genesis::new(founding)?)
     }
 }

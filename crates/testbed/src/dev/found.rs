@@ -99,7 +99,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     };
     let founders = local.iter().map(founder).collect::<Result<Vec<_>>>()?;
     let imported = List::first_of(args.rows.preload(
-        Owners::new(Some(&registry), LostRoots::Any),
+        Owners::new(Some(&registry), LostRoots::OfTest(&args.lost_root)),
         settings.shards,
         &founders,
         args.roots.as_ref(),

@@ -65,6 +65,12 @@ pub struct Args {
     /// Import an export despite this loss, which a run without this flag names
     #[arg(long, value_name = "KIND", requires = "import")]
     pub accept_loss: Option<operator::import::Loss>,
+    /// Import an export though these brokers get new root keys, and so lose their loads and their request keys for freight
+    #[arg(long, value_name = "BROKERS", value_delimiter = ',', requires = "import")]
+    pub lost_root: Vec<proofs::registry::Name>,
+    /// Go on from a copy of the federation's whole folder. Whatever was booked after the copy was made is lost
+    #[arg(long)]
+    pub trust_disk: bool,
     /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
     #[arg(long)]
     pub epoch_blocks: Option<u64>,
@@ -211,7 +217,7 @@ impl Federation {
         claims.renew(&ports);
 
         // The folders on other machines cannot be seen from here, and may hold bookings that these lack.
-        let vouched = if machines == 1 { vouch_for_copies(&peers, &genesis) } else { BTreeSet::new() };
+        let vouched = if machines == 1 { vouch_for_copies(args, &peers, &genesis)? } else { BTreeSet::new() };
         let processes = Processes::default();
         let mut federation = Self { genesis, peers, dir, processes, _lock: lock, _claims: claims };
         let started = federation.peers.iter_mut().try_for_each(|peer| {
@@ -260,9 +266,9 @@ impl Federation {
     }
 }
 
-/// Names the peers to start with `--trust-disk`. If every folder is a copy, the federation was copied whole, and goes on
-/// from there. If any is not, the copies may be backups that lack a booking.
-fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
+/// Names the peers to start with `--trust-disk`. If every folder is a copy, the federation was copied whole, and only
+/// its operator can tell that from an old backup. If any is not, the copies catch up or wait, as real peers do.
+fn vouch_for_copies(args: &Args, peers: &[Listed], genesis: &Genesis) -> Result<BTreeSet<String>> {
     // A peer whose data cannot be opened says why when it starts.
     let doubt =
         |peer: &Listed| Some((peer.name.clone(), peer::doubt_if_copied(&peer.data, genesis.id()).ok()??));
@@ -272,6 +278,12 @@ fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
         .filter_map(|(name, doubt)| (doubt == AbstainReason::Copied).then_some(name))
         .collect();
     if !copies.is_empty() {
+        ensure!(
+            args.trust_disk,
+            "{} is a copy, and may be an old backup whose booked slots are free again. To go on from it, and lose \
+             whatever was booked after it was made, give --trust-disk",
+            args.dir.display()
+        );
         say!(
             "every peer's folder is a copy, so {} of {} get --trust-disk, for this start only. \
              Whatever was booked after the copy was made is not in it",
@@ -279,7 +291,7 @@ fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
             peers.len()
         );
     }
-    copies
+    Ok(copies)
 }
 
 fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> {

@@ -76,6 +76,11 @@ pub async fn run(command: Command) -> Result<()> {
             let home = peer.home()?;
             home::check_absent(&file)?;
             home.check_secrets(&home.secrets()?, &home::read_front(home.dir())?)?;
+            ensure!(
+                !home.has_retired()?,
+                "nothing changed: this peer has given its salvage, and a backup would bring it back to vote in the old \
+                 log. Save one once it has accepted the new genesis"
+            );
             let root = match root {
                 Some(root) => Keys::read(&root)?.root().peer_key(),
                 None => present_root(&home)

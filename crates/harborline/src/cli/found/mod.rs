@@ -35,6 +35,9 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline sign acme.genesis --root acme.root")]
     Sign {
         genesis: PathBuf,
+        /// Sign though your key has signed another future for the same log, which a run without this flag names
+        #[arg(long, value_name = "FEDERATIONS", value_delimiter = ',')]
+        give_up: Vec<String>,
         #[command(flatten)]
         signer: Signer,
     },
@@ -69,7 +72,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Card(args) => card::make(&args)?,
         Command::Found(args) => card::found(&args)?,
         Command::Inspect { genesis } => say!("{}", describe(&read(&genesis)?)),
-        Command::Sign { genesis: path, signer } => {
+        Command::Sign { genesis: path, give_up, signer } => {
             let mut genesis = read(&path)?;
             let keys = signer.keys(genesis.registry())?;
             let id = genesis
@@ -83,6 +86,7 @@ pub fn run(command: Command) -> Result<()> {
                 "nothing changed: {name}'s card in that file is forged, and has loads sealed to another's key. Run \
                  `harborline found` with your own copy of the card"
             );
+            signer.note_genesis(keys, &genesis, &give_up)?;
             home::write_private(&path, &genesis.to_file())?;
             say!("{name} has signed federation {}. Send {} to the others.", genesis.id(), path.display());
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use client::Client;
+use operator::members::root::{Root, Signer};
 use proofs::registry::{
     Applicant, Broker, GovernanceOp, Namespace, Refusal, Registry, SeatChange, Topic, is_plain,
 };
@@ -78,6 +79,14 @@ impl QuorumGuard {
         }
         client.fresh_height().await?;
         operator::members::quorum::check(client, &changes).await
+    }
+}
+
+/// Comes before `root` approves a resolution, so that its key signs no recovery that undoes a close.
+pub fn note_approval(signer: &Signer, root: &Root, governance_ops: &[GovernanceOp]) -> Result<()> {
+    match governance_ops.iter().any(|each| matches!(each, GovernanceOp::Close)) {
+        true => signer.note_close(root.keys, root.client.genesis().id()),
+        false => Ok(()),
     }
 }
 

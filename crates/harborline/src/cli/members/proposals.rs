@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use client::{Client, Error};
 use gateway::governance::resolutions::Resolution;
 use operator::members::PROOF_TIME_MAX;
-use operator::members::root::Root;
+use operator::members::root::{Root, Signer};
 use operator::{Newest, Unfinished, newest};
 use proofs::BrokerId;
 use proofs::codec::{List, encode};
@@ -14,7 +14,7 @@ use proofs::registry::{
     BrokerOp, GovernanceOp, PROPOSED_OPS_MAX, Proposal, ProposalEnd, Refusal, Registry, Topic,
 };
 
-use super::feasible::{QuorumGuard, check_applicants};
+use super::feasible::{QuorumGuard, check_applicants, note_approval};
 
 pub async fn propose(root: &Root, governance_ops: Vec<GovernanceOp>, days: u16) -> Result<()> {
     let governance_ops = List::new(governance_ops)
@@ -45,11 +45,13 @@ pub async fn propose(root: &Root, governance_ops: Vec<GovernanceOp>, days: u16) 
     }
 }
 
-pub async fn approve(root: &Root, number: u32, guard: QuorumGuard) -> Result<()> {
+pub async fn approve(signer: &Signer, number: u32, guard: QuorumGuard) -> Result<()> {
+    let root = &signer.open().await?;
     let proposal = fetch(&root.client, number).await?;
     check_applicants(&proposal.governance_ops)?;
     if proposal.is_open(root.client.tip().time) {
         guard.check(&root.client, &proposal.governance_ops).await.context("nothing changed")?;
+        note_approval(signer, root, &proposal.governance_ops)?;
     }
     give(root, number, BrokerOp::Approve).await
 }

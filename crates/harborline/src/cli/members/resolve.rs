@@ -16,7 +16,7 @@ use proofs::registry::{
 };
 use proofs::{Protocol, SecretKey};
 
-use super::feasible::{QuorumGuard, check_applicants};
+use super::feasible::{QuorumGuard, check_applicants, note_approval};
 use super::proposals;
 
 const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
@@ -200,7 +200,9 @@ pub async fn run(command: Command) -> Result<()> {
                 .context("nothing was proposed")?;
             guard.check(&client, &governance_ops).await.context("nothing was proposed")?;
             let Some(file) = file else {
-                return proposals::propose(&signer.open().await?, governance_ops, days).await;
+                let root = signer.open().await?;
+                note_approval(&signer, &root, &governance_ops)?;
+                return proposals::propose(&root, governance_ops, days).await;
             };
             let sequence = registry.resolutions();
             save(
@@ -211,9 +213,7 @@ pub async fn run(command: Command) -> Result<()> {
             .await
         }
         Command::List { json, at } => proposals::list(&at.dir, json).await,
-        Command::Approve { number, guard, signer } => {
-            proposals::approve(&signer.open().await?, number, guard).await
-        }
+        Command::Approve { number, guard, signer } => proposals::approve(&signer, number, guard).await,
         Command::Withdraw { number, signer } => {
             proposals::give(&signer.open().await?, number, BrokerOp::Withdraw).await
         }
@@ -223,6 +223,7 @@ pub async fn run(command: Command) -> Result<()> {
         },
         Command::Sign { file, signer } => {
             let ((resolution, approvals), root) = (load(&file)?, signer.open().await?);
+            note_approval(&signer, &root, &resolution.governance_ops)?;
             let mut approvals: Vec<_> =
                 approvals.into_iter().filter(|other| other.broker != root.broker).collect();
             approvals.push(resolution.approve(root.client.genesis().id(), root.broker, &root.keys.root()));

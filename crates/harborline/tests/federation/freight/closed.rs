@@ -12,7 +12,10 @@ use crate::upgrade::fixture::Version1;
 /// `old` must be closed.
 pub fn successor_of(old: &Federation) -> Federation {
     old.out("export last.snapshot");
-    Federation::start(&format!("--peers 4 --shards 2 --import {}", old.path("last.snapshot").display()))
+    Federation::start(&format!(
+        "--peers 4 --shards 2 --lost-root b0,b1,b2,b3,b4 --import {}",
+        old.path("last.snapshot").display()
+    ))
 }
 
 /// Books at F under a request key that is also the load.

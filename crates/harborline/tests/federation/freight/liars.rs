@@ -47,7 +47,10 @@ impl Federation {
         self.settle();
         self.close().out("export snapshot");
         let (peers, export) = (self.peers.len(), self.path("snapshot"));
-        Self::start(&format!("--peers {peers} --shards 2 --import {}", export.display()))
+        Self::start(&format!(
+            "--peers {peers} --shards 2 --lost-root b0,b1,b2,b3,b4 --import {}",
+            export.display()
+        ))
     }
 }
 

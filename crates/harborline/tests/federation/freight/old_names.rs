@@ -149,7 +149,10 @@ pub(super) fn importing(old: &Version1) -> Federation {
     old.federation.settle();
     old.federation.out("export version-1");
     let export = old.federation.path("version-1");
-    Federation::start(&format!("--peers 4 --shards 2 --accept-loss unclosed --import {}", export.display()))
+    Federation::start(&format!(
+        "--peers 4 --shards 2 --accept-loss unclosed --lost-root b0,b1,b2,b3,b4 --import {}",
+        export.display()
+    ))
 }
 
 #[test]

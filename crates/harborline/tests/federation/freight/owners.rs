@@ -125,7 +125,7 @@ fn a_name_is_still_its_makers_after_a_restore() {
     old.settle();
     old.close().out("export snapshot");
     no_rival_gets_the_names(&Federation::start(&format!(
-        "--peers 3 --import {}",
+        "--peers 3 --lost-root b0,b1,b2,b3,b4 --import {}",
         old.path("snapshot").display()
     )));
 }

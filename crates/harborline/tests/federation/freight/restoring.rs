@@ -424,10 +424,10 @@ fn a_keyed_transaction_with_a_bare_height_keeps_its_first_answer_through_a_recov
     federation.run("dev recover").says(0, "resumes it");
     federation.resume();
     has(&book("dock/a", &first), json!({"result": "done", "repeat": true, "height": saved["height"]}));
-    // The gateway leaves a height from before the recovery to the seats.
-    has(&book_as_read(&peer, &[], "dock/c", &unsent).1, json!({"outcome": "too_old"}));
+    assert_eq!(book_as_read(&peer, &[], "dock/c", &unsent).0, 409);
 
-    let second = read("dock/b");
+    let mut second = read("dock/b");
+    second["federation"] = peer.get("/v1/status")["federation"].clone();
     let saved = book("dock/b", &second);
     federation.stop(Signal::TERM);
     federation.resume();
@@ -629,7 +629,7 @@ fn an_export_that_has_no_rows_begins_another_log_and_a_recovery_does_not_forget_
     let id = |peer| open_stream(peer, "watch/dock/", &[]).1.split_once("\nid: ").unwrap().1.to_owned();
     let (lost, height) = (id(&old.peers[0]), old.peers[0].height());
     let mut new = Federation::start(&format!(
-        "--peers 2 --shards 2 --accept-loss unclosed --import {}",
+        "--peers 2 --shards 2 --accept-loss unclosed --lost-root b0,b1,b2,b3,b4 --import {}",
         old.path("snapshot").display()
     ));
     let peer = new.peers[0].clone();

@@ -232,7 +232,10 @@ fn a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan() {
     old.peers[0].expect(200, "PUT /v1/facilities/f", plan(&["A"]));
     old.peers[0].appoint(wish("f", "08:00", 30, "L1"));
     old.close().out("export snapshot");
-    let new = Federation::start(&format!("--peers 1 --import {}", old.path("snapshot").display()));
+    let new = Federation::start(&format!(
+        "--peers 1 --lost-root b0,b1,b2,b3,b4 --import {}",
+        old.path("snapshot").display()
+    ));
     drop(old);
     let read = async |freight: Freight| freight.appointments(DAY).await;
     let listed = read_across(&new, is_plan, read, || keep_editing(&new.peers[0]));
