@@ -32,6 +32,9 @@ pub const DIR_DEFAULT: &str = ".harborline";
 /// a founder. The file holds its own birth, so one that comes from a backup counts for nothing.
 const NEVER_VOTED: &str = "never-voted";
 
+/// An operator makes this file where the folder may go back in time unnoticed, as in a virtual machine's snapshot.
+const MAY_ROLL_BACK: &str = "may-roll-back";
+
 /// How the name of a folder begins that has what is left of an earlier federation.
 const RETIRED: &str = "retired-";
 
@@ -320,7 +323,24 @@ impl Home {
 
     pub fn is_marked_never_voted(&self, secrets: &Secrets) -> bool {
         let found = fs::read(self.0.join(NEVER_VOTED));
-        found.is_ok_and(|found| self.mark_for(secrets).is_ok_and(|mark| mark == found))
+        !self.may_roll_back()
+            && found.is_ok_and(|found| self.mark_for(secrets).is_ok_and(|mark| mark == found))
+    }
+
+    pub fn may_roll_back(&self) -> bool {
+        self.0.join(MAY_ROLL_BACK).try_exists().unwrap_or(true)
+    }
+
+    /// Has a stopped peer take its folder for a copy, which may lack its last votes. The peer then votes only once the
+    /// log has moved without it, or on its operator's word.
+    pub fn doubt_disk(&self) -> Result<()> {
+        let remove_note = || {
+            let note = Directory(self.data()).beside()?;
+            note.names()?.iter().try_for_each(|name| note.remove(name))?;
+            note.sync_names()
+        };
+        remove_note().with_context(|| format!("cannot remove the note beside {}", self.data().display()))?;
+        self.unmark_never_voted()
     }
 
     /// The file is emptied first, since a backup that is made of hard links shares it.

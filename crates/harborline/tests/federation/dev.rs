@@ -294,7 +294,6 @@ fn a_machine_that_lost_its_folder_does_not_begin_the_log_of_its_seed_again() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the log has begun again")]
 fn machines_that_all_lost_their_folders_do_not_begin_the_log_of_their_seed_again() {
     found_twice("--peers 2 --hosts 127.0.0.2,127.0.0.3");
 }

@@ -1,4 +1,5 @@
-//! Makes a test federation's folder. All that machines must agree on follows from the flags and the seed.
+//! Makes a test federation's folder. All that machines must agree on follows from the flags and the seed, but for
+//! the time of founding, which the first machine chooses.
 
 use std::fs;
 use std::net::IpAddr;
@@ -7,15 +8,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use home::{Secrets, Settings, write_private};
 use operator::import::{Founder, Inheritance, LostRoots, Owners};
+use operator::members::join::{fetch_genesis, has_begun};
 use operator::members::root::{Keys, ROOTS};
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::genesis::Founding;
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
 use proofs::settings;
-use proofs::{BrokerId, Genesis, Hash, SecretKey, Shards, Time};
+use proofs::{BrokerId, Contact, Genesis, Hash, PeerKey, SecretKey, Shards};
 use rayon::prelude::*;
 
 use super::ports::Claims;
@@ -106,16 +109,9 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     )?);
 
     // The time of founding gives each log its own identity, even if its keys come from a seed that was used before.
-    let host = match local.is_empty() && hosts.len() == 1 {
-        true => Some(hosts_genesis(&registry).await?),
-        false => None,
-    };
-    let time = match &host {
-        Some(host) => host.founding().time,
-        None if hosts.len() == 1 => home::now(),
-        // Machines that found side by side share no clock.
-        None => Time(0),
-    };
+    let own = Vec::from_iter(local.iter().map(|number| seed.key("identity", *number)));
+    let (host, has_begun) = founded_elsewhere(&registry, &own, hosts.len()).await?.unzip();
+    let time = host.as_ref().map_or_else(home::now, |host| host.founding().time);
     let genesis = Genesis::new(Founding {
         name: name(if args.rows.import.is_some() { "dev-imported" } else { proofs::succession::MADE_UP }),
         time: time.max(inheritance.time()),
@@ -159,7 +155,11 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         let home = peer_home(dir, number);
         let is_member = genesis.pool().find(&secrets.key()).is_some();
         home.create(if is_member { &file } else { &front }, &settings, &secrets)?;
-        anyhow::Ok(peer::found(&home.data(), genesis.id(), secrets.key())?)
+        // A machine that comes late may have lost a folder that has voted. Its peers vote once the log moves without them.
+        if has_begun != Some(true) {
+            peer::found(&home.data(), genesis.id(), secrets.key())?;
+        }
+        anyhow::Ok(())
     })?;
     let writers: String = (0..brokers).map(|number| hex::encode(seed.of("writer", number)) + "\n").collect();
     write_private(&dir.join("writers"), writers.as_bytes())?;
@@ -170,13 +170,30 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     write_private(&dir.join("genesis"), &file)
 }
 
-/// Waits until the one machine that runs the peers has founded the federation, and asks the first of them.
-async fn hosts_genesis(registry: &Registry) -> Result<Genesis> {
-    let first = registry.peers().find_map(|(_, peer)| peer.contact()).context("there is no peer")?;
-    warn!("waiting for the peer at {}", first.address);
+/// The genesis that another machine's voter runs, and whether its log has begun. If none answers, the machine whose `own`
+/// peers include the first voter founds the federation, and the others wait for that.
+async fn founded_elsewhere(
+    registry: &Registry,
+    own: &[PeerKey],
+    machines: usize,
+) -> Result<Option<(Genesis, bool)>> {
+    let voters = registry.peers().filter(|(_, peer)| peer.voter.is_some());
+    let voters = Vec::from_iter(voters.filter_map(|(_, peer)| peer.contact()).take(machines));
+    let (first, caller) =
+        (voters.first().context("there is no voter")?, SecretKey::from_seed(rand::random()));
+    let is_founder = own.contains(&first.key);
+    if !is_founder {
+        warn!("waiting for the peer at {}", first.address);
+    }
     loop {
-        match links::federation_of(&first, &SecretKey::from_seed(rand::random())).await {
-            Some(federation) => return operator::members::join::fetch_genesis(federation, &[first]).await,
+        let call =
+            async |voter: &Contact| Some((links::federation_of(voter, &caller).await?, [voter.clone()]));
+        let answers = join_all(voters.iter().filter(|voter| !own.contains(&voter.key)).map(call)).await;
+        match answers.into_iter().flatten().next() {
+            Some((id, voter)) => {
+                return Ok(Some((fetch_genesis(id, &voter).await?, has_begun(id, &voter).await?)));
+            }
+            None if is_founder => return Ok(None),
             None => tokio::time::sleep(std::time::Duration::from_millis(200)).await,
         }
     }

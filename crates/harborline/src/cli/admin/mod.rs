@@ -36,6 +36,10 @@ pub enum Command {
         /// Stop a revoked peer even if the log still needs its votes, or the archive its pieces
         #[arg(long)]
         force: bool,
+        /// Its folder is about to be copied to another machine. The one that is left behind then counts as a copy too, and
+        /// cannot restart a stuck log from an old state
+        #[arg(long)]
+        moving: bool,
     },
     /// Print the file by which systemd, launchd or Windows's Task Scheduler keeps a peer running
     #[command(after_help = "Examples:\n  \
@@ -69,12 +73,16 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Doctor { peer, json } => return Ok(doctor::run(&peer.home()?, json).await),
         Command::Backup(command) => backup::run(command).await?,
-        Command::Stop { peer, force } => {
+        Command::Stop { peer, force, moving } => {
             let home = peer.home()?;
             if !force {
                 operator::members::retire::check_may_stop(&home).await?;
             }
-            operator::stop::stop_peer(home.dir()).await?
+            operator::stop::stop_peer(home.dir()).await?;
+            if moving {
+                home::lock(home.dir())?;
+                home.doubt_disk()?;
+            }
         }
         Command::Service { peer, args } => service::run(&peer.home()?, &args)?,
     }
