@@ -99,10 +99,15 @@ pub async fn admit(
     let room = Room::new(gateway.body_bytes.share(&grant.body_bytes).into());
     request.extensions_mut().insert(room.clone());
     request.extensions_mut().insert(grant.clone());
-    let is_read = request.method().is_safe();
+    let (is_read, is_batch) = (request.method().is_safe(), is_batch(request.uri().path()));
     let (answer, share) = (next.run(request), || gateway.body_bytes.share(&grant.body_bytes));
-    let response =
-        in_json(if is_read { paid_while_made(answer, share()).await? } else { answer.await }).await;
+    let response = match (is_read, is_batch) {
+        (true, _) => paid_while_made(answer, share()).await?,
+        (false, true) => grant.revoked.run_until_cancelled(answer).await.ok_or_else(cut_short)?,
+        // Its one transaction may have been sent, so its caller should hear the end.
+        (false, false) => answer.await,
+    };
+    let response = in_json(response).await;
     if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
         let signed_out = session.map(|session| session.ended).unwrap_or_default().cancelled_owned();
         let until_revoked = |body: axum::body::Body| {
@@ -115,6 +120,20 @@ pub async fn admit(
         return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
     }
     paid_until_read(response, share(), is_read).await
+}
+
+/// Whether a write to `path` goes on sending transactions, thousands of them, for as long as it is let run.
+fn is_batch(path: &str) -> bool {
+    matches!(
+        Vec::from_iter(path.split('/').skip(2))[..],
+        ["appointment-batches"] | ["facilities", _, "evictions"]
+    )
+}
+
+fn cut_short() -> Refusal {
+    let why = "this token was revoked while its request ran, so part of the request may have been saved. To finish it, \
+        send it again with another token";
+    Refusal(StatusCode::GATEWAY_TIMEOUT, why.into())
 }
 
 /// Charges a long answer to `share` until its caller has taken it. A writer must hear what became of its write, so its

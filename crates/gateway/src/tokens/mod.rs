@@ -1,7 +1,7 @@
 //! Named tokens, each with a scope, that can be revoked one at a time.
 //!
 //! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
-//! is on disk before it is confirmed. [`Revocations`] keeps an old copy of the file from undoing it.
+//! is on disk or in the log before it is confirmed. [`Revocations`] keeps an old copy of the file from undoing it.
 
 pub(super) mod revocations;
 pub mod sessions;
@@ -198,16 +198,22 @@ pub async fn revoke_token(
 ) -> Reply<Revoked<Token>> {
     let Grant { token, digest, .. } = gateway.tokens.named(&name)?;
     let revocations = &gateway.tokens.revocations;
-    let digests = gateway.tokens.by_digest.change(|all| {
-        // The tokens are saved last, so that a revocation that is cut short can be repeated.
-        let gone = take_with_successors(all, |each| each == digest);
-        let made = gateway.webhooks.change(|all| Ok(webhooks::take_revoked(all, &gone, |_| false)))?;
-        revocations.note(&made);
-        Ok(Vec::from_iter(gone.into_iter().map(|grant| grant.digest)))
-    })?;
-    revocations.note(&digests);
+    let is_noted = revocations.note(std::slice::from_ref(&digest));
+    drop_revoked(&gateway.tokens, &gateway.webhooks, &[]);
+    // The tokens are saved last, so that a revocation that is cut short can be repeated.
+    let saved =
+        gateway.webhooks.change(|_| Ok(())).and_then(|()| gateway.tokens.by_digest.change(|_| Ok(())));
     tracing::info!(name, by = by.token.name, "revoked a token");
-    Ok(Json(Revoked { what: token, logged: revocations.is_soon_logged(&digest).await }))
+    let logged = revocations.is_soon_logged(&digest).await;
+    // Any one of the three outlasts a restart.
+    if !(is_noted || saved.is_ok() || logged) {
+        let why = format!(
+            "{name} is refused for now, but a restart may bring it back, since neither this peer's disk nor the log has \
+             taken the revocation. Mend the disk, restart the peer, and revoke {name} again"
+        );
+        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why));
+    }
+    Ok(Json(Revoked { what: token, logged }))
 }
 
 /// Reads `file` if it exists, but for the webhooks that have been removed since it was written.

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
+use proofs::registry::Topic;
 use proofs::{Hash, Key, Value};
 use tokio::sync::{Notify, watch};
 use tokio::task::block_in_place;
@@ -59,10 +60,10 @@ impl Revocations {
         self.noted.rows().contains_key(digest)
     }
 
-    /// Notes those that have just been. They are gone from their own file by now, so a failure does not undo that.
-    pub fn note(&self, digests: &[String]) {
+    /// Notes those that have just been. Returns whether the note is on disk, and not only in memory.
+    pub fn note(&self, digests: &[String]) -> bool {
         if digests.is_empty() {
-            return;
+            return true;
         }
         let add = |all: &mut BTreeMap<String, u64>| {
             let next = all.values().max().map_or(0, |last| last + 1);
@@ -71,13 +72,13 @@ impl Revocations {
             all.retain(|digest, place| *place >= oldest || !self.logged.borrow().contains(digest));
             Ok(())
         };
-        if let Err(Refusal(_, why)) =
-            block_in_place(|| self.stamp.lock().carry_over(|| self.noted.change(add)))
-        {
+        let saved = block_in_place(|| self.stamp.lock().carry_over(|| self.noted.change(add)));
+        if let Err(Refusal(_, why)) = &saved {
             tracing::warn!("only the log will have this revocation ({why})");
             _ = self.noted.change_in_memory(add);
         }
         self.was_noted.notify_one();
+        saved.is_ok()
     }
 
     fn unlogged(&self) -> Vec<String> {
@@ -142,7 +143,7 @@ async fn compare_with_log(gateway: &Gateway, from_disk: &[String]) -> Result<(),
         }
         add(&found);
         let is_copy = !from_disk.is_empty() && stamp.lock().matches() == Some(false);
-        if is_copy && !gateway.writer().await?.may_write().await? {
+        if is_copy && !can_log(gateway).await? {
             tracing::warn!(
                 "revoked.toml is lost or is a copy, and this peer cannot log revocations. So its tokens and webhooks \
                  are all revoked: make them again"
@@ -162,6 +163,13 @@ async fn compare_with_log(gateway: &Gateway, from_disk: &[String]) -> Result<(),
     let kept = BTreeSet::from_iter(noted.rows().keys().cloned());
     logged.send_modify(|all| all.retain(|digest| kept.contains(digest)));
     Ok(())
+}
+
+/// A kiosk cannot, and nor can any peer of a closed log.
+async fn can_log(gateway: &Gateway) -> Result<bool, Refusal> {
+    let writer = gateway.writer().await?;
+    Ok(writer.may_write().await?
+        && writer.client().known_registry(Topic::Broker(gateway.broker)).await?.closed_at().is_none())
 }
 
 /// Their rows, whose names tell nothing of a secret, and which no one can guess so as to revoke another's token.

@@ -14,7 +14,7 @@ use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use system::since_boot;
 use tokio_util::sync::CancellationToken;
 
 use super::Tokens;
@@ -54,7 +54,8 @@ pub struct Sessions {
 struct Code {
     digest: String,
     token: String,
-    expires: Instant,
+    /// By a clock that runs while the machine sleeps.
+    expires: Duration,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -88,7 +89,7 @@ impl Sessions {
     fn issue(&self, token: String) -> String {
         let (secret, mut codes) = (new_secret(CODE_PREFIX), self.codes.lock());
         codes.truncate(CODES_MAX - 1);
-        codes.push_front(Code { digest: digest(&secret), token, expires: Instant::now() + CODE_LIFE });
+        codes.push_front(Code { digest: digest(&secret), token, expires: since_boot() + CODE_LIFE });
         secret
     }
 
@@ -96,7 +97,7 @@ impl Sessions {
     pub fn redeem(&self, secret: &str) -> Option<String> {
         let (digest, mut codes) = (digest(secret), self.codes.lock());
         let place = codes.iter().position(|code| code.digest == digest)?;
-        codes.remove(place).filter(|code| Instant::now() < code.expires).map(|code| code.token)
+        codes.remove(place).filter(|code| since_boot() < code.expires).map(|code| code.token)
     }
 
     /// What to tell the user of a code or a session that has been refused.
@@ -202,13 +203,13 @@ pub async fn sign_out(
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_code_works_once_and_only_for_a_while() {
+    #[test]
+    fn a_code_works_once_and_only_for_a_while() {
         let dir = tempfile::tempdir().unwrap();
         let sessions = Sessions::open(dir.path().join("sessions.toml")).unwrap();
         let [early, late] = ["ann", "bob"].map(|token| sessions.issue(token.into()));
         assert_eq!([sessions.redeem(&early), sessions.redeem(&early)], [Some("ann".into()), None]);
-        tokio::time::sleep(CODE_LIFE).await;
+        sessions.codes.lock().iter_mut().for_each(|code| code.expires -= CODE_LIFE);
         assert_eq!(sessions.redeem(&late), None);
     }
 

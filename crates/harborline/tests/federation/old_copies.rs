@@ -49,7 +49,8 @@ fn a_peer_that_may_roll_back_resumes_a_stuck_log_only_on_its_operators_word() {
 fn a_first_machine_that_lost_its_folder_rejoins_the_log_of_the_others() {
     let held = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let (port, hosts) = (held.local_addr().unwrap().port(), "127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5");
-    let flags = |nth| format!("--shards 2 --keys 10 --hosts {hosts} --base-port {port} --seed s --host-index {nth}");
+    let flags =
+        |nth| format!("--shards 2 --keys 10 --hosts {hosts} --base-port {port} --seed s --host-index {nth}");
     let mut machines = Vec::from_iter((0..4).map(|nth| Federation::begin(&flags(nth))));
     machines.iter_mut().for_each(Federation::wait_until_ready);
     machines.remove(0).peers[0].book(SLOT, "L1");

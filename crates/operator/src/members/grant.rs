@@ -53,7 +53,11 @@ impl Root {
             let readers = async |name: &str| {
                 let Some(id) = peer else { return self.readers(writer, name).await };
                 let registry = self.client.registry(Topic::Broker(self.broker)).await?;
-                Ok(vec![registry.peer(id).context("nothing changed: that peer has been revoked")?.key])
+                let peer = registry.peer(id).context("nothing changed: that peer has been revoked")?;
+                if !peer.may_write {
+                    write(writer, &[(self.reader_mark(name, id)?, Value::new("true")?)]).await?;
+                }
+                Ok(vec![peer.key])
             };
             self.grant_to(writer, readers).await
         };

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::{Broker, Lease, Tx};
 use freight::{Keyring, SealingKey};
 use proofs::registry::{BrokerOp, NewRoot, Topic};
-use proofs::{Height, Key, PeerKey, Value};
+use proofs::{Hash, Height, Key, PeerId, PeerKey, Value};
 
 use super::grant::{GRANTS_AT_ONCE, RESTARTS_MAX, write};
 use super::root::{Keys, NO_ROOT, Root};
@@ -39,6 +39,10 @@ impl Root {
     ///
     /// If a run that was cut short has replaced `old` already, this root is `keys`, and does every step again.
     pub async fn rekey(&self, old: Keys, keys: Keys) -> Result<Height> {
+        ensure!(
+            old.0 != keys.0,
+            "nothing changed: both files hold the same root key. Make a new one with `harborline keygen`"
+        );
         // The keyring is granted before the order could be refused, and that broker would open the grant.
         let (root, sealing) = (keys.root().peer_key(), keys.sealing().public());
         let brokers = self.client.registry(Topic::Brokers).await?;
@@ -50,6 +54,15 @@ impl Root {
             let (name, keyring) = self.keyring(writer).await?;
             // Otherwise `old` never was this broker's, as when the two files are given the wrong way round.
             ensure!(keyring.find(old.sealing().public()).is_some(), NO_ROOT);
+            // Each root key that has replaced another was granted its broker's keyring, and added its own sealing key.
+            let others = brokers.brokers().filter(|(id, _)| *id != self.broker);
+            let grants = Vec::from_iter(others.map(|(_, other)| Keyring::place(&other.name, root)));
+            ensure!(
+                self.keys.0 == keys.0
+                    || keyring.find(sealing).is_none()
+                        && !are_written(writer, &grants).await?.contains(&true),
+                "nothing changed: that has been a broker's root key before. Make a new one with `harborline keygen`"
+            );
             // The new root can open old loads before the old root is gone, however this ends.
             write(writer, &[keyring.grant(&name, root)?]).await
         };
@@ -120,21 +133,34 @@ impl Root {
             && grant_to_readers().await?)
     }
 
-    /// The peers that are to read loads, by a fresh registry: all that may write, and the kiosks that have a grant.
+    /// The peers that are to read loads, by a fresh registry: all that may write, and the kiosks that `grant` has named.
     pub(super) async fn readers(&self, reader: &Broker, name: &str) -> Result<Vec<PeerKey>> {
-        let (client, mut readers) = (reader.client(), Vec::new());
-        let (registry, mut kiosks) = (client.registry(Topic::Broker(self.broker)).await?, Vec::new());
-        for (_, entry) in registry.peers_of(self.broker) {
-            if entry.peer.may_write { &mut readers } else { &mut kiosks }.push(entry.peer.key);
-        }
-        for kiosks in kiosks.chunks(GRANTS_AT_ONCE) {
-            let places = Vec::from_iter(kiosks.iter().map(|key| Keyring::place(name, *key)));
-            let grants = client.get(&places, client.tip().height).await?.rows;
-            readers
-                .extend(kiosks.iter().zip(grants).filter_map(|(key, grant)| grant.value().and(Some(*key))));
-        }
-        Ok(readers)
+        let registry = reader.client().registry(Topic::Broker(self.broker)).await?;
+        let (mut readers, kiosks): (Vec<_>, Vec<_>) =
+            registry.peers_of(self.broker).partition(|(_, entry)| entry.peer.may_write);
+        let marks = kiosks.iter().map(|(id, _)| self.reader_mark(name, *id)).collect::<Result<Vec<_>>>()?;
+        let marks = are_written(reader, &marks).await?;
+        readers
+            .extend(kiosks.into_iter().zip(marks).filter_map(|(kiosk, is_named)| is_named.then_some(kiosk)));
+        Ok(readers.iter().map(|(_, entry)| entry.peer.key).collect())
     }
+
+    /// The row that says that `grant` has named a peer. A grant itself does not show that, since it outlives its key's
+    /// enrolment. A peer's number is never used again in one log.
+    pub(super) fn reader_mark(&self, name: &str, peer: PeerId) -> Result<Key> {
+        let log = self.client.genesis().id_at(Height(0));
+        Ok(Key::new(&format!("@{name}/.keys/readers/{}", Hash::of("reader", &(log, peer))))?)
+    }
+}
+
+async fn are_written(reader: &Broker, places: &[Key]) -> Result<Vec<bool>> {
+    let (client, mut found) = (reader.client(), Vec::new());
+    for places in places.chunks(GRANTS_AT_ONCE) {
+        found.extend(
+            client.get(places, client.tip().height).await?.rows.iter().map(|row| row.value().is_some()),
+        );
+    }
+    Ok(found)
 }
 
 /// Writes `rows` in order, for as long as the key `guard` has the value `expected`. Returns whether it wrote them all.

@@ -22,6 +22,7 @@ const FORMAT: &[u8] = b"harborline backup 1\n";
 const PURPOSE: &str = "@/backup";
 /// The passphrase is 256 random bits, so it needs no stretching.
 const WORK: u8 = 1;
+const STAMP: &str = "revoked.stamp";
 const SETTINGS: &str = "settings.toml";
 
 /// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
@@ -34,7 +35,7 @@ const FILES: [&str; 13] = [
     "tokens.toml",
     "webhooks.toml",
     "revoked.toml",
-    "revoked.stamp",
+    STAMP,
     "https.toml",
     "https.crt",
     "https.key",
@@ -94,10 +95,11 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Restore { file, root, peer } => {
             let files = unlock(&home::read(&file)?, Keys::read(&root)?);
-            restore(
-                &files.with_context(|| format!("nothing changed: cannot open {}", file.display()))?,
-                &peer.dir,
-            )?;
+            let mut files =
+                files.with_context(|| format!("nothing changed: cannot open {}", file.display()))?;
+            // A stamp that does not match tells the gateway that its list of revocations may be old. No stamp does not.
+            files.entry(STAMP.into()).or_default();
+            restore(&files, &peer.dir)?;
             let home = Home::at(&peer.dir);
             say!(
                 "{} has peer {} again, whose key is {}. Make sure that it runs nowhere else before you start it.",

@@ -11,8 +11,8 @@ use home::Home;
 use links::Fault;
 use operator::dial::dial;
 use operator::remote::Remote;
-use proofs::Time;
 use proofs::registry::Topic;
+use proofs::{Contact, Time};
 use protocol::consensus::CLOCK_SKEW_MAX;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -157,7 +157,10 @@ async fn relays(home: &Home) -> Result<Option<String>> {
 async fn others(home: &Home) -> Result<String> {
     let (genesis, own) = (home::read_front(home.dir())?, home.secrets()?.key());
     let founders = genesis.pool().members().map(|(_, member)| member.contact.clone());
-    let known = home.contacts()?.into_iter().chain(founders).filter(|contact| contact.key != own);
+    // The founders' first machines may all have retired.
+    let pool =
+        timeout(BLOCK_TIME_MAX, present_pool(home)).await.ok().and_then(Result::ok).unwrap_or_default();
+    let known = pool.into_iter().chain(home.contacts()?).chain(founders).filter(|contact| contact.key != own);
     let known: BTreeMap<_, _> = known.take(OTHERS_MAX).map(|contact| (contact.key, contact)).collect();
     let others: Vec<_> = known.into_values().collect();
     let answers = dial(genesis.id(), &others, DIAL_TIME_MAX).await;
@@ -179,8 +182,14 @@ async fn others(home: &Home) -> Result<String> {
         Some((address, fault)) => {
             bail!("{reached} of {} peers answer. At {}, {fault}", others.len(), address.escape_debug())
         }
-        None => Ok(format!("{reached} of the {} peers that it knows from the start answer", others.len())),
+        None => Ok(format!("{reached} of the {} peers that it called answer", others.len())),
     }
+}
+
+async fn present_pool(home: &Home) -> Result<Vec<Contact>> {
+    let (client, _) = operator::connect(home.dir())?;
+    let pool = client.pool(client.latest().await?.epoch).await?;
+    Ok(pool.members().map(|(_, member)| member.contact.clone()).collect())
 }
 
 /// An old block may mean a stalled log as well as a fast clock. Only one that was just made tells the time.

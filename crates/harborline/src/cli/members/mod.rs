@@ -264,6 +264,11 @@ pub async fn run(command: Command) -> Result<()> {
             }
             if reseals {
                 shut_out(&root).await?;
+            } else if retire && !may_write {
+                // A kiosk keeps its number, and so its right to open loads, if it had that.
+                root.grant(None)
+                    .await
+                    .context(Unfinished("it is enrolled, but may lack its grant. Run `harborline grant`"))?;
             }
             ensure!(!replaces_no_key, NONE_REPLACED);
         }
@@ -333,6 +338,9 @@ impl Removal {
         let root = self.signer.open_in_the_roots_turns().await?;
         if !self.force {
             root.see_the_present().await?;
+        } else if !self.peer.starts_with("id:") {
+            // A member that lags may know only an earlier peer of that name. In a stall, the order is sent all the same.
+            _ = root.see_the_present().await;
         }
         Ok(root)
     }
