@@ -75,6 +75,18 @@ voted: it *is* the original, and nothing has touched it. The other is a copy tha
 
 The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_log` (`sim`) and `old_images_are_safe_beside_a_dead_peer` (the model check).
 
+## Three narrowings
+
+A reading of the journal for known losses proposed these. The first two need an operator's act, so the hole stays in the known issues. Their tests are in `old_copies`.
+
+- **`stop --moving`** removes the note and the `never-voted` mark before a folder is copied, so the original counts as a copy too. A folder that is copied without it still escapes.
+- **A file named `may-roll-back`** has the peer remove its note at every start. The file is in the image, so a restored image doubts itself. It is no field of `settings.toml`, which 9647447a would refuse.
+  It is off by default, since a log must resume from a power cut unaided. Doubting only after a new boot was turned down, because a file system's snapshot needs none.
+  So was resuming once every seat has answered, which [lost bookings before](#copies-once-resumed-when-every-seat-had-answered).
+- **`dev --seed --hosts`** dated every founding at 0, so wiped machines began the same log again. A required nonce would be repeated with the rest of the command line.
+  Instead the first machine dates the founding, unless another machine already runs it, and the others fetch that genesis. A machine that finds the log begun does not tell its peers that they never voted.
+  `machines_that_all_lost_their_folders_do_not_begin_the_log_of_their_seed_again` was expected to fail, and passes. The cost is that a founding waits for the first machine.
+
 ## Tests
 
 - `sim`, `scripts/restarts.rs`: old data, copied folders, images that are shown their own votes, and images beside a peer that is slow to start.
@@ -102,7 +114,7 @@ replaced since, and a linked note shares its contents. So the note now also hold
 journal is replaced, and none in a vote. The same test has six such restores.
 
 `dev` vouches for nothing if a folder is wiped, lacks its settings or cannot be opened. But it looks only at the peers that it runs, and so vouches for a backup of its folder though a peer that
-joined from elsewhere has later blocks. That is [a known issue](dev-vouched-for-a-backup.md).
+joined from elsewhere has later blocks. It now [does so only with `--trust-disk`](dev-vouched-for-a-backup.md).
 
 Nothing made a doubted journal send an old vote: not a restored folder, and not a restart after the doubt has ended, when the votes are still in the file but their rounds are over.
 

@@ -96,7 +96,7 @@ fn a_batch_ends_when_its_token_is_revoked() {
         let start = format!("{}T{:02}:00:00Z", day(nth / 200), 6 + nth % 10);
         json!({"facility": "ORD", "start": start, "minutes": 60, "load": format!("L{nth}")})
     };
-    let body = json!({"rows": Vec::from_iter((0..8000).map(row))}).to_string();
+    let body = json!({"appointments": Vec::from_iter((0..8000).map(row))}).to_string();
     let owner = &federation.peers[0];
     let thief =
         Peer { token: federation.out("token create stolen --scope dispatch --dir p0"), ..owner.clone() };

@@ -225,7 +225,7 @@ fn revoke_does_not_stop_the_log_on_the_word_of_a_peer_that_is_behind() {
     let federation = Federation::start("--shards 2 --epoch-blocks 10000");
     let (behind, others) = federation.peers.split_last().unwrap();
     behind.kill();
-    federation.until_it_waits("revoke p0 --broker b0");
+    federation.until_it_waits("revoke p0 --broker b0 --force");
     others.iter().for_each(Peer::kill);
     let _behind = behind.restart();
     eventually("it is up", || behind.is_up().then_some(()));

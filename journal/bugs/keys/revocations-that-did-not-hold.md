@@ -1,0 +1,37 @@
+# Revocations and changes of keys that did not hold
+
+**Found by** separate tests of membership and of the operator's tools, and by a design review, all of release 9647447a. The tests are in `revocations`, among the program's.
+
+## A former writer got every later sealing key as a kiosk
+
+A laptop was revoked, and came back read-only. After the next change of sealing key it opened every load. A change of key took any old grant to a kiosk's key for the operator's wish, and a grant outlives its enrolment.
+`grant NAME` now writes a mark under the peer's number, which is never used again, and only that mark counts. A replaced kiosk keeps its number, and so now keeps its grant.
+
+**The cost.** A kiosk that an earlier release granted has no mark, and needs `grant NAME` once more. Dating the grant against the enrolment was turned down: the registry does not keep that height, and the bug itself wrote fresh grants.
+
+## A revoked token's batches booked 20,000 more doors
+
+A write was let finish, since its transaction might have been sent. Most of a batch's have not been. The gateway now drops a batch or an `evict-all` when its token is revoked, and answers 504, since part of it may be saved.
+
+## A revocation that failed looked done until a restart
+
+The token was cancelled inside a change that then could not be written. It got 401, the command said "nothing changed", and a restart revived it.
+Now the revocation is noted first, and the files follow. It succeeds if the note, the tokens' file or the log has it. If none has, the error says that a restart may bring the token back.
+
+## An old backup revived a token
+
+A peer that cannot log revocations drops its tokens if its stamp does not match, and trusted a missing stamp, as in a backup of a folder of 882db9df. `backup restore` now always leaves a stamp that cannot match.
+A peer of a closed log cannot log revocations either, and now does as a kiosk does.
+
+## `rekey` took a key that had been used
+
+To the present key, it said "replaced" and voided no invitation. To another firm's former key, it gave that firm the sealing keys. It now refuses the present key, any of the firm's own earlier ones, and any key to which another firm has a grant,
+as it has to each of its later root keys. That costs a read for each broker.
+
+## Smaller ones
+
+- A sign-in code's 15 minutes were on a clock that stops while a laptop sleeps. They are now on one that does not. This was found by reading, and no test can put its machine to sleep.
+- `doctor` called only the founders, and so failed a sound peer once their first machines had retired. It now calls the present pool too.
+- `revoke --force NAME` looked the name up in whatever registry a member showed, and could revoke an earlier peer of that name. It now first waits to see the log move.
+  In a stall that outlasts that wait, it still sends its order, since a stolen laptop must always be revocable. It then exits with 6 if another peer has the name. `id:NUMBER` skips the wait.
+  `a_forced_revocation_on_an_old_registry_does_not_pass_over_a_later_peer_of_that_name_in_silence` now requires the refusal.
