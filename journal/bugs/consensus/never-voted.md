@@ -33,9 +33,7 @@ first block. If such peers have over 66 seats, some need `--trust-disk` once: `a
 ## What is left
 
 An image of the whole machine brings the mark back, and a folder that was left behind keeps it. Both are [restores that no one can see](old-disks.md#what-no-rule-can-close).
-`dev --seed` makes the same keys each time that it founds a test federation, and takes them for new.
-Its first start and its start after a lost folder have the same flags and the same empty folder, and the first must vote. The expected failures are
-`a_folder_that_was_left_behind_before_the_founding_is_not_told_that_it_never_voted` and `a_machine_that_lost_its_folder_does_not_begin_the_log_of_its_seed_again`.
+The expected failure is `a_folder_that_was_left_behind_before_the_founding_is_not_told_that_it_never_voted`. An operator can [mark such folders](old-disks.md#three-narrowings).
 
 ## What was tried against it
 
