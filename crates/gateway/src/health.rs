@@ -71,6 +71,7 @@ pub fn fault(status: &Status) -> Option<String> {
         .clone()
         .or_else(|| status.stuck.as_ref().map(stuck))
         .or_else(revoked)
+        .or_else(|| status.closed_at.map(|height| format!("a resolution closed this log at height {height}")))
         .or_else(|| unreadable(status))
 }
 

@@ -39,3 +39,14 @@ JSON lines with no count are still imported, since other systems write no count.
 A test federation gets new root keys, on which loads and freight's request keys rest. `dev` accepted that loss unasked, against the guide, so a keyed booking took a second door.
 It now refuses an export with such rows until `--lost-root` names their brokers. With the same `--seed` the keys are the same, and nothing is lost. Plain request keys outlast a new root key, and need no flag.
 The test is `a_test_federation_imports_freight_only_with_its_root_keys_or_their_loss_accepted`.
+
+## A restore after a `rekey` that was cut short
+
+A second test of the operator's tools killed `rekey` once the root key was replaced, and restored the federation. A request key then booked a second door.
+With no announcement, a firm's sealing key is the one on its card. The new card had the new root's, so the gateway believed that it held every key, and looked for markers under that one alone.
+An import now announces the old card's key for such a firm, whose gateways therefore refuse freight until `grant`. To keep the old key on the card was turned down, since `sign` must be able to check its own card.
+The test is `a_request_key_books_once_though_its_firm_is_restored_after_a_rekey_that_was_cut_short`. The cost is that 9647447a makes another genesis from such an export.
+
+## Health passed a closed log
+
+`/v1/health` ignored the close, so a gateway that was left on the old log looked sound. It now answers 503. The test is `a_gateway_that_is_left_on_a_closed_log_is_not_healthy`.

@@ -143,14 +143,10 @@ fn a_restore_keeps_brokers_numbers_expulsions_and_the_date() {
 }
 
 #[test]
-fn a_read_height_needs_no_federation_after_an_import_of_lines_or_a_recovery_that_lost_nothing() {
+fn a_read_height_needs_no_federation_after_an_import_of_lines() {
     let rows = tempfile::NamedTempFile::new().unwrap();
     fs::write(&rows, r#"{"key": "dock/a", "value": "a"}"#).unwrap();
-    let mut federation =
-        Federation::start(&format!("--peers 2 --shards 2 --import {}", rows.path().display()));
-    federation.stop(Signal::TERM);
-    federation.out("dev recover");
-    federation.resume();
+    let federation = Federation::start(&format!("--peers 2 --shards 2 --import {}", rows.path().display()));
     let read = federation.peers[0].get("/v1/keys/dock/a");
     let answer = federation.peers[1].transact(&read["height"], &["dock/a"], json!({"dock/a": "b"}));
     has(&answer, json!({"outcome": "committed"}));

@@ -3,10 +3,20 @@
 use std::fs;
 use std::process::Command;
 
+use operator::members::root::Keys;
+use proofs::BrokerId;
+use proofs::registry::{BrokerOp, Card, NewRoot};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Federation, Ran, SLOT, run};
+use crate::harness::{Federation, Ran, SLOT, eventually, run};
+
+/// Makes a facility, and returns a command that books one of its two doors under a request key.
+fn keyed_booking(old: &Federation) -> String {
+    old.out("facility put ORD --time-zone UTC --doors 1,2 --hours mon-sun=06:00-18:00");
+    let day = home::date(home::now() + std::time::Duration::from_secs(3 * 86_400));
+    format!("appointment book ORD {}T08:00:00Z --minutes 60 --load L1 --request-key k --json", &day[..10])
+}
 
 /// The flag that a refusal says would go ahead.
 fn flag_in(refusal: &Ran) -> &str {
@@ -57,12 +67,7 @@ fn a_recovery_that_seems_to_have_lost_nothing_takes_no_bare_read_height() {
 #[test]
 fn a_test_federation_imports_freight_only_with_its_root_keys_or_their_loss_accepted() {
     let old = Federation::start("--peers 1 --shards 1 --seed s");
-    old.out("facility put ORD --time-zone UTC --doors 1,2 --hours mon-sun=06:00-18:00");
-    let day = home::date(home::now() + std::time::Duration::from_secs(3 * 86_400));
-    let book = format!(
-        "appointment book ORD {}T08:00:00Z --minutes 60 --load L1 --request-key k --json",
-        &day[..10]
-    );
+    let book = keyed_booking(&old);
     let first = old.run(&book).json(0);
     old.close().out("export snapshot");
 
@@ -72,4 +77,49 @@ fn a_test_federation_imports_freight_only_with_its_root_keys_or_their_loss_accep
     assert_eq!(refused.stop(Signal::TERM).code(), Some(1), "the request key can book again");
     old.run(&format!("dev --dir trial {import}")).says(1, "`--lost-root b0`");
     assert_eq!(new.run(&book).json(0)["appointment"]["id"].as_str().unwrap(), first["appointment"]["id"]);
+}
+
+#[test]
+fn a_request_key_books_once_though_its_firm_is_restored_after_a_rekey_that_was_cut_short() {
+    let old = Federation::start("--peers 1 --shards 1");
+    let book = keyed_booking(&old);
+    let first = old.run(&book).json(0);
+    old.out("keygen new.root --name b0");
+    // These are `rekey`'s steps, up to the announcement of the new sealing key.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let [was, new] = ["roots", "new.root"].map(|file| Keys::read(&old.path(file)).unwrap());
+        let (client, _) = operator::caught_up(old.dir.path()).await.unwrap();
+        let (root, whose) = (client.broker(was.root()), (client.genesis().id(), BrokerId(0)));
+        let card = Card::sign(whose, &was.root(), "grant".parse().unwrap(), None, None);
+        root.order(whose.1, BrokerOp::Enrol { card, may_write: true }).await.unwrap();
+        let keyring =
+            freight::Secret::new(&was.root(), Some(was.sealing())).keyring(&client, "b0").await.unwrap();
+        let (key, grant) = keyring.grant("b0", new.root().peer_key()).unwrap();
+        client.broker(was.root()).request().put(&[(key, Some(grant))]).await.unwrap();
+        root.order(whose.1, BrokerOp::Rekey { root: Some(NewRoot::sign(whose, &new.root())), witness: None })
+            .await
+            .unwrap();
+    });
+    old.out("resolution propose --close --root new.root");
+    old.out("export snapshot");
+
+    fs::write(old.path("card"), old.out("card b0 --root new.root --dir next")).unwrap();
+    old.out("found west card --shards 1 --import snapshot --exported-from genesis --out west");
+    old.out("sign west --root new.root");
+    old.out("accept west --import snapshot --exported-from genesis --dir next");
+    let _next = old.serving("peer --progress --dir next");
+    assert_ne!(old.run(&format!("{book} --dir next")).code, Some(0), "it books without the old key");
+    old.out("grant --root new.root --dir next");
+    assert_eq!(
+        old.run(&format!("{book} --dir next")).json(0)["appointment"]["id"],
+        first["appointment"]["id"]
+    );
+}
+
+#[test]
+fn a_gateway_that_is_left_on_a_closed_log_is_not_healthy() {
+    let old = Federation::start("--peers 1 --shards 1");
+    let peer = &old.close().peers[0];
+    eventually("it has seen the close", || peer.get("/v1/status")["closed_at"].as_u64());
+    assert_eq!(peer.ask("GET /v1/health", &[], "").0, 503);
 }

@@ -152,6 +152,7 @@ impl Listed {
             let was =
                 old.brokers.get(writer.broker.0 as usize).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
+            owners.note(&key, broker);
             if owners.keeps(&key, broker)? {
                 let row = first_row(key, value, broker);
                 listed.add(history(&row, writes, position), shards)?;
@@ -164,6 +165,9 @@ impl Listed {
             anyhow::Ok(())
         };
         client::export::read_to_restore(rows, old.leaf.header.table, add).with_context(unimported)?;
+        for row in owners.missing_announcements()? {
+            listed.add([Some(Entry::Row(row, None))], shards)?;
+        }
         Ok(listed)
     }
 

@@ -1,11 +1,12 @@
 //! Whose each imported row becomes. A broker's number means nothing outside its own federation, so rows go by its
 //! name, as its own keys under `@name/` do. A row that has no place here stops the import.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use proofs::registry::{Broker, Name, Registry, Sharing};
-use proofs::{BrokerId, Key};
+use proofs::row::Row;
+use proofs::{BrokerId, Key, Value};
 
 use super::restore::OldLog;
 
@@ -17,6 +18,8 @@ pub struct Owners<'a> {
     lost_roots: LostRoots<'a>,
     /// The brokers that a snapshot shows to have kept their root keys. Lines of JSON show nothing of that.
     kept_roots: Option<HashSet<BrokerId>>,
+    /// Those of them whose old card had another sealing key, since they have replaced their first root key.
+    rekeyed: BTreeMap<BrokerId, Broker>,
 }
 
 /// Which firms may come back under a new root key, and so without their sealing keys.
@@ -37,6 +40,7 @@ impl<'a> Owners<'a> {
             numbers: brokers.map(|(id, broker)| (&*broker.name, id)).collect(),
             lost_roots,
             kept_roots: None,
+            rekeyed: BTreeMap::new(),
         }
     }
 
@@ -65,6 +69,9 @@ impl<'a> Owners<'a> {
                         was.name.escape_debug()
                     );
                     kept.extend(self.number(name));
+                    let has_new_card =
+                        |id: &BrokerId| new.broker(*id).is_some_and(|now| now.sealing != was.sealing);
+                    self.rekeyed.extend(self.number(name).filter(has_new_card).map(|id| (id, was.clone())));
                 }
                 None if self.number(&was.name).is_some() => warn!(
                     "Warning: {0} gets the rows of the old {0}, whose root key was another. Check that they are one firm.",
@@ -117,6 +124,24 @@ impl<'a> Owners<'a> {
             );
         }
         Ok(folder != Some(".keys"))
+    }
+
+    /// Takes note of one of a snapshot's rows, for [`Self::missing_announcements`].
+    pub fn note(&mut self, key: &Key, broker: BrokerId) {
+        let own = key.as_str().strip_prefix('@').and_then(|key| key.split_once('/'));
+        if matches!(own, Some((_, ".keys/seal-to" | ".freight/seal-to"))) {
+            self.rekeyed.remove(&broker);
+        }
+    }
+
+    /// A firm that has announced no sealing key uses the one on its card. If its `rekey` was cut short, its new card has
+    /// another, under which no old request key would be found. These rows announce the one that it was using.
+    pub fn missing_announcements(&self) -> Result<Vec<Row>> {
+        let announce = |(id, was): (&BrokerId, &Broker)| {
+            let key = Key::new(&format!("@{}/.keys/seal-to", was.name))?;
+            Ok(super::first_row(key, Some(Value::new(was.sealing.to_string())?), *id))
+        };
+        self.rekeyed.iter().map(announce).collect()
     }
 
     /// The number here of the broker that `key` belongs to, which is `named` or else follows from the key.
