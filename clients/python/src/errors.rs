@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use client::{Ending, Error};
+use client::{Error, Kind};
 use pyo3::{PyErr, import_exception};
 
 import_exception!(harborline.errors, NotSaved);
@@ -18,30 +18,28 @@ import_exception!(harborline.errors, Untrustworthy);
 import_exception!(harborline.errors, Undecided);
 
 pub fn raise(error: Error) -> PyErr {
-    let words = error.to_string();
-    match (error.ending(), error) {
-        (_, Error::Undecided { ticket }) => Undecided::new_err((words, ticket.to_string())),
-        (Ending::Unknown, _) => Undecided::new_err((words, None::<String>)),
-        (_, Error::Declined(_)) => Refused::new_err(words),
-        (_, Error::Conflict { .. } | Error::TooOld { .. }) => Conflict::new_err(words),
-        (_, Error::Lied { .. } | Error::Fork { .. } | Error::OtherFederation { .. }) => {
-            Untrustworthy::new_err(words)
-        }
-        (Ending::Denied, _) => Denied::new_err(words),
-        (Ending::Invalid, _) => Invalid::new_err(words),
-        _ => Unavailable::new_err(words),
-    }
+    raise_freight(error.into())
 }
 
 pub fn raise_freight(error: freight::Error) -> PyErr {
-    let words = error.to_string();
-    match error {
-        freight::Error::Client(error) => raise(error),
-        freight::Error::Taken(taken) => Taken::new_err((words, (), taken.holders)),
-        freight::Error::Invalid(_) => Invalid::new_err(words),
-        freight::Error::NotFound(_) => NotFound::new_err(words),
-        freight::Error::NotOwner { .. } => Denied::new_err(words),
-        freight::Error::Conflict(_) | freight::Error::Strands(_) => Refused::new_err(words),
+    let (kind, words) = (error.kind(), error.to_string());
+    let (ticket, holders) = match error {
+        freight::Error::Client(Error::Undecided { ticket }) => (Some(ticket.to_string()), Vec::new()),
+        freight::Error::Taken(taken) => (None, taken.holders),
+        _ => (None, Vec::new()),
+    };
+    match kind {
+        Kind::Unknown => Undecided::new_err((words, ticket)),
+        Kind::Taken => Taken::new_err((words, (), holders)),
+        Kind::Denied | Kind::Forbidden | Kind::Unauthorized | Kind::OutOfScope => Denied::new_err(words),
+        Kind::Malformed | Kind::TooLarge | Kind::Invalid | Kind::KeyReused | Kind::Mismatch => {
+            Invalid::new_err(words)
+        }
+        Kind::NotFound => NotFound::new_err(words),
+        Kind::Declined | Kind::Refused | Kind::WouldStrand => Refused::new_err(words),
+        Kind::Contended => Conflict::new_err(words),
+        Kind::Unavailable | Kind::Outdated => Unavailable::new_err(words),
+        Kind::Lied | Kind::Diverged => Untrustworthy::new_err(words),
     }
 }
 

@@ -9,18 +9,18 @@ use proofs::transaction::{BadTransaction, WINDOW_BLOCKS};
 use proofs::{BadKey, BadProof, BlockId, Height, Key};
 use protocol::wire::Cannot;
 
-use crate::Ticket;
+use crate::{Ending, Kind, Ticket};
 
 /// Unless its [`Self::ending`] is unknown, the request has written nothing and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Only a request with no key ends so, since a ticket speaks of one transaction.
+    /// Only a request that has no key and is one transaction ends so, since a ticket speaks of one transaction.
     #[error("Not confirmed yet: this may still be saved. Look up ticket {ticket} before you book elsewhere.")]
     Undecided { ticket: Ticket },
-    /// This call could not learn how the request under its key ends.
+    /// This call could not learn how a request ends that has a key, or that takes several transactions. Either is safe to repeat.
     #[error(
-        "Not confirmed: {why}. This request may have been saved, or may yet be: send it again with the same request \
-         key before you book elsewhere. If this keeps happening, send it through another of your broker's peers."
+        "Not confirmed: {why}. This request may have been saved, or may yet be: send it again, with the same request \
+         key if it has one, before you book elsewhere. If this keeps happening, send it through another of your broker's peers."
     )]
     Unsettled { why: String },
 
@@ -132,19 +132,6 @@ pub enum FirstUse {
     Unknown,
 }
 
-/// The kinds of error that a program must tell apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// The broker lacks the right.
-    Denied,
-    /// The request is malformed, or over a limit.
-    Invalid,
-    /// It certainly wrote nothing.
-    Failed,
-    /// It might have written.
-    Unknown,
-}
-
 /// Why one peer was of no help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
@@ -159,26 +146,39 @@ pub enum Trouble {
 }
 
 impl Error {
-    pub fn ending(&self) -> Ending {
+    /// No arm is a wildcard, so that a new variant cannot claim by default that nothing was written.
+    pub fn kind(&self) -> Kind {
         match self {
-            Self::Undecided { .. } | Self::Unsettled { .. } => Ending::Unknown,
+            Self::Undecided { .. } | Self::Unsettled { .. } => Kind::Unknown,
             Self::SignerDenied
             | Self::Closed
             | Self::NotEnrolled
             | Self::KeyDenied { .. }
             | Self::Held { .. }
             | Self::ClaimDenied(_)
-            | Self::Refused(_) => Ending::Denied,
-            Self::BadKey(_)
-            | Self::BadTransaction(_)
-            | Self::BadRequest(_)
-            | Self::Declined(_)
-            | Self::TooNew { .. }
-            | Self::LostPlace { .. }
-            | Self::NotACounter { .. }
-            | Self::KeyReused { .. } => Ending::Invalid,
-            _ => Ending::Failed,
+            | Self::Refused(_) => Kind::Denied,
+            Self::BadKey(_) | Self::BadTransaction(_) | Self::BadRequest(_) | Self::LostPlace { .. } => {
+                Kind::Malformed
+            }
+            Self::Declined(_) => Kind::Declined,
+            Self::TooNew { .. } | Self::NotACounter { .. } => Kind::Mismatch,
+            Self::KeyReused { .. } => Kind::KeyReused,
+            Self::Conflict { .. } | Self::TooOld { .. } => Kind::Contended,
+            Self::Overloaded { .. }
+            | Self::Searching { .. }
+            | Self::Overdrawn { .. }
+            | Self::Unanswered { .. }
+            | Self::NotHeld
+            | Self::Stale { .. }
+            | Self::HeaderFile { .. } => Kind::Unavailable,
+            Self::Lied { .. } => Kind::Lied,
+            Self::Fork { .. } | Self::OtherFederation { .. } => Kind::Diverged,
+            Self::Outdated(_) => Kind::Outdated,
         }
+    }
+
+    pub fn ending(&self) -> Ending {
+        self.kind().ending()
     }
 
     pub fn key_reused(request_key: Option<&str>, first: FirstUse) -> Self {

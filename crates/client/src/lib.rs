@@ -34,6 +34,7 @@ pub mod export;
 mod flow;
 mod fresh;
 mod handover;
+mod kind;
 mod legible;
 mod light;
 mod network;
@@ -47,7 +48,8 @@ mod wait;
 
 pub use client::{Client, Config};
 pub use errand::Errand;
-pub use error::{Ending, Error, FirstUse, Trouble};
+pub use error::{Error, FirstUse, Trouble};
+pub use kind::{Ending, Kind};
 pub use legible::check_bookable;
 pub use light::place::{BadPlace, Place};
 pub use links::entropy;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use client::Kind;
 use proofs::Value;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,28 @@ pub enum Error {
 }
 
 impl Error {
+    /// No arm is a wildcard, so that a new variant cannot claim by default that nothing was written.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Client(trouble) => trouble.kind(),
+            Self::Taken(_) => Kind::Taken,
+            Self::Invalid(_) => Kind::Invalid,
+            Self::NotFound(_) => Kind::NotFound,
+            Self::NotOwner { .. } => Kind::Forbidden,
+            Self::Conflict(_) => Kind::Refused,
+            Self::Strands(_) => Kind::WouldStrand,
+        }
+    }
+
+    /// The ending of a request of several transactions, of which one met this trouble. That one's ticket would not speak for
+    /// the rest.
+    pub(crate) fn of_one_part(self) -> Self {
+        match self {
+            Self::Client(trouble) if trouble.kind() == Kind::Unknown => trouble.in_doubt().into(),
+            trouble => trouble,
+        }
+    }
+
     /// The ending of a request that met this trouble before it was made, as in [`crate::Freight::open`].
     pub fn under_key(self, request_key: Option<&str>) -> Self {
         match self {

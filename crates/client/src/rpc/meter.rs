@@ -23,7 +23,7 @@ pub fn note_fetched(bytes: usize) {
     _ = FETCHED.try_with(|fetched| fetched.update(|sum| sum + bytes));
 }
 
-/// Runs `work`. If that was refused for overload, this also says when to try again, whatever `work` made of the error.
+/// Runs `work`. If that was refused for overload or for a spent budget, this also says when to try again, whatever `work` made of the error.
 pub async fn with_retry_after<T>(work: impl Future<Output = T>) -> (T, Option<Duration>) {
     RETRY_AFTER.scope(Cell::new(None), async { (work.await, RETRY_AFTER.with(Cell::get)) }).await
 }
@@ -38,7 +38,7 @@ pub(crate) fn note_sending() {
 }
 
 pub(crate) fn note_refusal(error: &Error) {
-    if let Error::Overloaded { retry_after } = error {
+    if let Error::Overloaded { retry_after } | Error::Overdrawn { retry_after } = error {
         _ = RETRY_AFTER.try_with(|noted| noted.set(Some(*retry_after)));
     }
 }

@@ -22,7 +22,8 @@ pub struct Booking {
     pub any_of: Vec<Vec<Key>>,
     /// What each key of the choice that is booked will hold.
     pub value: Value,
-    /// Written with the booking, or not at all. `None` deletes.
+    /// Written with the booking, or not at all. `None` deletes. A choice is never booked if this would leave one of its
+    /// keys with another value.
     pub also: Vec<(Key, Option<Value>)>,
     /// Released with the booking, or not at all. Unless the broker still has all of it, nothing is booked.
     pub replaces: Option<Won>,
@@ -76,17 +77,27 @@ impl Booking {
         let is_gone =
             holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.keys.len() > held.len());
         let is_move = holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.value == self.value);
+        const CLASH: &str =
+            "`also` writes a key of the choice that would be booked: leave that key out of one of them";
+        need(!self.clashes_with_also(&self.any_of[0]), CLASH)?;
         let mut offered = Vec::new();
         tx.may_drop_fallbacks();
-        for (choice, keys) in self.any_of.iter().enumerate() {
+        for (choice, keys) in self.any_of.iter().enumerate().filter(|(_, keys)| !self.clashes_with_also(keys))
+        {
             match (tx.choice(keys, &self.value, if is_move { &held } else { &[] }), holder) {
                 (Ok(()), _) => offered.push(choice),
                 (Err(row), Some(holder)) if row.value.as_ref() == Some(&self.value) => {
-                    if held.iter().all(|key| keys.contains(key)) && self.is_made(tx, keys, holder).await? {
+                    if held.iter().all(|key| keys.contains(key)) && self.is_own(tx, keys, holder).await? {
+                        // A fallback would be a second slot, and "booked" would say that `also` is written.
+                        let is_made = self.has_also(tx).await?;
                         // It may have been released since the read.
                         tx.withdraw_choices();
                         tx.certify();
-                        return Ok(vec![Found::Own(choice, row.position)]);
+                        return Ok(vec![if is_made {
+                            Found::Own(choice, row.position)
+                        } else {
+                            Found::Taken
+                        }]);
                     }
                 }
                 (Err(_), _) => {}
@@ -102,13 +113,15 @@ impl Booking {
             return Ok(vec![Found::Gone]);
         }
         if offered.is_empty() {
+            need(!self.any_of.iter().any(|keys| self.clashes_with_also(keys)), CLASH)?;
             return Ok(vec![Found::Taken]);
         }
         if is_unproved {
             tx.withdraw_fallbacks();
             offered.truncate(1);
         }
-        for key in held {
+        // A choice's own writes override the common ones, so a release must not be among them if `also` has that key.
+        for key in held.into_iter().filter(|key| self.also.iter().all(|(other, _)| other != key)) {
             let leaves = |choice: &usize| !self.any_of[*choice].contains(&key);
             if offered.iter().all(leaves) {
                 tx.delete(key);
@@ -138,11 +151,19 @@ impl Booking {
         Some(choice.is_some_and(is_booked) && self.also.iter().all(is_written))
     }
 
-    /// Whether all is as it would be had `holder` made this booking at `keys`.
-    async fn is_made(&self, tx: &Tx, keys: &[Key], holder: &Broker) -> Result<bool, Error> {
-        let is_own = held(tx, keys, &self.value, Some(holder)).await? == keys;
+    fn clashes_with_also(&self, keys: &[Key]) -> bool {
+        self.also.iter().any(|(key, value)| keys.contains(key) && value.as_ref() != Some(&self.value))
+    }
+
+    /// Whether `holder` has all of `keys`, with this booking's value.
+    async fn is_own(&self, tx: &Tx, keys: &[Key], holder: &Broker) -> Result<bool, Error> {
+        Ok(held(tx, keys, &self.value, Some(holder)).await? == keys)
+    }
+
+    /// Whether the keys of `also` are as this booking would leave them.
+    async fn has_also(&self, tx: &Tx) -> Result<bool, Error> {
         let (others, values): (Vec<_>, Vec<_>) = self.also.iter().cloned().unzip();
-        Ok(is_own && Box::pin(tx.get_all(&others)).await? == values)
+        Ok(Box::pin(tx.get_all(&others)).await? == values)
     }
 }
 
@@ -207,7 +228,7 @@ impl Request<'_> {
         need((1..=CHOICES_MAX).contains(&any_of.len()), "a booking has 1 to 32 choices: add or drop some")?;
         need(any_of.iter().all(|keys| !keys.is_empty()), "a choice names no key: name at least one")?;
         // Fallbacks need a fresh read. While proofs are late, the best choice goes first alone, and its receipt is the proof.
-        let needs_proof = any_of.len() > 1 && self.may_be_stale() && !self.must_be_fresh;
+        let needs_proof = any_of.len() > 1 && self.may_miss_writes() && !self.must_be_fresh;
         if needs_proof {
             self.is_fresh = self.broker.client.core.prove_promptly().await;
         }

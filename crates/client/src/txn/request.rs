@@ -11,6 +11,7 @@ use proofs::{Height, Key, PeerKey, Position, SecretKey};
 use tokio::time::{Instant, sleep};
 
 use crate::flow::admission::OVERLOADED;
+use crate::rpc::meter::note_refusal;
 use crate::state::adds::AddQueues;
 use crate::ticket::PendingTransaction;
 use crate::txn::marker::{Namer, Refusal};
@@ -75,6 +76,8 @@ type Ready<T> = (T, Option<(Offer, SignedTransaction)>);
 struct Staleness {
     /// The caller accepts no answer that rests on reads which are old and which the seats have not checked.
     spoils_answers: bool,
+    /// The reads may lack a booking that was confirmed before the request began, under any request key or none.
+    spoils_fallbacks: bool,
     /// No proof has been had, so a body that asks for one can send nothing.
     is_unproved: bool,
 }
@@ -247,6 +250,9 @@ impl<'a> Request<'a> {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
+            if matches!(error, Error::Overdrawn { .. }) {
+                note_refusal(&error);
+            }
             let pause = match error {
                 Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => {
                     Some(Duration::ZERO)
@@ -285,11 +291,20 @@ impl<'a> Request<'a> {
     /// Whether an attempt's reads may be older than its caller can accept. Under a request key every answer is one
     /// that the log holds, however old the read that led to it.
     pub(crate) fn may_be_stale(&self) -> bool {
-        !self.is_fresh && !self.is_literal && self.key.is_none() && self.min_height == Height(0)
+        self.may_miss_writes() && self.key.is_none()
+    }
+
+    /// Whether an attempt's reads may lack a write that was confirmed before the request began.
+    pub(crate) fn may_miss_writes(&self) -> bool {
+        !self.is_fresh && !self.is_literal && self.min_height == Height(0)
     }
 
     fn staleness(&self) -> Staleness {
-        Staleness { spoils_answers: self.may_be_stale(), is_unproved: !self.is_fresh && !self.is_literal }
+        Staleness {
+            spoils_answers: self.may_be_stale(),
+            spoils_fallbacks: self.may_miss_writes(),
+            is_unproved: !self.is_fresh && !self.is_literal,
+        }
     }
 
     async fn attempt<T>(
@@ -364,7 +379,7 @@ impl<'a> Request<'a> {
             // change may be this very booking, made through another client.
             let is_too_soon = match tx.has_offer() {
                 true if staleness.is_unproved && tx.needs_fresh_reads() => true,
-                true => staleness.spoils_answers && tx.choice_count() > 1,
+                true => staleness.spoils_fallbacks && tx.choice_count() > 1,
                 false => has_read_too_soon(),
             };
             client.core.unhalted()?;

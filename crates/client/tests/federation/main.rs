@@ -6,6 +6,7 @@ mod batchers;
 mod conditions;
 mod counters;
 mod doors;
+mod endings;
 mod evicting;
 mod forwarding;
 mod freshness;

@@ -4,11 +4,13 @@
 //! with a marker, and then acts. A repeat finishes a request that was cut short, unless a later one has replaced that intent.
 //! The action names the height at which its intent was read, and seats refuse it if another has committed since.
 
+use std::time::Duration;
+
 use client::Tx;
 use futures::TryFutureExt;
 use proofs::outcome::Receipt;
 use proofs::registry::{Action, Refusal, Registry, Topic};
-use proofs::{BrokerId, Height};
+use proofs::{BrokerId, Hash, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,6 +23,8 @@ use crate::{Error, Freight, Saved};
 
 /// An attempt fails only when another request of the same owner's, about the same broker, succeeds.
 const ATTEMPTS_MAX: usize = 16;
+/// How long a request waits for an earlier one through the same handle.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// The brokers that this one has barred.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -46,7 +50,15 @@ impl Freight {
             tx.put(keys::bar(self.broker_name(), other), to_value(&is_barred)?);
             Ok(Decision::storing((), &()))
         };
-        let intended = self.write(ask, &BY_CLAIMS, intend).await?.stored(ask)?.0;
+        // A block orders its transactions by lot, so a request that is held up could otherwise undo a later one.
+        let turns = &self.known().bar_turns;
+        let turn =
+            turns[Hash::of("bar", &broker.trim().to_lowercase()).number() as usize % turns.len()].lock();
+        let is_waiting = |_| {
+            client::Error::unsettled("an earlier request to bar a broker, or to lift a bar, has not ended")
+        };
+        let _turn = tokio::time::timeout(TURN_WAIT_MAX, turn).await.map_err(is_waiting)?;
+        let intended = self.write(ask, &BY_CLAIMS, intend).await.map_err(Error::of_one_part)?.stored(ask)?.0;
         let act = async { self.enact_bar(self.broker_named(broker).await?, is_barred).await };
         // An opposite request may have given way to the intent, so it is no longer true that nothing has changed.
         let act = Box::pin(act).map_err(|trouble| match trouble {

@@ -72,8 +72,8 @@ impl<'a> Limited<'a> {
                     Ending::Failed => break,
                     // It may yet commit, so no later try could give these rows a definite failure.
                     Ending::Unknown => {
-                        outcomes
-                            .extend(turn.iter().map(|(number, _)| (*number, Err(trouble.clone().into()))));
+                        let doubt = Error::from(trouble).of_one_part();
+                        outcomes.extend(turn.iter().map(|(number, _)| (*number, Err(doubt.clone()))));
                         break;
                     }
                     _ => {}

@@ -47,6 +47,8 @@ pub struct Known {
     /// Whether anything can be sealed to each key, which takes a square root to tell.
     pub recipients: Cache<proofs::PeerKey, bool, 4096>,
     pub pairs: PairKeys,
+    /// Requests to bar a broker or to lift its bar wait their turn, by a hash of its name.
+    pub bar_turns: [tokio::sync::Mutex<()>; 32],
     /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
     /// A hash of the load that each of this broker's appointments was booked with.

@@ -89,7 +89,7 @@ impl Dock {
                 }
                 Ok(Written::Now(progress, None)) => last.clone().with(progress),
                 written => {
-                    let (part, position) = written?.stored(ask)?;
+                    let (part, position) = written.map_err(Error::of_one_part)?.stored(ask)?;
                     committed.positions.insert(position);
                     part
                 }
