@@ -105,12 +105,13 @@ async fn asking_again_for_ones_own_booking_finds_it_and_books_no_fallback() {
     assert_eq!((again.value, again.is_repeat, again.position), (Booked::Choice(0), true, first.position));
     assert_eq!(get(broker.client(), B).await, None);
 
-    // The same words from a rival, or with other writes beside them, are another booking.
+    // The same words from a rival are another booking. With other writes beside them, they take no second slot.
     let (rival, _) = federation.broker(1);
     rival.client().header(first.position.unwrap().height).await.unwrap();
     assert_eq!(rival.request().book(&booking(&[A], "L1")).await.unwrap().value, Booked::Taken);
     put(&broker, "@b0/loads/L1", "changed").await;
-    assert_eq!(broker.request().book(&slots).await.unwrap().value, Booked::Choice(1));
+    assert_eq!(broker.request().book(&slots).await.unwrap().value, Booked::Taken);
+    assert_eq!(get(broker.client(), B).await, None);
 }
 
 #[tokio::test(start_paused = true)]
