@@ -46,7 +46,7 @@ impl<const PROTOCOL: u16> Released<PROTOCOL> {
             fs::write(path, settings.to_string()).unwrap();
         }
         let made = serde_json::from_slice(&fs::read(dir.path().join("made.json")).unwrap()).unwrap();
-        let mut old = Self { federation: Federation::begin_in(dir, ""), made, receiver };
+        let mut old = Self { federation: Federation::begin_in(dir, "--trust-disk"), made, receiver };
         old.federation.wait_until_ready();
         old
     }
