@@ -50,3 +50,8 @@ The test is `a_request_key_books_once_though_its_firm_is_restored_after_a_rekey_
 ## Health passed a closed log
 
 `/v1/health` ignored the close, so a gateway that was left on the old log looked sound. It now answers 503. The test is `a_gateway_that_is_left_on_a_closed_log_is_not_healthy`.
+
+## A restore lost a namespace's steward
+
+The second test also found that `found` gave no namespace a steward, and a namespace cannot be changed later. One that is held again now keeps the steward that the export names.
+The test is `a_namespace_keeps_its_steward_through_a_restore`.

@@ -136,7 +136,8 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     };
     has(&outcome(&never_sent.to_string()), json!({"result": "failed"}));
     // The new window knows nothing of the old log's writes, so it must not judge a read from then.
-    let stale = left[1].transact(&(start + 20).into(), &[SLOT], json!({SLOT: "load L3"}));
+    let stale = json!({"read_height": start + 20, "federation": status["federation"], "reads": [SLOT], "writes": {SLOT: "load L3"}});
+    let stale = left[1].post("/v1/transactions", stale);
     has(&stale, json!({"outcome": "too_old"}));
 
     eventually("the sleeper is told", || {
@@ -283,7 +284,7 @@ fn a_draft_refuses_to_rest_on_a_rivals_word_until_that_is_accepted() {
     draft(4, "--dir p1 --out other").says(0, "kept");
     let [new, other] = ["new", "other"].map(|file| federation.out(&format!("inspect {file}")));
     assert_eq!(new, other, "the drafts differ, though only one drafter needed the flag");
-    assert!(!new.contains("must send `federation`"), "{new}");
+    assert!(new.contains("must send `federation`"), "{new}");
 }
 
 #[test]

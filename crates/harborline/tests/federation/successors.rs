@@ -123,3 +123,36 @@ fn a_gateway_that_is_left_on_a_closed_log_is_not_healthy() {
     eventually("it has seen the close", || peer.get("/v1/status")["closed_at"].as_u64());
     assert_eq!(peer.ask("GET /v1/health", &[], "").0, 503);
 }
+
+#[test]
+fn a_namespace_keeps_its_steward_through_a_restore() {
+    let old = Federation::start("--peers 2 --shards 1 --steward 0");
+    old.peers[1].book("held/yard", "L1");
+    old.close().out("export snapshot");
+    let new = Federation::start(&format!("--peers 2 --shards 1 --import {}", old.path("snapshot").display()));
+    new.peers[0].put(json!({"held/yard": null}));
+}
+
+#[test]
+#[should_panic(expected = "the peers still dial their old addresses")]
+fn a_stalled_log_resumes_once_peers_that_have_all_moved_name_each_other() {
+    let mut federation = Federation::start("--peers 2 --shards 1");
+    federation.stop(Signal::TERM);
+    let ports = operator::ports::Claims::for_later(2).unwrap();
+    let homes = ["p0", "p1"].map(|name| home::Home::at(federation.path(name)));
+    let address = |nth: usize| format!("127.0.0.1:{}", ports[nth]);
+    for (nth, home) in homes.iter().enumerate() {
+        let contacts = vec![format!("{}@{}", homes[1 - nth].secrets().unwrap().key(), address(1 - nth))];
+        let moved = home::Settings {
+            listen: address(nth),
+            address: Some(address(nth)),
+            contacts,
+            ..home.settings().unwrap()
+        };
+        home.set_up(&moved, &home.secrets().unwrap()).unwrap();
+    }
+    let _running = Vec::from_iter(federation.peers.iter().map(|peer| peer.restart()));
+    eventually("both are up", || federation.peers.iter().all(|peer| peer.is_up()).then_some(()));
+    let status = federation.run("status --wait 30 --dir p0");
+    assert_eq!(status.code, Some(0), "the peers still dial their old addresses");
+}

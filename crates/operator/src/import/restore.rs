@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use client::export::Front;
 use proofs::genesis::FoundingV2;
-use proofs::registry::{Broker, Namespace, Peer, Registry};
+use proofs::registry::{Broker, Namespace, Peer, Registry, Sharing};
 use proofs::settings::Settings;
 use proofs::{BrokerId, Generation, Genesis, Leaf, Protocol, Time, legacy};
 
@@ -109,14 +109,19 @@ impl Inheritance {
     }
 
     /// The first registry. The old brokers come first, in their order, and then the other `founders`. An old broker that
-    /// was expelled, or is not a founder, is listed as removed, with no stake and no peer.
+    /// was expelled, or is not a founder, is listed as removed, with no stake and no peer. A namespace that is held
+    /// again keeps its steward.
     pub fn registry(
         &self,
         founders: Vec<Broker>,
         peers: Vec<Peer>,
-        namespaces: Vec<Namespace>,
+        mut namespaces: Vec<Namespace>,
         settings: Settings,
     ) -> Result<Registry> {
+        for held in namespaces.iter_mut().filter(|it| it.sharing == Sharing::Held { steward: None }) {
+            let was = self.0.as_ref().and_then(|old| old.registry.sharing(held.name.as_bytes()));
+            held.sharing = was.filter(|was| *was != Sharing::Open).unwrap_or(held.sharing);
+        }
         let found = |brokers, peers| {
             Registry::found(brokers, peers, namespaces, settings.shards, settings.keepers_per_shard)
         };
