@@ -59,6 +59,7 @@ pub use proofs::row::Row;
 pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::history::Written;
 pub use read::range::NameRange;
+pub use read::registry::NoOneBroker;
 pub use read::watch::{Changes, Displaced, Watch, Witness};
 pub use read::{At, Listing, Rows};
 pub use rpc::meter::{count_fetched, with_has_sent, with_retry_after};

@@ -4,10 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use client::Client;
 use home::Home;
-use proofs::registry::{Registry, Topic};
 use proofs::{BrokerId, Contact, Height, Protocol, SecretKey};
 use tokio::time::timeout;
 
@@ -68,7 +67,5 @@ pub async fn runs(client: &Client, protocol: Protocol) -> Result<bool> {
 }
 
 pub async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
-    let find = |all: &Registry| all.brokers().find(|(_, broker)| *broker.name == *name).map(|(id, _)| id);
-    let registry = client.registry_showing(Topic::Brokers, |all| find(all).is_some()).await?;
-    find(&registry).with_context(|| format!("there is no broker named {name}"))
+    client.broker_named(name).await?.map_err(|why| anyhow!("{why} named {name}"))
 }

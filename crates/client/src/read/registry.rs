@@ -6,6 +6,15 @@ use proofs::{BrokerId, Key, PeerKey, Writer};
 use crate::wait::persist;
 use crate::{Client, Error};
 
+/// Why a typed name does not pick out a broker.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NoOneBroker {
+    #[error("there is no broker")]
+    Unknown,
+    #[error("spell the name exactly, since either {0} or {1} could be the broker")]
+    Either(String, String),
+}
+
 impl Client {
     /// The registry, with only the rows of `topic` in sight. It is proved fresh.
     pub async fn registry(&self, topic: Topic) -> Result<Registry, Error> {
@@ -25,6 +34,19 @@ impl Client {
             Ok(_) | Err(Error::NotHeld) => self.registry(topic).await,
             Err(error) => Err(error),
         }
+    }
+
+    /// The one broker that a typed name means, or else why there is none.
+    pub async fn broker_named(&self, typed: &str) -> Result<Result<BrokerId, NoOneBroker>, Error> {
+        let is_exact = |all: &Registry| all.brokers().any(|(_, broker)| *broker.name == *typed.trim());
+        let registry = self.registry_showing(Topic::Brokers, is_exact).await?;
+        Ok(match registry.brokers_meant_by(typed)[..] {
+            [] => Err(NoOneBroker::Unknown),
+            [(id, _)] => Ok(id),
+            [(_, one), (_, other), ..] => {
+                Err(NoOneBroker::Either(one.name.to_string(), other.name.to_string()))
+            }
+        })
     }
 
     /// The registry as of this client's height or later, which may be long ago. It sends no transaction.

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use client::Tx;
+use client::{NoOneBroker, Tx};
 use futures::TryFutureExt;
 use proofs::outcome::Receipt;
-use proofs::registry::{Action, Refusal, Registry, Topic};
+use proofs::registry::{Action, Refusal, Topic};
 use proofs::{BrokerId, Hash, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -121,14 +121,12 @@ impl Freight {
     }
 
     pub(crate) async fn broker_named(&self, name: &str) -> Result<BrokerId, Error> {
-        let find = |registry: &Registry| {
-            registry
-                .brokers()
-                .find(|(_, broker)| broker.name.eq_ignore_ascii_case(name.trim()))
-                .map(|(id, _)| id)
-        };
-        let registry =
-            self.client().registry_showing(Topic::Brokers, |registry| find(registry).is_some()).await?;
-        find(&registry).ok_or_else(|| Error::NotFound(format!("there is no broker {}", quoted(name))))
+        self.client().broker_named(name).await?.map_err(|why| {
+            let words = format!("{why} {}", quoted(name));
+            match why {
+                NoOneBroker::Unknown => Error::NotFound(words),
+                NoOneBroker::Either(..) => Error::Conflict(words),
+            }
+        })
     }
 }

@@ -5,6 +5,7 @@ mod archive;
 mod attacks;
 mod bad_input;
 mod bench;
+mod broker_names;
 mod budgets;
 mod closing;
 mod commands;

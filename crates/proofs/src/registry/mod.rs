@@ -260,6 +260,16 @@ impl Registry {
         self.rows.brokers.iter().map(|(id, broker)| (BrokerId(id), broker))
     }
 
+    /// The broker with exactly the name `typed`, or else all those whose names differ from it only in case. The log allows
+    /// such pairs, though no tool proposes one.
+    pub fn brokers_meant_by(&self, typed: &str) -> Vec<(BrokerId, &Broker)> {
+        let mut alike = Vec::from_iter(self.brokers().filter(|(_, broker)| broker.answers_to(typed)));
+        if let Some(exact) = alike.iter().position(|(_, broker)| *broker.name == *typed.trim()) {
+            return vec![alike.swap_remove(exact)];
+        }
+        alike
+    }
+
     /// The root of the broker table alone, which is all that a checkpoint is checked against.
     pub fn brokers_root(&self) -> Hash {
         self.rows.brokers.root()
@@ -387,6 +397,13 @@ impl Registry {
     pub fn place_changed(&self, entry: &Entry) -> Height {
         let shards = entry.shards.iter().filter_map(|shard| self.rows.keepers.get(shard.0.into()));
         shards.map(|keepers| keepers.changed).fold(entry.changed, Height::max)
+    }
+}
+
+impl Broker {
+    /// Whether someone who types `name` could mean this broker.
+    pub fn answers_to(&self, name: &str) -> bool {
+        self.name.eq_ignore_ascii_case(name.trim())
     }
 }
 

@@ -179,6 +179,15 @@ pub fn found(args: &Found) -> Result<()> {
                 "{}'s root key is on another's card too",
                 broker.name
             );
+            if let Some(other) =
+                brokers.iter().find(|it| it.name != broker.name && it.answers_to(&broker.name))
+            {
+                bail!(
+                    "{} and {} differ only in case: one of them needs another name",
+                    other.name,
+                    broker.name
+                );
+            }
             brokers.push(broker);
         }
         peers.push(Peer { broker: BrokerId(brokers.len() as u32 - 1), ..peer });

@@ -27,7 +27,9 @@ pub async fn check(client: &Client, registry: &Registry, governance_ops: &[Gover
         }
         if let GovernanceOp::Admit(applicant @ Applicant { broker, .. }) = governance_op {
             ensure!(applicant.is_signed(), "the card of {} is forged", broker.name);
-            if let Some(other) = brokers.iter().find(|it| it.name == broker.name || it.root == broker.root) {
+            if let Some(other) =
+                brokers.iter().find(|it| it.answers_to(&broker.name) || it.root == broker.root)
+            {
                 bail!("the name or the root key of {} is taken by the broker {}", broker.name, other.name);
             }
             brokers.push(broker);
