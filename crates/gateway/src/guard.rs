@@ -22,7 +22,7 @@ use super::tokens::sessions;
 use super::{DOCUMENT, Shared, console};
 
 /// What an operator must be able to watch while the log is stalled.
-const WATCHED: [&str; 3] = ["/metrics", "/v1/health", "/v1/status"];
+pub const WATCHED: [&str; 3] = ["/metrics", "/v1/health", "/v1/status"];
 
 pub async fn admit(
     State(gateway): Shared,

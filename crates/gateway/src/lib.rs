@@ -43,6 +43,7 @@ mod unread;
 mod unsettled;
 mod watch;
 pub mod webhooks;
+pub mod workers;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -70,6 +71,7 @@ use self::metrics::Metrics;
 use self::refusal::Refusal;
 use self::tokens::{Tokens, revocations, sessions};
 use self::webhooks::Webhooks;
+use self::workers::Workers;
 
 const DOCUMENT: &str = "/openapi.json";
 
@@ -158,15 +160,17 @@ impl Gateway {
     /// The future is boxed so that it is compiled here, and not in a caller's less optimized crate.
     pub fn serve(
         self,
+        workers: Workers,
         loopback: TcpListener,
         socket: Option<LocalListener>,
         office: Option<(TcpListener, Certificate)>,
     ) -> BoxFuture<'static, ()> {
-        Box::pin(self.run(loopback, socket, office))
+        Box::pin(self.run(workers, loopback, socket, office))
     }
 
     async fn run(
         self,
+        workers: Workers,
         loopback: TcpListener,
         socket: Option<LocalListener>,
         office: Option<(TcpListener, Certificate)>,
@@ -181,17 +185,18 @@ impl Gateway {
             .route(sessions::CODES_PATH, post(sessions::make_code))
             .layer(middleware::from_fn_with_state(gateway.clone(), unsettled::admit))
             .layer(middleware::from_fn(streams::keep_resumable))
+            .layer(middleware::from_fn_with_state(workers.handle(), workers::answer))
             .with_state(gateway.clone());
-        webhooks::resume(&gateway);
+        workers.within(|| webhooks::resume(&gateway));
         let from_disk = [gateway.tokens.digests(), webhooks::digests(&gateway)].concat();
-        tokio::spawn(revocations::keep_logged(gateway.clone(), from_disk));
+        workers.handle().spawn(revocations::keep_logged(gateway.clone(), from_disk));
         if let Some(socket) = socket {
             tokio::spawn(door::serve(socket, None, router.clone(), gateway.drain()));
         }
         if let Some((listener, certificate)) = office {
             tokio::spawn(door::serve(listener, Some(certificate), router.clone(), gateway.drain()));
         }
-        tokio::spawn(freight::lease::hold(gateway.clone()));
+        workers.handle().spawn(freight::lease::hold(gateway.clone()));
         tokio::spawn(health::log_stalls(gateway.clone()));
         door::serve(loopback, None, router, gateway.drain()).await;
     }

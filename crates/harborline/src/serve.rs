@@ -10,6 +10,7 @@ use gateway::Gateway;
 use gateway::https::{Certificate, Https};
 use gateway::socket::Socket;
 use gateway::tokens::{Tokens, open_webhooks};
+use gateway::workers::Workers;
 use home::{Home, Secrets, Settings};
 use indicatif::{ProgressBar, ProgressStyle};
 use operator::members::{erase, handover, sibling};
@@ -26,7 +27,7 @@ use tracing_subscriber::prelude::*;
 
 /// A log that is longer than this is set aside, in place of the one before it.
 const LOG_BYTES_MAX: u64 = 16 << 20;
-/// For the links and the gateway. They carry 30,000 bookings a second, and each more would hold memory off duty.
+/// For the links, and as many again for the gateway's workers. They carry 30,000 bookings a second, and each more would hold memory off duty.
 const RUNTIME_THREADS_MAX: usize = 3;
 const PURGE_DELAY_MS: std::ffi::c_long = 5000;
 
@@ -142,6 +143,7 @@ async fn serve(
     let socket = Socket::listen(home)?;
     let tokens = Tokens::open(home.dir().join("tokens.toml"), &secrets.token)?;
     let webhooks = open_webhooks(home.dir().join("webhooks.toml"), &tokens)?;
+    let workers = Workers::start(settings.threads.get().min(RUNTIME_THREADS_MAX))?;
     let peer = Peer::start(peer::Config {
         genesis: genesis.clone(),
         secret: secret.clone(),
@@ -178,7 +180,7 @@ async fn serve(
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
     let drain = gateway.drain();
-    tokio::spawn(gateway.serve(http, socket, office));
+    tokio::spawn(gateway.serve(workers, http, socket, office));
     tokio::spawn(crate::cli::upgrade::pass_on_consent(home.clone(), peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));

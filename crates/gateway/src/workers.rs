@@ -1,0 +1,125 @@
+//! The threads on which a gateway reads, replays and writes. Rivals' rows decide how long that takes, so it never runs on
+//! the threads that carry the peer's votes and answer its operator's monitoring.
+
+use std::io;
+use std::panic::resume_unwind;
+
+use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::{StreamExt, stream};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::guard::WATCHED;
+
+pub struct Workers {
+    handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+impl Workers {
+    pub fn start(threads: usize) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("gateway")
+            .enable_all()
+            .build()?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+    }
+
+    pub(crate) fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// The tasks that `start` spawns run on these threads.
+    pub(crate) fn within(&self, start: impl FnOnce()) {
+        let _entered = self.handle.enter();
+        start();
+    }
+}
+
+/// A peer that stops does not wait for a long replay.
+impl Drop for Workers {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// As `work.await`, on the workers' threads. Dropping the future drops the work.
+async fn run<T: Send + 'static>(workers: Handle, work: impl Future<Output = T> + Send + 'static) -> T {
+    match AbortOnDropHandle::new(workers.spawn(work)).await.map_err(|ended| ended.try_into_panic()) {
+        Ok(done) => done,
+        Err(Ok(panic)) => resume_unwind(panic),
+        // The process is ending, and its callers are cut off as by a crash.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Has the workers make an answer, and each event of a stream.
+pub(crate) async fn answer(State(workers): State<Handle>, request: Request, next: Next) -> Response {
+    if WATCHED.contains(&request.uri().path()) {
+        return next.run(request).await;
+    }
+    let response = run(workers.clone(), next.run(request)).await;
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    let step =
+        move |mut rest: BodyDataStream| run(workers.clone(), async { Some((rest.next().await?, rest)) });
+    response.map(|body| Body::from_stream(stream::unfold(body.into_data_stream(), step).fuse()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use axum::body::to_bytes;
+    use axum::routing::get;
+    use axum::{Router, middleware};
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+    use parking_lot::Mutex;
+    use tokio::sync::Notify;
+
+    use super::*;
+
+    /// The test's one thread stands for those that carry votes.
+    #[tokio::test]
+    async fn a_view_or_a_stream_that_never_yields_holds_up_neither_the_peers_threads_nor_its_health() {
+        let (begun, (release, released)) = (Arc::new(Notify::new()), std::sync::mpsc::channel());
+        let (told, released) = (begun.clone(), Arc::new(Mutex::new(released)));
+        let replay = move || {
+            told.notify_one();
+            released.lock().recv_timeout(Duration::from_secs(60)).map_or("held all up", |()| "released")
+        };
+        let (view, event) = (replay.clone(), move || Ok::<_, Infallible>(replay()));
+        let workers = Workers::start(1).unwrap();
+        let router = Router::new()
+            .route("/view", get(move || async move { view() }))
+            .route(
+                "/stream",
+                get(move || async move { Body::from_stream(stream::repeat_with(event).take(1)) }),
+            )
+            .route("/v1/health", get(async || "well"))
+            .layer(middleware::from_fn_with_state(workers.handle(), answer));
+        let service = &TowerToHyperService::new(router);
+        let ask = |path| async move {
+            let response = service.call(Request::get(path).body(Body::empty()).unwrap()).await.unwrap();
+            to_bytes(response.into_body(), usize::MAX).await.unwrap()
+        };
+        for path in ["/view", "/stream"] {
+            let meanwhile = async {
+                begun.notified().await;
+                assert_eq!(ask("/v1/health").await, "well");
+                release.send(()).unwrap();
+            };
+            assert_eq!(tokio::join!(ask(path), meanwhile).0, "released", "{path}");
+        }
+    }
+}
