@@ -40,7 +40,7 @@ pub struct ChangeFeed {
 type Step = (String, Option<String>);
 
 fn parse<T: DeserializeOwned>(json: &str) -> PyResult<T> {
-    serde_json::from_str(json).map_err(invalid)
+    freight::typed::json::parse(json.as_bytes()).map_err(invalid)
 }
 
 fn json(value: impl Serialize) -> String {

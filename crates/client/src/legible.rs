@@ -1,5 +1,7 @@
 //! Keys are compared byte by byte, so two that look alike would let two brokers each book "the same" slot.
 
+use icu_properties::CodePointSetData;
+use icu_properties::props::DefaultIgnorableCodePoint;
 use proofs::Key;
 
 use crate::Error;
@@ -8,8 +10,6 @@ use crate::Error;
 /// any stored key can still be read, written, moved away from and released.
 pub fn check_bookable(key: &Key) -> Result<(), Error> {
     let text = key.as_str();
-    // Rust's `Debug` escapes exactly the characters that have no shape of their own.
-    let is_shapeless = |each: char| !each.is_ascii() && format!("a{each}").escape_debug().count() > 2;
     let why = if text.split('/').any(|part| part != part.trim()) {
         "a key to book has a space at its start, at its end or beside a slash, which would make it another slot. Remove the space"
     } else if text.chars().any(is_shapeless) {
@@ -22,15 +22,28 @@ pub fn check_bookable(key: &Key) -> Result<(), Error> {
     Err(Error::BadRequest(why))
 }
 
+/// Rust's `Debug` escapes spaces, controls and unassigned characters, but not variation selectors and fillers.
+fn is_shapeless(each: char) -> bool {
+    /// Unicode counts the empty Braille cell and the null notehead as symbols.
+    const BLANKS: [char; 2] = ['\u{2800}', '\u{1d159}'];
+    !each.is_ascii()
+        && (format!("a{each}").escape_debug().count() > 2
+            || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(each)
+            || BLANKS.contains(&each))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_key_that_passes_for_another_cannot_be_booked() {
-        let is_bookable = |text| check_bookable(&Key::new(text).unwrap()).is_ok();
+        let is_bookable = |text: &str| check_bookable(&Key::new(text).unwrap()).is_ok();
         for plain in ["held/A/0800", "held/Door 3/08:00", "held/Montréal/東京", "@b0/53\"/it's"] {
             assert!(is_bookable(plain), "{plain:?}");
+        }
+        for unseen in "\u{fe0f}\u{34f}\u{3164}\u{ffa0}\u{115f}\u{17b4}\u{180b}\u{e0100}\u{2800}".chars() {
+            assert!(!is_bookable(format!("held/A{unseen}").as_str()), "{:x}", unseen as u32);
         }
         for twin in
             ["held/A ", " held/A", "held /A", "held/a\u{a0}b", "held/\u{200b}A", "\u{feff}d/A", "d/e\u{301}"]

@@ -5,15 +5,20 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
+use freight::BatchRequest;
+use freight::typed::json;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proofs::transaction::TRANSACTION_BYTES_MAX;
 use serde::de::DeserializeOwned;
 
-use super::DOCUMENT;
 use super::grant::Grant;
+use super::once::Once;
+use super::reads::Since;
 use super::refusal::Refusal;
 use super::shares::Share;
+use super::{DOCUMENT, Gateway};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
 const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
@@ -28,42 +33,71 @@ pub type Room = Arc<Mutex<Share>>;
 /// A JSON body, whatever type its sender says that it has.
 pub struct Body<T>(pub T);
 
-impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
+impl<T: DeserializeOwned + Send> FromRequest<Arc<Gateway>> for Body<T> {
     type Rejection = Refusal;
 
-    async fn from_request(request: Request, _: &S) -> Result<Self, Refusal> {
-        let cut_short = match super::once::Once::of(request.headers()) {
-            Ok(once) if once.key.is_some() => client::Error::unsettled("the body was cut short").into(),
-            _ => Refusal::bad("the body was cut short: send it again"),
-        };
-        // A sender can hold its body back for as long as it likes, so a token must still be good at the last byte.
-        let revoked =
-            request.extensions().get::<Grant>().map(|grant| grant.revoked.clone()).unwrap_or_default();
-        let room = request.extensions().get::<Room>().cloned();
-        let fits = |bytes| room.as_ref().is_none_or(|room| room.lock().grow(bytes, BODIES_BYTES_MAX));
-        let mut chunks = pin!(request.into_body().into_data_stream().take_until(revoked.cancelled()));
-        let (mut bytes, mut len) = (Vec::new(), 0);
-        while len <= DISCARD_BYTES_MAX
-            && let Some(chunk) = chunks.next().await
-        {
-            let chunk = chunk.map_err(|_| cut_short.clone())?;
-            let is_whole = bytes.len() == len;
-            len += chunk.len();
-            if is_whole && len <= BODY_BYTES_MAX && fits(chunk.len()) {
-                bytes.extend(chunk);
-            }
-        }
-        if revoked.is_cancelled() {
-            return Err(Refusal::revoked());
-        }
-        if len > BODY_BYTES_MAX {
-            let advice = format!("a transaction holds at most {} KiB: split it", TRANSACTION_BYTES_MAX >> 10);
-            return Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice));
-        }
-        if bytes.len() < len {
-            return Err(Refusal::too_many("long requests"));
-        }
+    async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self, Refusal> {
+        let (once, bytes) = (Once::of(request.headers()), read(request).await?);
         let malformed = |why| Refusal::bad(format!("the body is not what {DOCUMENT} describes: {why}"));
-        super::json::parse(&bytes).map(Self).map_err(malformed)
+        let (value, loss) = json::parse_lossy(&bytes).map_err(malformed)?;
+        if let Some(loss) = loss {
+            refuse_unless_repeat(gateway, once?, &bytes, malformed(loss)).await?;
+        }
+        Ok(Self(value))
     }
+}
+
+/// For a `body` that release 9647447a took. A request whose key has been used saves nothing more, and is owed its first answer.
+pub fn refuse_unless_repeat<'a>(
+    gateway: &'a Gateway,
+    once: Once,
+    body: &'a [u8],
+    refusal: Refusal,
+) -> BoxFuture<'a, Result<(), Refusal>> {
+    Box::pin(async move {
+        let Some(key) = &once.key else { return Err(refusal) };
+        let freight = gateway.freight_since(Since { min_height: None }).await;
+        let freight = freight.map_err(|Refusal(_, why)| client::Error::unsettled(why))?;
+        let is_repeat = match json::parse_lossy::<BatchRequest>(body) {
+            Ok((batch, _)) if !batch.appointments.is_empty() => {
+                return Err(client::Error::unsettled(refusal.1).into());
+            }
+            _ => freight.has_used(key).await?,
+        };
+        if is_repeat { Ok(()) } else { Err(refusal) }
+    })
+}
+
+pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
+    let cut_short = match Once::of(request.headers()) {
+        Ok(once) if once.key.is_some() => client::Error::unsettled("the body was cut short").into(),
+        _ => Refusal::bad("the body was cut short: send it again"),
+    };
+    // A sender can hold its body back for as long as it likes, so a token must still be good at the last byte.
+    let revoked = request.extensions().get::<Grant>().map(|grant| grant.revoked.clone()).unwrap_or_default();
+    let room = request.extensions().get::<Room>().cloned();
+    let fits = |bytes| room.as_ref().is_none_or(|room| room.lock().grow(bytes, BODIES_BYTES_MAX));
+    let mut chunks = pin!(request.into_body().into_data_stream().take_until(revoked.cancelled()));
+    let (mut bytes, mut len) = (Vec::new(), 0);
+    while len <= DISCARD_BYTES_MAX
+        && let Some(chunk) = chunks.next().await
+    {
+        let chunk = chunk.map_err(|_| cut_short.clone())?;
+        let is_whole = bytes.len() == len;
+        len += chunk.len();
+        if is_whole && len <= BODY_BYTES_MAX && fits(chunk.len()) {
+            bytes.extend(chunk);
+        }
+    }
+    if revoked.is_cancelled() {
+        return Err(Refusal::revoked());
+    }
+    if len > BODY_BYTES_MAX {
+        let advice = format!("a request's body has at most {} MiB: split it", BODY_BYTES_MAX >> 20);
+        return Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice));
+    }
+    if bytes.len() < len {
+        return Err(Refusal::too_many("long requests"));
+    }
+    Ok(bytes)
 }

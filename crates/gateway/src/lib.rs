@@ -22,7 +22,6 @@ pub mod health;
 pub mod history;
 mod host;
 pub mod https;
-pub mod json;
 mod memory;
 mod metrics;
 mod once;
@@ -178,7 +177,7 @@ impl Gateway {
         let gateway = Arc::new(self);
         let router =
             routes().0.route_layer(middleware::from_fn_with_state(gateway.clone(), dates::prove_and_date));
-        let router = (router.route_layer(middleware::from_fn(parameters::check)))
+        let router = (router.route_layer(middleware::from_fn_with_state(gateway.clone(), parameters::check)))
             .route_layer(middleware::from_fn_with_state(gateway.clone(), metrics::measure));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .route(sessions::PATH, post(sessions::sign_in).delete(sessions::sign_out))

@@ -1,29 +1,39 @@
-//! Refuses a query parameter that the OpenAPI document does not give its request. To ignore one would be to
+//! Refuses a query parameter or a body that the OpenAPI document does not give its request. To ignore one would be to
 //! answer another question than was asked.
 
 use std::sync::LazyLock;
 
-use axum::extract::{MatchedPath, Query, Request};
+use axum::body::{Body, HttpBody};
+use axum::extract::{MatchedPath, Query, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
+use freight::typed::json;
+use serde_json::{Map, Value};
 
+use super::once::Once;
 use super::refusal::Refusal;
+use super::{Shared, body};
 
-static DOCUMENT: LazyLock<serde_json::Value> = LazyLock::new(super::outline);
+static DOCUMENT: LazyLock<Value> = LazyLock::new(super::outline);
 
 pub async fn check(
+    State(gateway): Shared,
     route: MatchedPath,
     Query(given): Query<Vec<(String, String)>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
+    let has_body = !request.body().is_end_stream();
+    if given.is_empty() && !has_body {
+        return Ok(next.run(request).await);
+    }
+    let method = request.method().as_str().to_lowercase().replace("head", "get");
+    let described = &DOCUMENT["paths"][route.as_str().replace("{*", "{")][method];
+    // The router refuses a method that the path does not have.
+    if described.is_null() {
+        return Ok(next.run(request).await);
+    }
     for (name, _) in &given {
-        let method = request.method().as_str().to_lowercase().replace("head", "get");
-        let described = &DOCUMENT["paths"][route.as_str().replace("{*", "{")][method];
-        // The router refuses a method that the path does not have.
-        if described.is_null() {
-            break;
-        }
         let in_query =
             described["parameters"].as_array().into_iter().flatten().filter(|each| each["in"] == "query");
         let known: Vec<_> = in_query.filter_map(|each| each["name"].as_str()).collect();
@@ -34,5 +44,18 @@ pub async fn check(
             )));
         }
     }
-    Ok(next.run(request).await)
+    if !has_body || described["requestBody"].is_object() {
+        return Ok(next.run(request).await);
+    }
+    let (head, unwanted) = request.into_parts();
+    let bytes = body::read(Request::from_parts(head.clone(), unwanted)).await?;
+    // Some libraries send `null` or `{}` for no body.
+    let says_nothing = |fields: Option<Map<String, Value>>| fields.is_none_or(|fields| fields.is_empty());
+    if !bytes.trim_ascii().is_empty() && !json::parse(&bytes).is_ok_and(says_nothing) {
+        let refusal =
+            Refusal::bad("this request takes no body: give its parameters, such as `replaces`, in the URL");
+        let once = if head.method.is_safe() { Once { key: None } } else { Once::of(&head.headers)? };
+        body::refuse_unless_repeat(&gateway, once, &[], refusal).await?;
+    }
+    Ok(next.run(Request::from_parts(head, Body::empty())).await)
 }

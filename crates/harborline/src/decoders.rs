@@ -1,8 +1,8 @@
 //! The program's own decoders, as the fuzzer calls them. Each takes any bytes, and says whether it accepted them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freight::typed::json::parse as from_slice;
 pub use gateway::decoders::head;
-use gateway::json::parse as from_slice;
 use gateway::shapes::{self, Addition, Booking, Held, Move, Transaction};
 use gateway::tokens::NewToken;
 use gateway::webhooks::NewWebhook;

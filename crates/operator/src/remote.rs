@@ -181,8 +181,9 @@ impl Remote {
         let request = Request::builder().method(method).uri(format!("{}{target}", self.url));
         let request =
             request.header("authorization", &self.authorization).header("content-type", "application/json");
-        let request =
-            request_key.into_iter().fold(request, |request, key| request.header("idempotency-key", key));
+        let request = request_key
+            .into_iter()
+            .fold(request, |request, key| request.header("idempotency-key", key.as_bytes()));
         let sent = request.body(serde_json::to_vec(body)?).map_err(ureq::Error::Http).and_then(|request| {
             self.agent.run(self.agent.configure_request(request).timeout_global(Some(self.wait)).build())
         });

@@ -64,6 +64,7 @@ pub fn parse_day(text: &str) -> Result<Date, Error> {
         [first, second, year] => [date(year, first, second), date(year, second, first)],
         _ => [None, None],
     };
+    let is_other_year = |word: &&str| number(word, 4..=4).is_some_and(|year| !YEARS.contains(&(year as i16)));
     match readings {
         [Some(one), Some(other)] if one != other => Err(refusal(
             text,
@@ -77,6 +78,9 @@ pub fn parse_day(text: &str) -> Result<Date, Error> {
             }
             _ => Ok(day),
         },
+        [None, None] if words.len() == 3 && words.iter().any(is_other_year) => {
+            Err(refusal(text, format_args!("is not a day of the years {} to {}", YEARS.start(), YEARS.end())))
+        }
         [None, None] => Err(refusal(text, "is not a day, as in 2027-01-04")),
     }
 }

@@ -11,7 +11,7 @@ use crate::Error;
 use crate::error::quoted;
 use crate::model::words::DASHES;
 
-/// Two names that differ only in case, spacing or accents are equal.
+/// Two names that differ only in case, accents or the width of their spaces are equal.
 ///
 /// Names are compared by an ASCII form, so that no letter can pass for another, and every release folds a name alike.
 #[derive(Clone, Debug)]
@@ -44,6 +44,12 @@ impl Name {
     /// The spelling that keys use.
     pub fn folded(&self) -> &str {
         self.folded.as_str()
+    }
+
+    /// Whether the two are as `DC4` and `DC 4`. Stored keys tell those apart, so the later is refused when it is made.
+    pub fn differs_only_in_spaces(&self, other: &Self) -> bool {
+        let [one, another] = [self, other].map(|name| name.folded().bytes().filter(|byte| *byte != b' '));
+        self != other && one.eq(another)
     }
 
     pub fn label(&self) -> Label {

@@ -1,5 +1,6 @@
 //! What a facility offers: its doors, its hours and its closures, and which times those allow.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use jiff::tz::TimeZone;
@@ -97,7 +98,16 @@ pub struct Rules {
 impl Plan {
     pub(crate) fn rules(&self) -> Rules {
         let Self { limit_per_day, min_notice_minutes, max_days_ahead, requires_approval, .. } = *self;
-        let (door_types, load_types) = (self.door_types.clone(), self.load_types.clone());
+        let (mut door_types, load_types) = (self.door_types.clone(), self.load_types.clone());
+        // A type may have been saved with another spelling of its doors.
+        let label = |door: &str| Name::new("door", door).ok().map(|door| door.label());
+        let spellings =
+            LazyCell::new(|| BTreeMap::from_iter(self.doors.iter().map(|door| (label(door), door))));
+        for door in door_types.values_mut().flatten() {
+            if let Some(spelling) = spellings.get(&label(door)) {
+                door.clone_from(spelling);
+            }
+        }
         Rules { limit_per_day, min_notice_minutes, max_days_ahead, requires_approval, door_types, load_types }
     }
 }

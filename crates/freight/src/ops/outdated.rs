@@ -1,7 +1,10 @@
-//! Text that release 882db9df took and that is now refused. Under a request key it may repeat a request that was saved,
+//! Text that an earlier release took and that is now refused. Under a request key it may repeat a request that was saved,
 //! so it is refused only once the log has shown the key to be unused.
 
+use client::Tx;
+
 use crate::ops::load::Load;
+use crate::ops::write::{Ask, Decision, Written};
 use crate::{Details, Error, Freight};
 
 /// Parses the fields of one request.
@@ -35,6 +38,17 @@ impl Parsing {
 
 impl Freight {
     pub(crate) fn parsing(&self, request_key: Option<&str>) -> Parsing {
-        Parsing { may_be_repeat: request_key.is_some() && self.client().may_have_old_rows(), refusal: None }
+        Parsing { may_be_repeat: request_key.is_some(), refusal: None }
+    }
+
+    /// Whether the log holds an ending for `request_key`. If so, a request under it can only be told that ending, or that
+    /// the key was for another request.
+    pub async fn has_used(&self, request_key: &str) -> Result<bool, Error> {
+        let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
+        match Box::pin(self.rehearse(&Ask::of(Some(request_key), &"no request")?, body)).await {
+            Ok(Written::Now(..)) => Ok(false),
+            Ok(Written::Earlier(..)) | Err(Error::Client(client::Error::KeyReused { .. })) => Ok(true),
+            Err(trouble) => Err(trouble.under_key(Some(request_key))),
+        }
     }
 }

@@ -4,7 +4,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::model::name::Name;
-use crate::typed::doors;
+use crate::model::plan::Schedule;
+use crate::typed::{Reading, doors};
 use crate::{Error, Freight, Plan};
 
 /// A plan as JSON gives it. It keeps each limit or type that it leaves out, and removes one that is null, false or `{}`.
@@ -64,8 +65,8 @@ impl Plan {
 }
 
 impl Freight {
-    /// The canonical form of a plan that was typed for `facility`. The result must not be tidied again, since a door
-    /// that was typed in quotes would then be read as a range.
+    /// What a request key knows of a plan that was typed for `facility`: its canonical form, by the former reading if it has
+    /// one. What is saved is [`Plan::tidied`], once the key has proved unused.
     pub(crate) async fn tidy_plan(
         &self,
         facility: &str,
@@ -73,14 +74,20 @@ impl Freight {
         request_key: Option<&str>,
     ) -> Result<Plan, Error> {
         request_key.map(client::RequestKey::parse).transpose()?;
-        let is_one_door = |door: &String| doors::expand(door).is_ok_and(|doors| doors == [door.as_str()]);
+        let is_one_door =
+            |door: &String| doors::expand(door, Reading::Former).is_ok_and(|doors| doors == [door.as_str()]);
+        let id = Name::new("facility", facility)?;
+        let read = |stored: &[String]| {
+            let by = |reading| Ok(Schedule::new(id.clone(), plan.read(stored, reading)?)?.plan);
+            by(Reading::Former).or_else(|_: Error| by(Reading::Present))
+        };
         if plan.doors.iter().all(is_one_door) {
-            return plan.tidied(&[]);
+            return read(&[]);
         }
         match Box::pin(self.facility(facility)).await {
-            Ok(stored) => plan.tidied(&stored.doors),
+            Ok(stored) => read(&stored.doors),
             Err(trouble @ Error::Client(_)) => Err(trouble.under_key(request_key)),
-            Err(_) => plan.tidied(&[]),
+            Err(_) => read(&[]),
         }
     }
 }

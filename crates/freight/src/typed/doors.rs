@@ -1,8 +1,35 @@
 //! Ranges of doors, such as `1-40` and `D01-D12`.
 
+use super::Reading;
 use crate::Error;
+use crate::model::name::Name;
 use crate::model::plan::DOORS_MAX;
-use crate::model::words::{DASHES, number, refusal};
+use crate::model::words::{DASHES, number, plain, refusal};
+
+/// Two names in their longest spellings, and what joins them. Each dash of an entry is tried as the middle of a range.
+const ENTRY_BYTES_MAX: usize = 16 * Name::BYTES_MAX;
+
+/// The names in a list such as `1-4,"Bay 1, North"`, each with its quotes.
+pub fn split_names(list: &str) -> Vec<String> {
+    let mut names = Vec::<String>::new();
+    for part in list.split(',') {
+        match names.last_mut().filter(|name| has_open_quote(name)) {
+            Some(name) => name.extend([",", part]),
+            None => names.push(part.into()),
+        }
+    }
+    names
+}
+
+/// A list of `names` in which no one name passes for two.
+pub fn join_names<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
+    let shown = |name: &String| if name.contains(',') { format!("\"{name}\"") } else { name.clone() };
+    Vec::from_iter(names.into_iter().map(shown)).join(", ")
+}
+
+fn has_open_quote(name: &str) -> bool {
+    name.trim().strip_prefix('"').is_some_and(|rest| !rest.contains('"'))
+}
 
 /// A name, split around its last number.
 #[derive(Clone, Copy)]
@@ -22,12 +49,29 @@ impl<'a> Numbered<'a> {
 }
 
 /// The doors that one entry of a plan's list stands for. In double quotes, any name is one door.
-pub fn expand(text: &str) -> Result<Vec<String>, Error> {
+pub fn expand(text: &str, reading: Reading) -> Result<Vec<String>, Error> {
     if let Some(name) = text.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         return Ok(vec![name.to_owned()]);
     }
-    let doors = expand_range(text)?;
-    if doors.iter().any(|door| looks_like_a_list(door)) {
+    if text.trim().len() > ENTRY_BYTES_MAX {
+        return Err(refusal(
+            text,
+            format_args!("is too long: a door's name has up to {} characters", Name::BYTES_MAX),
+        ));
+    }
+    let doors = match reading {
+        Reading::Former => expand_range(text)?,
+        Reading::Present if has_open_quote(text) => {
+            return Err(refusal(text, "opens a quote and does not close it"));
+        }
+        Reading::Present => Some(expand_range(&with_plain_to(text))?)
+            .filter(|doors| doors.len() > 1)
+            .unwrap_or_else(|| vec![text.to_owned()]),
+    };
+    if doors
+        .iter()
+        .any(|door| looks_like_a_list(door) || reading == Reading::Present && joins_two_doors(door))
+    {
         let advice =
             "Give each door separately, as in --doors 1,2,3, or put one door's name in double quotes";
         return Err(refusal(text, format_args!("may be one door or a list of doors. {advice}")));
@@ -45,13 +89,30 @@ fn looks_like_a_list(name: &str) -> bool {
         || words.len() > 1 && words.iter().all(is_letter)
 }
 
+/// Whether `name` is as `7 and 8`, `Door 7 & Door 8` or `A or B`, and not as `Shipping and Receiving`.
+fn joins_two_doors(name: &str) -> bool {
+    let name = plain(name);
+    let is_door = |text: &str| {
+        text.split_whitespace().last().is_some_and(|word| word.len() == 1 || Numbered::parse(word).is_some())
+    };
+    let mut halves = [" and ", " or ", "&", "+"].into_iter().filter_map(|word| name.split_once(word));
+    halves.any(|(one, other)| is_door(one) && is_door(other))
+}
+
+/// `text` with `to` for each other way to say so.
+fn with_plain_to(text: &str) -> String {
+    let is_to = |word: &str| ["to", "through", "thru"].iter().any(|to| word.eq_ignore_ascii_case(to));
+    let words = text.split_whitespace().map(|word| if is_to(word) { "to" } else { word });
+    Vec::from_iter(words).join(" ").replace("...", "..").replace(['…', '~'], "..")
+}
+
 fn expand_range(text: &str) -> Result<Vec<String>, Error> {
     let unclear = || {
         let advice =
             "Write a range from low to high as in 1-12 or D1-D12, or put one door's name in double quotes";
         Err(refusal(text, format_args!("may be one door or a range of doors. {advice}")))
     };
-    let plain = text.replace(DASHES, "-");
+    let plain = text.trim().replace(DASHES, "-");
     for (at, separator) in
         ["-", "..", " to "].into_iter().flat_map(|separator| plain.match_indices(separator))
     {

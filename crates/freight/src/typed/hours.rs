@@ -22,6 +22,19 @@ impl Hours {
         Ok(())
     }
 
+    /// Refuses hours that may lack an AM or a PM. A request key's digest is of [`Self::tidied`], which therefore reads them.
+    pub(super) fn check_halves(&self) -> Result<(), Error> {
+        for text in self.days().map(|times| times.join(" ")) {
+            let mut earlier = None;
+            for [opens, closes] in shifts(&text)? {
+                let follows = |earlier| opens.check_range_after(closes, earlier);
+                let follows = earlier.replace(closes).map_or(Ok(()), follows);
+                opens.check_range(closes).and(follows).map_err(|why| refusal(&text, why))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The canonical form: `HH:MM` in rising order, with a night shift cut at midnight and shifts that meet joined.
     pub(crate) fn tidied(&self) -> Result<Self, Error> {
         let mut week: [Vec<(u32, u32)>; 7] = Default::default();
@@ -60,9 +73,15 @@ fn parse_days(text: &str) -> Option<Vec<usize>> {
 
 /// When each of a day's shifts opens and closes, in minutes after its midnight. A night shift closes after 24:00.
 fn stretches(text: &str) -> Result<Vec<(u32, u32)>, Error> {
-    let plain = plain(text).replace("midnight", "00:00").replace(" and ", " ").replace(" to ", " ");
+    let read = |[opens, closes]: [Clock; 2]| stretch(opens, closes).map_err(|why| refusal(text, why));
+    shifts(text)?.into_iter().map(read).collect()
+}
+
+/// The opening and the closing time of each of a day's shifts, in the order that they were typed.
+fn shifts(text: &str) -> Result<Vec<[Clock; 2]>, Error> {
+    let mut plain = plain(text).replace("midnight", "12am").replace(" and ", " ").replace(" to ", " ");
     if ["24h", "24 hours", "open 24 hours", "all day"].contains(&&*plain) {
-        return Ok(vec![(0, DAY_MINUTES)]);
+        plain = "00:00-24:00".into();
     }
     let plain = plain.replace(" a", "a").replace(" p", "p");
     let words = Vec::from_iter(plain.split([' ', '-', ',', ';']).filter(|word| !word.is_empty()));
@@ -81,7 +100,7 @@ fn stretches(text: &str) -> Result<Vec<(u32, u32)>, Error> {
             "lacks a closing time: a day's hours are opening and closing times in turn",
         ));
     };
-    pairs.iter().map(|[opens, closes]| stretch(*opens, *closes).map_err(|why| refusal(text, why))).collect()
+    Ok(pairs.to_vec())
 }
 
 fn stretch(opening: Clock, closing: Clock) -> Result<(u32, u32), &'static str> {

@@ -1,7 +1,7 @@
 //! A day with a time of day, and perhaps an offset from UTC.
 
 use jiff::civil::DateTime;
-use jiff::tz::{Offset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 
 use super::clock::{Clock, Seconds};
@@ -19,6 +19,7 @@ const RANGE: &str = "may mean from one time to another. Give one time alone: an 
 pub struct TypedTime<'a> {
     text: &'a str,
     wall: DateTime,
+    clock: Clock,
     offset: Option<Offset>,
     /// Whether the offset could as well be the end of a range, as in `08:00-09:00`.
     may_be_range: bool,
@@ -55,7 +56,7 @@ impl<'a> TypedTime<'a> {
             && east.is_some_and(|east| separator == " " || length(east.unsigned_abs()) <= DAY_MINUTES / 2);
         let wall = DateTime::from(day) + SignedDuration::from_mins(clock.minutes.into());
         let offset = east.map(|east| Offset::from_seconds(east * 60).expect("it is under a day"));
-        let time = Self { text, wall, offset, may_be_range };
+        let time = Self { text, wall, clock, offset, may_be_range };
         match zone {
             Some(zone) => time.annotated(zone.trim_start_matches('!'), suffix == "z"),
             None => Ok(time),
@@ -68,7 +69,12 @@ impl<'a> TypedTime<'a> {
         let instant =
             self.timestamp().ok_or_else(|| refusal(self.text, "needs an offset before its time zone"))?;
         if !is_utc && self.offset != Some(zone.to_offset(instant)) {
-            let why = format!("contradicts itself, since that zone is then at {}", zone.to_offset(instant));
+            let why = match zone.to_ambiguous_timestamp(self.wall).offset() {
+                AmbiguousOffset::Gap { .. } => {
+                    "contradicts itself, since that zone's clocks skip that time".into()
+                }
+                _ => format!("contradicts itself, since that zone is then at {}", zone.to_offset(instant)),
+            };
             return Err(refusal(self.text, why));
         }
         Ok(Self { may_be_range: false, ..self })
@@ -130,6 +136,28 @@ pub fn on_day_of(start: &str, end: &str) -> String {
         (Ok(TypedTime { wall, offset: None, .. }), Some(_)) => format!("{} {end}", wall.date()),
         _ => end.into(),
     }
+}
+
+/// Refuses a window or a closure on one day of which one end may lack its AM or PM, as from `1:00` to `3:00 PM`.
+pub fn check_ends(start: &str, end: &str) -> Result<(), Error> {
+    match (TypedTime::parse(start), TypedTime::parse(&on_day_of(start, end))) {
+        (Ok(from), Ok(to)) if from.wall.date() == to.wall.date() && from.offset.or(to.offset).is_none() => {
+            from.clock.check_range(to.clock).map_err(|why| refusal(&format!("{start}..{end}"), why))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether a cell was meant as a time or a range of times, with or without a day, even if it cannot be booked.
+pub fn looks_like_a_time(cell: &str) -> bool {
+    let is_clock = |text: &str| {
+        [text.into(), text.replacen(['.', 'h'], ":", 1), format!("0{text}")]
+            .iter()
+            .any(|text: &String| Clock::parse(text.trim_end_matches(':')).is_some())
+    };
+    cell.contains(':')
+        || TypedTime::parse(cell).is_ok()
+        || parse_day(cell).is_err() && plain(cell).splitn(2, '-').map(str::trim).all(is_clock)
 }
 
 /// Splits off the day at a space or a `t`: the first that follows the year and is followed by a time.

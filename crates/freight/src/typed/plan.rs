@@ -3,7 +3,7 @@
 use jiff::tz::TimeZone;
 
 use super::clock::Clock;
-use super::{TypedTime, doors, parse_day};
+use super::{Reading, TypedTime, check_ends, doors, parse_day};
 use crate::error::require;
 use crate::model::name::Name;
 use crate::model::plan::DOORS_MAX;
@@ -14,8 +14,17 @@ use crate::{Closure, Error, Plan};
 impl Plan {
     /// A name among `stored_doors` stays one door, however much it looks like a range.
     pub(crate) fn tidied(&self, stored_doors: &[String]) -> Result<Self, Error> {
-        let doors = expand_all(&self.doors, stored_doors)?;
-        let typed = |(name, some): (&String, &Vec<String>)| Ok((name.clone(), expand_all(some, &doors)?));
+        let plan = self.read(stored_doors, Reading::Present)?;
+        self.hours.check_halves()?;
+        self.closures.iter().try_for_each(|closure| check_ends(&closure.start, &closure.end))?;
+        check_spacing(&plan.doors, stored_doors).map(|()| plan)
+    }
+
+    /// The canonical form, even of text that [`Self::tidied`] refuses for its second meaning.
+    pub(crate) fn read(&self, stored_doors: &[String], reading: Reading) -> Result<Self, Error> {
+        let doors = expand_all(&self.doors, stored_doors, reading)?;
+        let typed =
+            |(name, some): (&String, &Vec<String>)| Ok((name.clone(), expand_all(some, &doors, reading)?));
         let door_types = self.door_types.iter().map(typed).collect::<Result<_, Error>>()?;
         let zone = parse_zone(&self.time_zone)?;
         Ok(Self {
@@ -30,17 +39,31 @@ impl Plan {
 }
 
 /// Each door that is `typed`, with ranges spelled out. A name among `known` is no range.
-fn expand_all(typed: &[String], known: &[String]) -> Result<Vec<String>, Error> {
+fn expand_all(typed: &[String], known: &[String], reading: Reading) -> Result<Vec<String>, Error> {
     let name = |door: &String| Name::new("door", door).ok();
     let (known, mut doors) = (Vec::from_iter(known.iter().filter_map(name)), Vec::new());
     for door in typed {
         match name(door).is_some_and(|door| known.contains(&door)) {
             true => doors.push(door.clone()),
-            false => doors.extend(doors::expand(door)?),
+            false => doors.extend(doors::expand(door, reading)?),
         }
         require!(doors.len() <= DOORS_MAX, "a facility has 1 to {DOORS_MAX} doors");
     }
     doors.iter().map(|door| door_spelling(door)).collect()
+}
+
+/// Refuses `Door1` beside `Door 1`, unless the stored plan has both.
+fn check_spacing(doors: &[String], stored: &[String]) -> Result<(), Error> {
+    let [doors, stored] =
+        [doors, stored].map(|doors| Vec::from_iter(doors.iter().flat_map(|door| Name::new("door", door))));
+    for new in doors.iter().filter(|door| !stored.contains(door)) {
+        if let Some(other) = doors.iter().find(|other| new.differs_only_in_spaces(other)) {
+            return Err(Error::Invalid(format!(
+                "doors {new} and {other} differ only in spacing, so they may be one door. Drop one, or rename it"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn door_spelling(door: &str) -> Result<String, Error> {

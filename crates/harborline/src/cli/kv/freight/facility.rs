@@ -3,8 +3,9 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use freight::typed::{WEEK, with_date};
+use freight::typed::{WEEK, join_names, split_names, with_date};
 use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges, State};
+use operator::remote::Unsettled;
 
 use super::{Over, dock, listing, listing_on, load_in_words, rules, target, when};
 use crate::cli::kv::{HowFresh, HowOnce};
@@ -27,8 +28,8 @@ pub enum Command {
         /// Appointments start this far apart, and last a multiple of it [default for a new facility: 30]
         #[arg(long)]
         slot_minutes: Option<u32>,
-        /// All of its doors, in the order that the first free door is looked for. 1-40 and D1-D12 are ranges
-        #[arg(long, value_delimiter = ',')]
+        /// All of its doors, in the order that the first free door is looked for. 1-40 and D1-D12 are ranges, and a name in double quotes is one door
+        #[arg(long)]
         doors: Option<Vec<String>>,
         /// Its whole week's hours, as in mon-fri=22:00-06:00. Give it again for other days, or for later the same day
         #[arg(long, value_name = "DAYS=OPEN-CLOSE", value_parser = stretch)]
@@ -123,7 +124,9 @@ pub fn run(command: Command) -> ExitCode {
             how,
         } => {
             let hours = hours.as_deref().map(week);
-            let changes = PlanChanges {
+            let doors = doors.map(|lists| Vec::from_iter(lists.iter().flat_map(|list| split_names(list))));
+            let may_differ = rules.were_read_otherwise(doors.as_deref().unwrap_or_default());
+            let changes = rules.try_into().map(|rules| PlanChanges {
                 name,
                 time_zone,
                 slot_minutes,
@@ -131,13 +134,16 @@ pub fn run(command: Command) -> ExitCode {
                 hours,
                 close: closed,
                 reopen,
-                ..rules.into()
-            };
+                ..rules
+            });
             let target =
                 format!("{}?strand={strand}&replaces={}", target(&["facilities", &id]), over.replaces);
             let show =
                 |facility: Facility| how.how.saved(&facility, format!("Saved. {}", in_words(&facility)));
-            how.run(|gateway| how.send(gateway, ("PATCH", &target), &changes, show))
+            how.run(|gateway| {
+                let ran = how.send(gateway, ("PATCH", &target), &how.unless_once_taken(changes)?, show);
+                how.unless_read_otherwise(may_differ, ran)
+            })
         }
         Command::Dock(command) => dock::run(command),
         Command::List { how } => how.run(|gateway| {
@@ -164,8 +170,7 @@ pub fn run(command: Command) -> ExitCode {
             let query = [("day", Some(day.clone())), ("minutes", minutes.map(|minutes| minutes.to_string()))];
             let found: FreeDoors = gateway.get(&format!("/v1/facilities/{id}/free"), &query)?;
             let lines = found.free.chunk_by(|a, b| a.start == b.start).map(|slots| {
-                let doors: Vec<_> = slots.iter().map(|slot| slot.door.as_str()).collect();
-                format!("{}  door {}", slots[0].start, doors.join(", "))
+                format!("{}  door {}", slots[0].start, join_names(slots.iter().map(|slot| &slot.door)))
             });
             how.show(&found, listing_on(&day, lines, found.height))
         }),
@@ -199,7 +204,7 @@ fn in_words(facility: &Facility) -> String {
         format!("{id} is {name:?}, owned by {owner}. This is version {version}."),
         format!(
             "Doors {}, in slots of {slot_minutes} minutes by the clocks of {time_zone}.",
-            doors.join(", ")
+            join_names(doors)
         ),
     ];
     for (day, times) in WEEK.iter().zip(hours.days()) {
@@ -216,4 +221,28 @@ fn in_words(facility: &Facility) -> String {
     lines.extend(rules::in_words(&facility.rules));
     lines.extend(stranded.iter().map(holding_in_words));
     lines.join("\n")
+}
+
+impl HowOnce {
+    /// For what is `parsed` from flags that an earlier release took.
+    fn unless_once_taken<T>(&self, parsed: Result<T>) -> Result<T> {
+        match parsed {
+            Err(why) if self.request_key.is_some() => Err(Unsettled(format!(
+                "Not confirmed: {why:#}. This run sent nothing, but an earlier release took such text, and may have saved it \
+                 under this request key."
+            ))
+            .into()),
+            parsed => parsed,
+        }
+    }
+
+    /// If an earlier release may have made another request of these flags, a key that is in use is no refusal of them.
+    fn unless_read_otherwise(&self, may_differ: bool, ran: Result<ExitCode>) -> Result<ExitCode> {
+        if !(may_differ && self.is_reuse(&ran)) {
+            return ran;
+        }
+        let words = "Not confirmed: this request key has been used, perhaps by this very command under an earlier release, \
+            which read its doors otherwise. Look at the plan. A new request needs a new key.";
+        Err(Unsettled(words.into()).into())
+    }
 }

@@ -1,8 +1,9 @@
 //! The flags of `facility put` that set a plan's limits and types, and those in words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use freight::typed::{join_names, split_names};
 use freight::{LoadType, PlanChanges, Rules};
 
 #[derive(Debug, clap::Args)]
@@ -38,7 +39,9 @@ fn or_none<T>(text: &str, parse: impl FnOnce() -> Result<T>) -> Result<OrNone<T>
 }
 
 fn names(list: &str) -> Vec<String> {
-    list.split_terminator(',').map(Into::into).collect()
+    let mut names = split_names(list);
+    names.pop_if(|last| last.is_empty());
+    names
 }
 
 fn limit(text: &str) -> Result<OrNone<u32>> {
@@ -61,21 +64,53 @@ fn load_type(text: &str) -> Result<Named<LoadType>> {
     })
 }
 
-fn all<T>(typed: Vec<Named<T>>) -> BTreeMap<String, T> {
-    typed.into_iter().filter_map(|each| each.0).collect()
+/// The types that the uses of one `flag` give. `merge` adds a later use to an earlier one of the same name, if the two can agree.
+fn all<T>(flag: &str, typed: Vec<Named<T>>, merge: fn(&mut T, T) -> bool) -> Result<BTreeMap<String, T>> {
+    let (has_none, mut all) = (typed.iter().any(|each| each.0.is_none()), BTreeMap::new());
+    for (name, later) in typed.into_iter().filter_map(|each| each.0) {
+        ensure!(!has_none, "{flag} gives both `none` and {name}: keep one");
+        match all.get_mut(&name) {
+            Some(earlier) => {
+                ensure!(merge(earlier, later), "{flag} gives {name} twice, and the two differ: keep one")
+            }
+            None => _ = all.insert(name, later),
+        }
+    }
+    Ok(all)
 }
 
-impl From<Flags> for PlanChanges {
-    fn from(flags: Flags) -> Self {
-        Self {
+fn add_doors(doors: &mut Vec<String>, mut more: Vec<String>) -> bool {
+    more.retain(|door| !doors.contains(door));
+    doors.extend(more);
+    true
+}
+
+impl Flags {
+    /// Whether release 9647447a may have sent another request for these flags and `doors`. It split a list at every comma, and
+    /// kept only the last use of a type.
+    pub fn were_read_otherwise(&self, doors: &[String]) -> bool {
+        let types = Vec::from_iter(self.door_type.iter().flatten().flat_map(|each| &each.0));
+        types.iter().flat_map(|(_, doors)| doors).chain(doors).any(|door| door.contains(','))
+            || BTreeSet::from_iter(types.iter().map(|(name, _)| name)).len() < types.len()
+    }
+}
+
+impl TryFrom<Flags> for PlanChanges {
+    type Error = anyhow::Error;
+
+    fn try_from(flags: Flags) -> Result<Self> {
+        Ok(Self {
             limit_per_day: flags.limit_per_day.map(|it| it.0),
             min_notice_minutes: flags.min_notice_minutes.map(|it| it.0),
             max_days_ahead: flags.max_days_ahead.map(|it| it.0),
             requires_approval: flags.requires_approval,
-            door_types: flags.door_type.map(all),
-            load_types: flags.load_type.map(all),
+            door_types: flags.door_type.map(|typed| all("--door-type", typed, add_doors)).transpose()?,
+            load_types: flags
+                .load_type
+                .map(|typed| all("--load-type", typed, |one, other| *one == other))
+                .transpose()?,
             ..Self::default()
-        }
+        })
     }
 }
 
@@ -87,7 +122,7 @@ pub fn in_words(rules: &Rules) -> impl Iterator<Item = String> {
         rules.requires_approval.then(|| "Its owner approves each booking.".into()),
     ];
     let doors =
-        rules.door_types.iter().map(|(name, doors)| format!("Doors of type {name}: {}.", doors.join(", ")));
+        rules.door_types.iter().map(|(name, doors)| format!("Doors of type {name}: {}.", join_names(doors)));
     let loads = rules.load_types.iter().map(|(name, LoadType { minutes, door_types })| {
         let which =
             if door_types.is_empty() { "any".into() } else { format!("a {}", door_types.join(" or ")) };
