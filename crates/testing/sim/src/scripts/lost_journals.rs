@@ -16,6 +16,7 @@ fn resumes_after_losing_every_journal_at(height: u64) {
         }
         (0..4).for_each(|place| kill(sim, place));
         sim.with(|World { hosts, outside, .. }| {
+            outside.oracle.may_damage_a_quorum = true;
             for host in hosts {
                 host.disks.files.remove("journal").unwrap();
                 host.trusts_disk = true;
