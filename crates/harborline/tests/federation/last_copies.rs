@@ -60,6 +60,22 @@ fn status_and_health_tell_of_a_shard_whose_only_keeper_is_away() {
 }
 
 #[test]
+fn the_last_keeper_of_a_shard_is_not_retired() {
+    let federation = Federation::start(&format!("{WITH_A_CLERK} --keepers 1 --epoch-blocks 1000"));
+    write_all(&federation.peers[0], "load");
+    federation.run("retire p4 --broker b0").says(1, "may have the last copy of");
+}
+
+#[test]
+fn a_revoked_peer_with_the_last_copy_of_a_shard_is_not_stopped() {
+    let federation = Federation::start(&format!("{WITH_A_CLERK} --keepers 1 --keys 200 --epoch-blocks 1000"));
+    federation.out("revoke p4 --broker b0 --force");
+    eventually("it knows", || (federation.peers[4].get("/v1/status")["revoked"] == true).then_some(()));
+    federation.run("stop --dir p4").says(1, "may have the last copy of");
+    federation.out("stop --dir p4 --force");
+}
+
+#[test]
 fn a_keeper_reads_its_own_shards_while_no_voter_is_in_reach() {
     let federation = Federation::start(WITH_A_CLERK);
     let (clerk, voters) = federation.peers.split_last().unwrap();

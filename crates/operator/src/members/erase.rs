@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use super::enrolment::Enrolment;
 use super::handover::hand_over;
-use super::retire::{count_vaults, unarchived_seat};
+use super::retire::{count_stranded, count_vaults, unarchived_seat};
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
 /// Between tries at handing over the blocks from before a recovery.
@@ -124,6 +124,7 @@ impl Retirement {
         }
         // Imported rows that have no snapshot may be on this disk alone.
         let needs_it = |vault: &Vault| vault.needs(&key) || archive.began_with_rows && !vault.can_rebuild;
-        Ok(count_vaults(client, settings.shards.all(), needs_it).await? == 0)
+        Ok(count_vaults(client, settings.shards.all(), needs_it).await? == 0
+            && count_stranded(client, settings.shards.all(), |_| false).await? == 0)
     }
 }

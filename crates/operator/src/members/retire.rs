@@ -8,6 +8,7 @@ use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use gateway::shapes::Status;
 use home::Home;
+use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::{BrokerOp, Entry, Refusal, SeatChange, Topic, Vault};
 use proofs::settings::Settings;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Shard};
@@ -35,6 +36,26 @@ pub(super) async fn count_vaults(
     };
     let passed: Vec<_> = stream::iter(shards).map(ask).buffered(ASKED_AT_ONCE).try_collect().await?;
     Ok(passed.into_iter().filter(|passed| *passed).count())
+}
+
+/// How many of `shards` could be neither read nor rebuilt now, without each peer that `goes`.
+pub(super) async fn count_stranded(
+    client: &Client,
+    shards: impl Iterator<Item = Shard>,
+    goes: impl Fn(PeerId) -> bool,
+) -> Result<usize> {
+    let is_stranded = async |shard| {
+        if client.known_registry(Topic::Keepers(shard)).await?.serving_keepers(shard).any(|id| !goes(id)) {
+            return Ok(false);
+        }
+        let registry = client.known_registry(Topic::Vault(shard)).await?;
+        // The blocks since the shard's snapshot are spread over all of the vaults.
+        let has_blocks =
+            registry.archive().weakest.is_some_and(|places| usize::from(places) >= PIECES_NEEDED);
+        anyhow::Ok(!(has_blocks && registry.vault(shard).is_some_and(|vault| vault.can_rebuild)))
+    };
+    let all: Vec<_> = stream::iter(shards).map(is_stranded).buffered(ASKED_AT_ONCE).try_collect().await?;
+    Ok(all.into_iter().filter(|is_stranded| *is_stranded).count())
 }
 
 impl Root {
@@ -78,14 +99,22 @@ impl Root {
                 && !fellows.any(|(_, entry)| entry.presence.is_present() && holds(entry, shard))
         };
         let kept = own.peers_of(self.broker).filter(|(id, _)| goes(*id)).flat_map(|(_, entry)| &entry.shards);
-        let alone = std::collections::BTreeSet::from_iter(kept.filter(is_alone).copied()).into_iter();
-        let count = count_vaults(&self.client, alone, |vault| !vault.can_rebuild)
-            .await
-            .context("nothing changed: cannot tell whether its rows can be spared. --force goes ahead")?;
+        let kept = std::collections::BTreeSet::from_iter(kept.copied());
+        let alone = kept.iter().filter(is_alone).copied();
+        let unsure = "nothing changed: cannot tell whether its rows can be spared. --force goes ahead";
+        let count = count_vaults(&self.client, alone, |vault| !vault.can_rebuild).await.context(unsure)?;
         ensure!(
             count == 0,
             "nothing changed: this peer has your broker's only copy of {count} shards that the archive cannot rebuild \
              yet. Wait until they have snapshots, or go ahead with --force and rely on other brokers' keepers"
+        );
+        let goes = |id| goes(id) && own.peer(id).is_some_and(|peer| peer.broker == self.broker);
+        let count = count_stranded(&self.client, kept.into_iter(), goes).await.context(unsure)?;
+        ensure!(
+            count == 0,
+            "nothing changed: this peer may have the last copy of {count} shards, which no other present keeper has and \
+             the archive cannot rebuild now. Leave it running until others have copied them. If it is gone for good, go \
+             ahead with --force"
         );
         Ok(())
     }
@@ -143,6 +172,7 @@ async fn reasons_to_stay(
     client: &Client,
     (broker, key): (BrokerId, &PeerKey),
     has_pieces: bool,
+    shards: &[u16],
 ) -> Result<Vec<String>> {
     // This comes first, so that a pool which is drawn meanwhile is seen below.
     let undrawn = next_draw_needs_former_voters(client, broker).await?;
@@ -163,7 +193,15 @@ async fn reasons_to_stay(
     let old = may_have_more.then(|| {
         "it may have the last pieces of a block from before a recovery (it stops by itself once it has handed them over)".into()
     });
-    Ok(seat.or(undrawn).into_iter().chain(assignments).chain(old).collect())
+    // A revoked peer that has restarted no longer knows which shards it had.
+    let kept = settings.shards.all().filter(|shard| shards.is_empty() || shards.contains(&shard.0));
+    let count = count_stranded(client, kept, |_| false).await?;
+    let rows = (count > 0).then(|| {
+        format!(
+            "it may have the last copy of {count} shards (no one copies from it unless it is enrolled again)"
+        )
+    });
+    Ok(seat.or(undrawn).into_iter().chain(assignments).chain(old).chain(rows).collect())
 }
 
 /// Refuses if the peer has been revoked, and the log or the archive still needs it.
@@ -196,7 +234,8 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     }
     let standing = if is_proved { "is revoked" } else { "may have been revoked" };
     let has_pieces = status.archive.bytes > 0 || !home.retired_before(client.genesis()).is_empty();
-    let reasons = reasons_to_stay(&client, (BrokerId(home.settings()?.broker), &key), has_pieces).await;
+    let reasons =
+        reasons_to_stay(&client, (BrokerId(home.settings()?.broker), &key), has_pieces, &status.shards).await;
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
     let was_enrolled = status.archive.bytes > 0 || enrolment.is_some();
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {
