@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use anyhow::Context;
 use axum::http::StatusCode;
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
@@ -22,8 +23,10 @@ pub struct Stored<T> {
 impl<T: Clone + Serialize + DeserializeOwned> Stored<T> {
     /// Reads `file` if it exists.
     pub fn open(file: PathBuf) -> anyhow::Result<Self> {
+        // To take an error for absence would have the next change write over every row.
+        let exists = file.try_exists().with_context(|| format!("cannot read {}", file.display()))?;
         // The parser's own words may quote a secret.
-        let rows = file.exists().then(|| home::read_toml(&file, |_| "the gateway did not write that".into()));
+        let rows = exists.then(|| home::read_toml(&file, |_| "the gateway did not write that".into()));
         Ok(Self { rows: Mutex::new(rows.transpose()?.unwrap_or_default()), file, changing: Mutex::default() })
     }
 
@@ -52,5 +55,20 @@ impl<T: Clone + Serialize + DeserializeOwned> Stored<T> {
             *self.rows() = changed;
             Ok(result)
         })
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_looked_at_is_not_taken_for_an_empty_table() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("tokens.toml");
+        assert!(Stored::<u8>::open(file.clone()).is_ok());
+        // A link to itself gives an error.
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+        assert!(Stored::<u8>::open(file).is_err());
     }
 }
