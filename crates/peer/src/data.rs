@@ -89,7 +89,7 @@ pub fn salvage(
     let has_unread_rows = shards.any(|shard| rows.marked(shard).err() == Some(BadRows::Unreadable));
     let salvage = Salvage::gather(genesis, secret, &stored, wal, &*rows);
     // A recovery gives up whatever no salvage lists.
-    if has_unread_rows || stored.block_store.archive().failed_reads() > 0 {
+    if has_unread_rows || stored.block_store.check_reads().is_err() {
         let why =
             "the disk gave an error when it was read, so a salvage could leave something out. Try again";
         return Err(unusable(&data.path, io::Error::other(why)));

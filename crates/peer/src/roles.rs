@@ -105,6 +105,11 @@ impl Roles {
         };
         let liar = config.lies.clone().map(|habits| Liar::new(&node, habits)).transpose()?.map(Mutex::new);
         let node = Node::start(now(started), node, wal, store.block_store(), &mut effects);
+        // A node that could not read its tip takes its votes for lost, and is about to write that down.
+        store
+            .block_store()
+            .check_reads()
+            .map_err(|error| CannotStart::Data(config.data.clone(), error.into()))?;
 
         let shards = genesis.federation().settings.shards;
         let count = (config.threads / 2).clamp(1, shards.count());

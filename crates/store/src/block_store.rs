@@ -184,11 +184,13 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Puts back those of `copies` that a crash took, and makes all that is there durable.
+    /// Puts back those of `copies` that a crash took, and makes all that is there durable. The WAL says that the headers
+    /// once reached `floor`. Fails if any read does, since a header that cannot be read would pass for the log's end.
     pub fn open(
         files: Arc<dyn Files>,
         federation: FederationId,
         copies: &[BlockStoreItem],
+        floor: Height,
     ) -> io::Result<Self> {
         let archive = Volumes::open(files.clone(), federation)?;
         let reader = Arc::new(Reader {
@@ -217,11 +219,13 @@ impl Writer {
         for series in ["blocks-", "rosters-"] {
             writer.unsynced.extend(ranges(series).iter().map(|range| format!("{series}{range}")));
         }
-        let landings = files.read(LANDING, 0, u64::MAX).unwrap_or_default();
+        let landings = files.read(LANDING, 0, u64::MAX)?;
         // The last process may have died between noting one and syncing it.
         writer.has_landed = !landings.is_empty();
         let landings =
             landings.chunks_exact(size_of::<Height>()).filter_map(|bytes| codec::decode(bytes).ok());
+        // A gap up to the floor is damage, which is mended later.
+        let landings = landings.chain([floor, floor.next()]);
         let landing = landings.filter(|landing| reader.header(*landing).is_some()).fold(Height(0), Ord::max);
         // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
         // Far less than a range is ever left unsynced, but pieces may have begun the one after the tip's.
@@ -235,6 +239,7 @@ impl Writer {
         // A checkpoint sync that was cut short may have left a range that leads to no header.
         let mut tips = ranges("blocks-").into_iter().rev().map(tip_by);
         let tip = tips.find(|tip| reader.header(*tip).is_some()).unwrap_or(Height(0));
+        reader.check_reads()?;
         reader.tip.store(tip.0, Ordering::Release);
         writer.sync()?;
         Ok(writer)
@@ -302,7 +307,7 @@ mod tests {
         let log = fixtures::Log::busy(3);
         for seed in 0..20 {
             let disk = Simulated::default();
-            let open = || Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[]).unwrap();
+            let open = || Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[], Height(0)).unwrap();
             let header = BlockStoreItem::Header(Box::new(log.sealed(3)));
             open().put(Title::of(&header), codec::encode(&header)).unwrap();
             assert_eq!(open().reader.tip(), Height(3));
@@ -314,7 +319,7 @@ mod tests {
     #[test]
     fn a_length_that_has_grown_spoils_the_last_item_at_once() {
         let (disk, log) = (Simulated::default(), fixtures::Log::busy(1));
-        let mut writer = Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[]).unwrap();
+        let mut writer = Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[], Height(0)).unwrap();
         let header = BlockStoreItem::Header(Box::new(log.sealed(1)));
         writer.put(Title::of(&header), codec::encode(&header)).unwrap();
         assert!(writer.reader.header(Height(1)).is_some());

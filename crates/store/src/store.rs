@@ -98,7 +98,7 @@ impl Store {
         let found = Found::read(files.beside()?, federation)?;
         let note = compare(found, &stamps, &mut generation, &mut wal, &mut records)?;
         note.follow(generation)?;
-        let block_store = block_store::Writer::open(files, federation, &copies)?;
+        let block_store = block_store::Writer::open(files, federation, &copies, Record::floor_of(&records))?;
         let mut store = Self {
             wal,
             stamp: note.stamp(),
@@ -156,7 +156,7 @@ impl Store {
 
     /// Opens the block store of a store that has given its salvage, and so has all that its WAL had copies of.
     pub fn open_retired(files: Arc<dyn Files>, genesis: &Genesis) -> io::Result<Stored> {
-        Ok(Stored::new(genesis, block_store::Writer::open(files, genesis.id(), &[])?.reader))
+        Ok(Stored::new(genesis, block_store::Writer::open(files, genesis.id(), &[], Height(0))?.reader))
     }
 
     pub fn block_store(&self) -> Arc<dyn BlockStore> {

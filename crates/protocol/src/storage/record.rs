@@ -2,6 +2,7 @@
 //!
 //! The WAL is short and is read once, at start. The block store is long, and is looked things up in.
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -89,6 +90,15 @@ pub trait BlockStore: Send + Sync {
     }
     /// Where the archivist's jobs read and write, without going through the WAL.
     fn archive(&self) -> &dyn archive::Disk;
+    /// Fails if any read has so far. What seemed to be missing may then be there.
+    fn check_reads(&self) -> io::Result<()> {
+        match self.archive().failed_reads() {
+            0 => Ok(()),
+            _ => Err(io::Error::other(
+                "the disk gave an error when its blocks were read. Check the disk, and try again",
+            )),
+        }
+    }
     /// Earlier states of the ledger that the disk holds outside the WAL, in no order. This may be slow.
     fn spare_snapshots(&self) -> Vec<Snapshot> {
         Vec::new()
