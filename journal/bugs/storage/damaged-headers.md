@@ -19,6 +19,7 @@ A journal names its **floor**, the tip at which it was last replaced or became c
 the peer votes only once the log has moved without it, `status` names it, and its salvage vouches for no round.
 
 The tests are `a_peer_whose_headers_are_damaged_does_not_begin_the_log_again_on_the_word_of_its_journal` and `a_survivor_whose_last_headers_are_damaged_does_not_vouch_for_the_end_of_the_log`.
+The first now spoils every header, since [damage below the floor no longer lowers the tip](read-error-ended-the-headers.md).
 The simulation fails any peer that doubts a disk that was not tampered with.
 
 ## What was tried against it

@@ -486,9 +486,9 @@ fn a_peer_whose_headers_are_damaged_does_not_begin_the_log_again_on_the_word_of_
     // By then the WAL has been replaced in a later epoch.
     while peer.put(json!({"dock/busy/key": "work"}))["height"].as_u64().unwrap() <= 140 {}
     federation.stop(Signal::TERM);
-    // These lines say where the first few headers are.
+    // These lines say where the headers are. Any that was left at the WAL's floor would lead to the tip.
     let mut index = fs::read(peer.data.join("blocks-0.index")).unwrap();
-    index[..128].fill(0);
+    index.fill(0);
     fs::write(peer.data.join("blocks-0.index"), index).unwrap();
 
     let _running = peer.restart();

@@ -31,6 +31,11 @@ fn resumes_after_losing_every_journal_at(height: u64) {
         );
         book(&office, &second).await.unwrap();
         office.get(&[first]).await.unwrap();
+        let are_mended = |world: &mut World| {
+            world.pardon_the_mended();
+            (0..4).all(|place| !world.outside.oracle.is_faulty(place))
+        };
+        assert!(within(sim, 300, are_mended).await, "they never count as sound again");
     });
 }
 
