@@ -30,7 +30,7 @@ pub struct Args {
 /// Whether Rust has the standard library of `triple`.
 pub fn has_target(triple: &str) -> bool {
     let folder = output(Command::new("rustc").args(["--print", "target-libdir", "--target", triple]));
-    folder.is_ok_and(|folder| Path::new(folder.trim()).exists())
+    folder.is_ok_and(|folder| Path::new(folder.trim()).is_dir())
 }
 
 /// What this machine lacks to build for Windows.
@@ -99,6 +99,7 @@ pub fn run(root: &Path, args: &Args) -> Result<()> {
 
     output(Command::new("sh").args(["-c", "sha256sum harborline* > SHA256SUMS"]).current_dir(&made))?;
     _ = fs::remove_dir_all(&packages);
+    #[allow(clippy::disallowed_methods, reason = "the build tool does not depend on the program's crates")]
     fs::rename(made, &packages)?;
     fs::remove_dir_all(work)?;
     print!("{}:\n{}", absolute(&packages)?.display(), fs::read_to_string(packages.join("SHA256SUMS"))?);

@@ -1,5 +1,7 @@
 //! The tests that the documents name exist, and their links lead somewhere.
 
+#![allow(clippy::disallowed_methods, reason = "a test's own files meet no passing error")]
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};

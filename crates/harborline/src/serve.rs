@@ -1,6 +1,6 @@
 //! Runs one peer and its gateway from a folder. Whatever can be wrong with that is found before anything is stored.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -260,7 +260,7 @@ impl Write for Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         if self.file.metadata()?.len() > LOG_BYTES_MAX {
             // An earlier try, or an operator, may have moved it already.
-            _ = fs::rename(&self.path, self.path.with_extension("old.log"));
+            _ = system::fs::rename(&self.path, self.path.with_extension("old.log"));
             *self = Self::open(self.path.clone())?;
         }
         self.file.write_all(line).map(|()| line.len())
@@ -297,7 +297,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut log = Log::open(folder.path().join("peer.log")).unwrap();
         (0..4 * (LOG_BYTES_MAX >> 20)).for_each(|_| log.write_all(&vec![b'\n'; 1 << 20]).unwrap());
-        let files = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
+        let files =
+            std::fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
         assert!((LOG_BYTES_MAX..2 * LOG_BYTES_MAX).contains(&files.sum()));
     }
 }

@@ -1,5 +1,7 @@
 //! The shape of the source: crates depend only downward, and the two at the bottom do no I/O.
 
+#![allow(clippy::disallowed_methods, reason = "a test's own files meet no passing error")]
+
 use std::fs;
 use std::path::{Path, PathBuf};
 

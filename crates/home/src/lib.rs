@@ -149,7 +149,7 @@ impl Home {
     /// Gives a folder that lacks its settings the `new` secrets, and has `prepare` say that they have signed nothing.
     /// Secrets that are there already are kept and returned. They are from a try that was cut short, or a peer's own.
     pub fn begin(&self, new: Secrets, prepare: impl FnOnce(&Secrets) -> Result<()>) -> Result<Secrets> {
-        if self.0.join("secrets.toml").exists() {
+        if self.0.join("secrets.toml").try_exists()? {
             let (held, sealing) = (self.secrets()?, |it: &Secrets| it.sealing.map(|seed| seed.0));
             ensure!(
                 held.federation == new.federation
@@ -160,7 +160,7 @@ impl Home {
             return Ok(held);
         }
         ensure!(
-            !self.data().exists() || stored_in(&self.data())?.is_empty(),
+            !self.data().try_exists()? || stored_in(&self.data())?.is_empty(),
             "nothing changed: {} has the data of a peer whose secrets are gone. Choose another --dir",
             self.0.display()
         );
@@ -186,7 +186,7 @@ impl Home {
 
     /// A founder's has none until it accepts one.
     pub fn has_genesis(&self) -> bool {
-        self.0.join("genesis").exists()
+        self.0.join("genesis").try_exists().unwrap_or(true)
     }
 
     /// The same, as an error that says what to do.
@@ -230,8 +230,9 @@ impl Home {
         Ok(self.retired()?.with_extension(format!("{}.salvage", hex::encode(&self.secrets()?.key().0[..4]))))
     }
 
+    /// A folder that cannot be looked at may hold a peer, so nothing is written over it.
     pub fn exists(&self) -> bool {
-        self.0.join("settings.toml").exists()
+        self.0.join("settings.toml").try_exists().unwrap_or(true)
     }
 
     pub fn dir(&self) -> &Path {
@@ -248,7 +249,7 @@ impl Home {
         // The mark is inside, so that it never comes to stand for another `data` that is put in this one's place.
         let (data, mark) = (self.data(), self.data().join("unfinished"));
         make_private(&data)?;
-        if !mark.exists() && !stored_in(&data)?.is_empty() {
+        if !mark.try_exists()? && !stored_in(&data)?.is_empty() {
             return Ok(peer::check(&data, federation)?);
         }
         let clear = || {
@@ -283,7 +284,7 @@ impl Home {
         let owner = Store::federation_of(&Directory(data.clone()))?.unwrap_or(old);
         ensure!(owner == old || owner == successor, "it holds the data of another federation, {owner}");
         if owner == old && !data.is_symlink() && !is_linked_to {
-            match fs::rename(&data, &aside) {
+            match system::fs::rename(&data, &aside) {
                 Err(error) if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::CrossesDevices) => {
                 }
                 moved => return Ok(moved.and_then(|()| sync(retired)).and_then(|()| sync(&self.0))?),
@@ -296,7 +297,7 @@ impl Home {
         let whole = within.join("whole");
         if !whole.try_exists()? {
             for file in stored_in(&data)?.into_iter().filter(|_| owner == old) {
-                fs::rename(&file, within.join(file.strip_prefix(&data)?))?;
+                system::fs::rename(&file, within.join(file.strip_prefix(&data)?))?;
             }
             sync(&within).and_then(|()| sync(&data))?;
             write_private(&whole, &[])?;
@@ -418,7 +419,7 @@ impl Home {
     /// The header that its invitation pinned.
     pub fn pin(&self) -> Result<Option<CertifiedHeader>> {
         let path = self.0.join("pin");
-        let Some(bytes) = path.exists().then(|| read(&path)).transpose()? else { return Ok(None) };
+        let Some(bytes) = path.try_exists()?.then(|| read(&path)).transpose()? else { return Ok(None) };
         let pin =
             codec::decode(&bytes).ok().and_then(|(leaf, block)| CertifiedHeader::vouched(leaf, block).ok());
         pin.map(Some)

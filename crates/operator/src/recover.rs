@@ -62,11 +62,11 @@ fn read<T: BorshDeserialize>(path: &Path) -> Result<T> {
 
 pub fn salvage(home: &Home) -> Result<Salvage> {
     let (file, secrets) = (home.salvage()?, home.secrets()?);
-    if !file.exists() {
+    if !file.try_exists()? {
         let genesis = home.genesis(&secrets.key())?;
         let salvage = gather(home, &genesis)?;
         let retired = home.retired()?;
-        if !retired.exists() {
+        if !retired.try_exists()? {
             // Any other folder may be a backup from before a recovery that is over.
             if salvage.has_every_vote {
                 home.mark_never_voted(&secrets)?;
@@ -105,7 +105,7 @@ pub fn draft(
     out: &Path,
 ) -> Result<Genesis> {
     ensure!(
-        home.salvage()?.exists(),
+        home.salvage()?.try_exists()?,
         "nothing changed: run `harborline recover salvage` for this peer first"
     );
     let (old, own) = (home::read_front(home.dir())?, salvage(home)?);
@@ -279,7 +279,7 @@ pub fn accept(
 ) -> Result<()> {
     let (old, secrets) = (home::read_front(home.dir())?, home.secrets()?);
     home.check_secrets(&secrets, &old)?;
-    let own = match home.salvage()?.exists() {
+    let own = match home.salvage()?.try_exists()? {
         true => salvage(home)?,
         false => gather(home, &home.genesis(&secrets.key())?)?,
     };
@@ -305,8 +305,8 @@ pub fn accept(
         Ok(peer::inherit(data, genesis, secrets.key(), blocks, has_never_voted)?)
     })?;
     let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
-    if old_rows.exists() && !rows.exists() {
-        fs::rename(old_rows, rows)?;
+    if old_rows.try_exists()? && !rows.try_exists()? {
+        system::fs::rename(old_rows, rows)?;
         system::fs::sync_folder(&home.data())?;
     }
     _ = fs::remove_file(home.dir().join("pin"));

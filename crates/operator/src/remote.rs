@@ -79,9 +79,12 @@ impl Whose {
             return Ok(home);
         }
         let dir = self.dir.display();
-        ensure!(list.exists(), "{dir} holds no peer and no federation: give --dir, or run `harborline dev`");
+        ensure!(
+            list.try_exists()?,
+            "{dir} holds no peer and no federation: give --dir, or run `harborline dev`"
+        );
         let mut peers = crate::list::read(&self.dir)?;
-        peers.sort_by_cached_key(|peer| peer.retiring().exists());
+        peers.sort_by_cached_key(|peer| peer.retiring().try_exists().unwrap_or(true));
         match peers.iter().find(|peer| self.broker.as_ref().is_none_or(|broker| *broker == peer.broker)) {
             Some(peer) => Ok(Home::at(self.dir.join(&peer.name))),
             None => bail!("that broker has no peer in {dir}: choose one from {}", list.display()),

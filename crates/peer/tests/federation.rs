@@ -1,5 +1,7 @@
 //! Four peers in one process, on real sockets and real disks.
 
+#![allow(clippy::disallowed_methods, reason = "a test's own files meet no passing error")]
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

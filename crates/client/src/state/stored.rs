@@ -107,7 +107,7 @@ fn with_spares(path: &Path) -> impl Iterator<Item = PathBuf> {
 }
 
 pub fn in_use(path: &Path) -> impl Iterator<Item = PathBuf> {
-    with_spares(path).filter(move |each| each == path || each.exists())
+    with_spares(path).filter(move |each| each == path || each.try_exists().unwrap_or(true))
 }
 
 pub fn is_damaged(slots: &io::Result<Slots>) -> bool {

@@ -27,7 +27,7 @@ pub enum Command {
 
 pub fn run(Command::Ready { dir }: Command) -> Result<()> {
     let mut homes = vec![Home::at(&dir)];
-    if dir.join("peers.json").exists() {
+    if dir.join("peers.json").try_exists()? {
         homes.extend(operator::list::homes(&dir)?.into_iter().map(|(_, home)| home));
     }
     homes.retain(Home::exists);
@@ -54,7 +54,7 @@ fn consent(home: &Home) -> PathBuf {
 /// Runs until the log has switched. It repeats itself, since a peer that stops for a full disk starts afresh.
 pub async fn pass_on_consent(home: Home, peer: Peer) {
     while peer.status().node.tip.protocol < Protocol::known() {
-        if consent(&home).exists() {
+        if consent(&home).try_exists().unwrap_or(false) {
             peer.say_ready(Protocol::known());
         }
         tokio::time::sleep(LOOK_GAP).await;

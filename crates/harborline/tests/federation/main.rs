@@ -1,5 +1,7 @@
 //! The built program from the outside: real peer processes, real sockets and real files.
 
+#![allow(clippy::disallowed_methods, reason = "a test's own files meet no passing error")]
+
 mod answers;
 mod archive;
 mod attacks;

@@ -58,7 +58,7 @@ impl Splitter {
 }
 
 pub fn load_doubts(path: &Path) -> Result<Vec<Doubt>> {
-    if !path.exists() {
+    if !path.try_exists()? {
         return Ok(Vec::new());
     }
     let read = |doubts: &mut Vec<_>, _, line: &[u8]| lines::parse(line).map(|doubt| doubts.push(doubt));

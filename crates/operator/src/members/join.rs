@@ -92,7 +92,7 @@ pub struct Newcomer {
 impl Newcomer {
     pub fn settings(&self, broker: BrokerId, contacts: &[Contact]) -> Result<Settings> {
         ensure!(
-            !self.dir.join("peers.json").exists(),
+            !self.dir.join("peers.json").try_exists()?,
             "{} is a test federation's folder: choose another --dir",
             self.dir.display()
         );

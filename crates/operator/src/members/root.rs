@@ -45,7 +45,7 @@ pub struct Root {
 impl Keys {
     pub fn create(file: &Path) -> Result<Self> {
         ensure!(
-            !file.exists(),
+            !file.try_exists()?,
             "{} exists, and may be a key that is in use: name another file",
             file.display()
         );
@@ -103,7 +103,10 @@ impl Signer {
         if let Some(file) = &self.root {
             return Keys::read(file);
         }
-        ensure!(self.dir.join(ROOTS).exists(), "only a test federation keeps its root keys: give --root");
+        ensure!(
+            self.dir.join(ROOTS).try_exists()?,
+            "only a test federation keeps its root keys: give --root"
+        );
         let named = |broker: &Broker| self.broker.as_ref().is_none_or(|name| **name == *broker.name);
         let (id, _) = registry
             .brokers()
@@ -154,7 +157,7 @@ impl Signer {
     /// The folders here of those of `root`'s peers that may write, and so have its sealing key.
     pub async fn siblings(&self, root: &Root) -> Result<Vec<Home>> {
         let mut homes = vec![Home::at(&self.dir)];
-        if self.dir.join("peers.json").exists() {
+        if self.dir.join("peers.json").try_exists()? {
             homes
                 .extend(crate::list::read(&self.dir)?.iter().map(|peer| Home::at(self.dir.join(&peer.name))));
         }

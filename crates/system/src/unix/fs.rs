@@ -1,4 +1,3 @@
-pub use std::fs::rename;
 use std::fs::{File, TryLockError};
 use std::io;
 pub use std::os::unix::fs::FileExt;
@@ -7,6 +6,11 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use crate::types::Identity;
+
+#[allow(clippy::disallowed_methods, reason = "this is the rename that the others call")]
+pub fn rename(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
+    std::fs::rename(from, to)
+}
 
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()

@@ -66,6 +66,7 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
 }
 
 /// A virus scanner or an indexer may have either file open for a moment, and Windows refuses meanwhile.
+#[allow(clippy::disallowed_methods, reason = "this is the rename that the others call")]
 pub fn rename(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
     let in_use = [ERROR_ACCESS_DENIED, ERROR_SHARING_VIOLATION].map(|code| Some(code as i32));
     let deadline = Instant::now() + Duration::from_secs(2);

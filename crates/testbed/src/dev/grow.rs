@@ -46,7 +46,7 @@ pub struct Grower {
 pub async fn add(args: &Add) -> Result<()> {
     let dir = std::path::absolute(&args.dir)?;
     ensure!(
-        dir.join("peers.json").exists(),
+        dir.join("peers.json").try_exists()?,
         "{} holds no federation: run `harborline dev` first",
         dir.display()
     );

@@ -181,7 +181,7 @@ impl Federation {
         let lock = home::hold(&dir)?;
         let mut claims = Claims::default();
         // Only a federation that has run has this list, and one that has run is never founded over.
-        if !dir.join("genesis").exists() && !dir.join("peers.json").exists() {
+        if !dir.join("genesis").try_exists()? && !dir.join("peers.json").try_exists()? {
             found::found(args, &dir, &mut claims).await?;
         }
         Ok((dir, lock, claims))
@@ -194,7 +194,9 @@ impl Federation {
         let (mut local, files) = (homes(&dir)?, [genesis.to_file(), genesis.to_front()]);
         // A founder's folder that lacks its settings is damaged. A newcomer's was never finished, or its key never enrolled.
         let found::Share { founders, machines, .. } = found::Share::read(&dir)?;
-        local.retain(|(number, home)| *number < founders || home.exists() && !grow::joining(home).exists());
+        local.retain(|(number, home)| {
+            *number < founders || home.exists() && !grow::joining(home).try_exists().unwrap_or(false)
+        });
         let (liars, mut peers) = (lying_brokers(&genesis, args.liars)?, Vec::new());
         for (_, home) in &local {
             home.check_genesis(&files)?;

@@ -61,10 +61,10 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
     let dropped = dir.join(format!("dropped-by-{}", hex::encode(&genesis.id().0.0[..4])));
     for (number, home) in &lost {
         fs::create_dir_all(&dropped)?;
-        fs::rename(home.dir(), dropped.join(format!("p{number}")))?;
+        system::fs::rename(home.dir(), dropped.join(format!("p{number}")))?;
     }
     list::change(&dir, |peers| peers.retain(|peer| peer.home().exists()))?;
-    fs::rename(&path, dir.join("genesis"))?;
+    system::fs::rename(&path, dir.join("genesis"))?;
     let is_named = |peer: &Peer| {
         drops.peers.iter().any(|name| **name == *peer.name)
             || drops.brokers.contains(&format!("b{}", peer.broker.0))

@@ -25,7 +25,7 @@ pub fn files(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
 }
 
 pub fn wipe(dir: &Path) -> io::Result<()> {
-    if dir.exists() { fs::remove_dir_all(dir) } else { Ok(()) }.and_then(|()| fs::create_dir(dir))
+    if dir.try_exists()? { fs::remove_dir_all(dir) } else { Ok(()) }.and_then(|()| fs::create_dir(dir))
 }
 
 pub fn copy(from: &Path, to: &Path) -> io::Result<()> {

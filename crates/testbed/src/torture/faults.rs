@@ -219,7 +219,7 @@ impl Faults {
                     match step.fault {
                         Fault::FlipBit => disk::flip_bits(&data, &mut random)?,
                         // One that has joined since had an empty disk then.
-                        Fault::RollBack if older.exists() => disk::copy(&older, &data)?,
+                        Fault::RollBack if older.try_exists()? => disk::copy(&older, &data)?,
                         _ => disk::wipe(&data)?,
                     }
                 }

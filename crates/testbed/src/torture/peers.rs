@@ -89,7 +89,7 @@ impl Peer {
             let log = String::from_utf8_lossy(&log);
             let has_retired = how.success() && log.contains("retired, and erased its keys");
             ensure!(
-                has_retired && self.home().dir().join(REVOKING).exists(),
+                has_retired && self.home().dir().join(REVOKING).try_exists().unwrap_or(false),
                 "{} ended by itself ({how}): {}",
                 self.listed.name,
                 log.lines().last().unwrap_or_default()

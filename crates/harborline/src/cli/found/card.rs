@@ -108,7 +108,7 @@ pub fn make(args: &Args) -> Result<()> {
     let home = Home::at(&args.new.dir);
     ensure!(!home.has_genesis(), "{} is in a federation already: choose another --dir", home.dir().display());
     let settings = if home.exists() { home.settings()? } else { args.new.settings(BrokerId(0), &[])? };
-    let keys = if args.root.exists() { Keys::read(&args.root)? } else { Keys::create(&args.root)? };
+    let keys = if args.root.try_exists()? { Keys::read(&args.root)? } else { Keys::create(&args.root)? };
     if !home.exists() {
         let none_yet = FederationId(Hash::ZERO);
         let secrets =

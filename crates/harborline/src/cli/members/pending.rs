@@ -20,7 +20,7 @@ impl PendingRevocation {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.0.exists()
+        self.0.try_exists().unwrap_or(true)
     }
 
     /// A note that cannot be removed costs only a needless new sealing key.

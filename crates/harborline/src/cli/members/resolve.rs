@@ -218,7 +218,7 @@ pub async fn run(command: Command) -> Result<()> {
             proposals::give(&signer.open().await?, number, BrokerOp::Withdraw).await
         }
         Command::Show { file, at } => match file.to_string_lossy().parse() {
-            Ok(number) if !file.exists() => proposals::show(&at.dir, number).await,
+            Ok(number) if !file.try_exists()? => proposals::show(&at.dir, number).await,
             _ => show(&operator::caught_up(&at.dir).await?.0, &load(&file)?).await,
         },
         Command::Sign { file, signer } => {
