@@ -14,8 +14,8 @@ use crate::{Closure, Error, Plan};
 impl Plan {
     /// A name among `stored_doors` stays one door, however much it looks like a range.
     pub(crate) fn tidied(&self, stored_doors: &[String]) -> Result<Self, Error> {
-        let plan = self.read(stored_doors, Reading::Present)?;
         self.hours.check_halves()?;
+        let plan = self.read(stored_doors, Reading::Present)?;
         self.closures.iter().try_for_each(|closure| check_ends(&closure.start, &closure.end))?;
         check_spacing(&plan.doors, stored_doors).map(|()| plan)
     }
