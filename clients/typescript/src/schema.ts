@@ -796,6 +796,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/trailers/{id}/{day}/holders/{broker}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        post?: never;
+        /**
+         * Take back all that one broker has claimed of this broker's trailer on one day.
+         * @description Bar the broker first, or it can book again.
+         */
+        delete: operations["evict_space"];
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/trailers/{id}/{day}/space": {
         parameters: {
             query?: never;
@@ -1032,8 +1052,8 @@ export interface components {
             reason?: string | null;
             /**
              * Format: int32
-             * @description 0 when it is booked, and one more with each change, whether its holder or its facility's owner made that. Its first
-             *     change after a recovery or a restore leaps further, past the numbers of any changes that were lost.
+             * @description 0 when it is booked, and one more with each change, whether its holder, its facility's owner or a lapse made that. Its
+             *     first change after a recovery or a restore leaps further, past the numbers of any changes that were lost.
              */
             sequence: number;
             /** @description With the offset of the facility's clocks. */
@@ -1331,7 +1351,7 @@ export interface components {
          * @description What was done to an appointment.
          * @enum {string}
          */
-        ChangeKind: "booked" | "moved" | "cancelled" | "stranded" | "restored" | "evicted" | "confirmed" | "edited" | "approved" | "arrived" | "completed" | "no_show" | "unmarked";
+        ChangeKind: "booked" | "moved" | "cancelled" | "stranded" | "restored" | "evicted" | "confirmed" | "edited" | "approved" | "arrived" | "completed" | "no_show" | "unmarked" | "lapsed";
         /** @description Every write that was made after the last event and up to `height`, in order. */
         Changes: {
             /** @description Which keys the watch is of, in words. Only a folder's first event has it. */
@@ -1426,7 +1446,7 @@ export interface components {
             closed: components["schemas"]["DoorSlot"][];
             day: string;
             facility: components["schemas"]["Facility"];
-            /** @description The brokers that have written more rows about this day than readers count. */
+            /** @description The brokers that have written more rows about this day than readers count, or claims too wide to be shown at every door. */
             flooders?: string[];
             /**
              * Format: int64
@@ -1934,7 +1954,7 @@ export interface components {
             /** @description `open`, `passed`, `failed`, `withdrawn` or `expired`. */
             state: string;
         };
-        /** @description An appointment as one certified transaction left it. */
+        /** @description An appointment as one certified transaction, or its lapse, left it. */
         Revision: {
             appointment: components["schemas"]["Appointment"];
             /** Format: int64 */
@@ -1944,7 +1964,10 @@ export interface components {
              * @description The block's time, in Unix milliseconds.
              */
             time: number;
-            /** @description Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id. */
+            /**
+             * @description Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
+             *     A lapse has no transaction, and has `lapse-height`.
+             */
             transaction: string;
         };
         /** @description A token that has been revoked, or a webhook that has been removed. */
@@ -2075,7 +2098,7 @@ export interface components {
             load?: string | null;
             /** Format: int32 */
             pallets: number;
-            /** @description Why the pallets will not be carried. Present once the owner of a run that is still to come has left the federation. */
+            /** @description Why the pallets will not be carried. The run's owner has taken some back, has oversold the run, or has left the federation. */
             stranded?: string | null;
         };
         /** @description What a broker asks of a run. */
@@ -5416,6 +5439,66 @@ export interface operations {
             };
             /** @description It may still be saved: send it again */
             504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    evict_space: {
+        parameters: {
+            query?: never;
+            header?: {
+                /**
+                 * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
+                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
+                 *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
+                 *     double quotes, and cannot be empty.
+                 */
+                "Idempotency-Key"?: string | null;
+            };
+            path: {
+                id: string;
+                day: string;
+                broker: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description What became of it */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FreightAnswer"];
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
                 headers: {
                     [name: string]: unknown;
                 };

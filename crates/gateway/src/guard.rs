@@ -197,7 +197,9 @@ impl Scope {
                 ["facilities", _, "appointments", ..] => Self::Gate,
                 ["facilities"] if method.is_safe() => Self::Gate,
                 _ if method.is_safe() => Self::Read,
-                ["facilities" | "barred", ..] | ["trailers", _, _] => Self::Book,
+                ["facilities" | "barred", ..] | ["trailers", _, _] | ["trailers", _, _, "holders", _] => {
+                    Self::Book
+                }
                 _ => Self::Dispatch,
             },
         }

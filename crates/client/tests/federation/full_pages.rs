@@ -21,8 +21,8 @@ impl Dock {
         self.pass_the_window().await;
     }
 
-    pub async fn rule(&self, id: &str, state: State, replaces: Option<u64>) -> Result<(), Error> {
-        let ruling = Ruling { state, replaces, ..Ruling::default() };
+    pub async fn rule(&self, id: &str, state: State) -> Result<(), Error> {
+        let ruling = Ruling { state, ..Ruling::default() };
         Box::pin(self.desks[0].dock("F").unwrap().rule(id, &ruling, None)).await.map(drop)
     }
 
@@ -78,8 +78,8 @@ async fn an_owners_marks_stop_in_time_and_its_evictions_go_on() {
     let own = dock.book(0, ("A".into(), 600, 60)).await.unwrap().id;
     for (holder, id) in [(0, &own), (1, &visitors)] {
         dock.pad(0, holder, 6200).await;
-        assert_refused(dock.rule(id, State::Arrived, None).await, "many");
-        dock.rule(id, State::Evicted, None).await.unwrap();
+        assert_refused(dock.rule(id, State::Arrived).await, "many");
+        dock.rule(id, State::Evicted).await.unwrap();
         assert_eq!(dock.desks[holder as usize].appointment(id).await.unwrap().state, State::Evicted);
     }
 }

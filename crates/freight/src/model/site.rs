@@ -1,5 +1,6 @@
 //! A facility's stored plan and lanes, parsed and checked.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use client::KeyRange;
@@ -35,7 +36,22 @@ pub struct StoredPlan {
     /// How earlier plans spelled the doors that this one lacks, last dropped first. A lane's name has no capitals.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_doors: Vec<String>,
+    /// The rules that an earlier plan brought in, and every plan since has kept.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rules_since: BTreeMap<Rule, SavedAt>,
 }
+
+/// A limit that gateways enforce, and seats do not.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rule {
+    Limit,
+    Approval,
+    Notice,
+}
+
+/// The first generation of a log, and a height in that log.
+pub type SavedAt = (u32, u64);
 
 /// A stored plan that has passed every check that its owner's client should have made.
 #[derive(Clone)]
@@ -43,6 +59,7 @@ pub struct Published {
     pub schedule: Arc<Schedule>,
     pub earlier_clocks: Arc<EarlierClocks>,
     former_doors: Arc<[Name]>,
+    pub rules_since: BTreeMap<Rule, SavedAt>,
     pub row: Row,
 }
 
@@ -66,8 +83,8 @@ pub struct Terms {
 
 impl StoredPlan {
     pub fn new(id: String, plan: Plan) -> Self {
-        let (recuts, zone_rules, earlier_clocks, former_doors) = Default::default();
-        Self { id, plan, recuts, zone_rules, earlier_clocks, former_doors }
+        let (recuts, zone_rules, earlier_clocks, former_doors, rules_since) = Default::default();
+        Self { id, plan, recuts, zone_rules, earlier_clocks, former_doors, rules_since }
     }
 
     /// There is none unless it makes sense as a plan of the facility `id`.
@@ -87,7 +104,14 @@ impl Published {
         let earlier_clocks = Arc::new(std::mem::take(&mut stored.earlier_clocks));
         let former_doors =
             stored.former_doors.iter().filter_map(|door| Name::new("door", door).ok()).collect();
-        Some(Self { schedule: Arc::new(stored.schedule(id)?), earlier_clocks, former_doors, row })
+        let rules_since = std::mem::take(&mut stored.rules_since);
+        Some(Self {
+            schedule: Arc::new(stored.schedule(id)?),
+            earlier_clocks,
+            former_doors,
+            rules_since,
+            row,
+        })
     }
 
     /// The plan's doors, and then those that earlier plans had.

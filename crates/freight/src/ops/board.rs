@@ -18,7 +18,7 @@ use crate::model::remark::Remark;
 use crate::model::site::Published;
 use crate::model::time::{DAY_MINUTES, Span};
 use crate::ops::doors::Wanted;
-use crate::ops::holding::{Stretch, page_of};
+use crate::ops::holding::{Stretch, page_of, sprawlers};
 use crate::ops::load::Load;
 use crate::ops::lookup::Sighted;
 use crate::ops::story::Story;
@@ -44,7 +44,7 @@ pub struct FacilityDay {
     /// Time that was given up only once it had begun. The owner sees all of that, and any other broker its own.
     #[serde(default)]
     pub late_cancellations: Vec<Holding>,
-    /// The brokers that have written more rows about this day than readers count.
+    /// The brokers that have written more rows about this day than readers count, or claims too wide to be shown at every door.
     #[serde(default)]
     pub flooders: Vec<String>,
 }
@@ -133,7 +133,9 @@ impl Freight {
         }
         let sheets = whole.pages().into_iter().filter_map(|page| survey.page(page));
         let mut flooders = Vec::new();
-        for flooder in BTreeSet::from_iter(sheets.flat_map(|(sheet, _)| sheet.flooders())) {
+        for flooder in
+            BTreeSet::from_iter(sheets.flat_map(|(sheet, view)| &sheet.flooders() | &sprawlers(view)))
+        {
             flooders.push(self.name_of(flooder).await?);
         }
 

@@ -3,19 +3,47 @@
 
 use std::collections::BTreeMap;
 
-use proofs::claims::{Claim, Moment, Party, Target, View};
+use proofs::claims::{Claim, Party, Target, View};
 
-use crate::model::site::Published;
+use crate::model::site::{Published, Rule, SavedAt};
 use crate::model::time::{Minute, Span};
 use crate::ops::holding::{Stretch, is_confirmation};
 use crate::ops::survey::Survey;
-use crate::{Error, Freight};
+use crate::{Error, Freight, Plan};
 
 /// An honest client may know the log's clock only as it was this long before its booking committed.
 const CLOCK_LAG_MINUTES: u32 = 5;
 
+impl Rule {
+    /// What `plan` sets the rule to, if anything.
+    fn in_plan(self, plan: &Plan) -> Option<[Option<u32>; 2]> {
+        let values = match self {
+            Self::Limit => [plan.limit_per_day, None],
+            Self::Approval => [plan.requires_approval.then_some(1), None],
+            Self::Notice => [plan.min_notice_minutes, plan.max_days_ahead],
+        };
+        (values != [None; 2]).then_some(values)
+    }
+}
+
 impl Freight {
-    /// For each of `stretches`, which overlap `day`, the limit that it breaks. A plan binds only the claims made under it.
+    /// The `rules_since` of the plan `new`, which replaces `old`.
+    pub(crate) fn rules_kept(&self, old: &Published, new: &Plan) -> BTreeMap<Rule, SavedAt> {
+        let is_kept =
+            |rule: &Rule| rule.in_plan(new).is_some_and(|it| rule.in_plan(&old.schedule.plan) == Some(it));
+        let kept = [Rule::Limit, Rule::Approval, Rule::Notice].into_iter().filter(is_kept);
+        kept.map(|rule| (rule, self.in_force_since(old, rule))).collect()
+    }
+
+    fn in_force_since(&self, plan: &Published, rule: Rule) -> SavedAt {
+        plan.rules_since.get(&rule).copied().unwrap_or((self.first_generation(), plan.row.position.height.0))
+    }
+
+    fn first_generation(&self) -> u32 {
+        self.client().genesis().founding().v2.first_generation.0
+    }
+
+    /// For each of `stretches`, which overlap `day`, the limit that it breaks. A rule binds only the claims made under it.
     pub(crate) fn breaches(
         &self,
         survey: &Survey,
@@ -24,10 +52,10 @@ impl Freight {
         stretches: &[Stretch],
     ) -> Vec<Option<String>> {
         let (schedule, owner) = (&plan.schedule, survey.site.resource().owner);
-        let is_bound = |target| {
+        let is_bound = |rule, target| {
             let Target::Claim(at) = target else { return false };
-            self.height_of(Moment { position: Some(at), ..Moment::default() })
-                > Some(plan.row.position.height)
+            let ((log, height), this_log) = (self.in_force_since(plan, rule), self.first_generation());
+            at.generation >= log && at.height.0 > height || log < this_log && this_log <= at.generation
         };
         // An appointment takes its turn in the day's limit when it first comes to that day.
         let (mut first, mut turns) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
@@ -54,22 +82,25 @@ impl Freight {
                         .get(*limit as usize)
                         .is_some_and(|over| (turn, stretch.span.start, stretch.lane) >= *over)
                 };
-                turn(stretch).is_some_and(|turn| is_bound(turn) && is_beyond(turn))
+                turn(stretch).is_some_and(|turn| is_bound(Rule::Limit, turn) && is_beyond(turn))
             });
             if let Some(limit) = limit {
                 return Some(format!("it is beyond the limit of {limit} a day"));
             }
-            let Claim { time, hold, amendments, .. } = stretch
-                .claims
-                .iter()
-                .max_by_key(|claim| claim.target)
-                .filter(|claim| is_bound(claim.target))?;
-            let was_requested = hold.is_some_and(|hold| hold.confirmer == Party::Owner)
-                || amendments.iter().any(|entry| is_confirmation(entry) && entry.party() == Party::Owner);
-            if schedule.plan.requires_approval && stretch.holder != owner && !was_requested {
+            let was_requested = |claim: &Claim| {
+                claim.hold.is_some_and(|hold| hold.confirmer == Party::Owner)
+                    || claim
+                        .amendments
+                        .iter()
+                        .any(|entry| is_confirmation(entry) && entry.party() == Party::Owner)
+            };
+            let is_unapproved =
+                stretch.claims.iter().any(|it| is_bound(Rule::Approval, it.target) && !was_requested(it));
+            if schedule.plan.requires_approval && stretch.holder != owner && is_unapproved {
                 return Some("it was booked without approval".into());
             }
-            let made = Minute::of_block((*time)?);
+            let newest = stretch.claims.iter().max_by_key(|claim| claim.target);
+            let made = Minute::of_block(newest.filter(|claim| is_bound(Rule::Notice, claim.target))?.time?);
             match [0, CLOCK_LAG_MINUTES].map(|lag| schedule.check_notice(stretch.span.start, made.minus(lag)))
             {
                 [Err(Error::Invalid(why)), Err(_)] => Some(format!("when it was booked, {why}")),

@@ -355,6 +355,7 @@ impl Freight {
         let stored = StoredPlan {
             former_doors: dropped.take(FORMER_DOORS_MAX).map(Name::to_string).collect(),
             zone_rules: new.zone_rules.clone(),
+            rules_since: old.map(|old| self.rules_kept(old, &new.plan)).unwrap_or_default(),
             earlier_clocks: earlier_clocks.clone(),
             ..StoredPlan::new(id.to_string(), new.plan.clone())
         };

@@ -1,7 +1,8 @@
 //! Who holds which door and when: the claims of some pages, joined where one appointment has several.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use proofs::claims::{self, Area, Claim, Claims, Edit, Entry, Fact, Lane, Old, Page, Party, Sheet, Target};
 use proofs::{BrokerId, Time};
@@ -16,6 +17,10 @@ use crate::ops::room::PagesRead;
 use crate::ops::survey::Survey;
 use crate::{Error, Freight, State};
 
+/// One holder's claims in a page are shown at this many doors besides the first of each piece. An honest claim has one door,
+/// but a modified client's can have every door in each of 1,440 pieces.
+const FURTHER_DOORS_MAX: usize = 2048;
+
 /// Consecutive time at one door, with one holder, one id and one state.
 pub struct Stretch {
     pub door: Name,
@@ -24,8 +29,8 @@ pub struct Stretch {
     pub holder: BrokerId,
     pub id: Option<Id>,
     pub state: State,
-    /// The claims that it is made of.
-    pub claims: Vec<Claim>,
+    /// The claims that it is made of, [abridged].
+    pub claims: Vec<Arc<Claim>>,
 }
 
 /// A claim lies within one page.
@@ -51,7 +56,7 @@ pub fn is_holders(entry: &Entry) -> bool {
 }
 
 /// When the holder last changed any of `claims`. That is time 0 if it has not since version 1.
-pub fn last_changed(claims: &[Claim]) -> Time {
+pub fn last_changed(claims: &[Arc<Claim>]) -> Time {
     let amended = claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| is_holders(entry));
     amended
         .map(|entry| entry.time)
@@ -91,23 +96,55 @@ pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a En
     Sheet::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
 }
 
-/// What the holder has released of `claim`, and when.
-fn released(claim: &Claim) -> impl Iterator<Item = (Time, Area)> {
-    let of = |(place, entry): (usize, &Entry)| {
-        let areas = match &entry.fact {
-            Fact::Amendment { by: Party::Holder, edit: Edit::Release(Some(area)), .. } => {
-                let span = area.span.intersection(claim.area.span);
-                span.map(|span| Area { span, lanes: claim.area.lanes.clone() }).into_iter().collect()
-            }
-            Fact::Amendment { by: Party::Holder, edit: Edit::Release(None), .. } => {
-                left_after(claim, &claim.amendments[..place])
-            }
-            _ => Vec::new(),
+/// The parts of `span` before and after `other`.
+pub fn outside(span: claims::Span, other: claims::Span) -> impl Iterator<Item = claims::Span> {
+    let before = claims::Span::between(span.start(), other.start().min(span.end()));
+    before.into_iter().chain(claims::Span::between(other.end().max(span.start()), span.end()))
+}
+
+/// The releases by which the holder has freed any time at the first lane of `claim`, each with that time.
+fn released(claim: &Claim) -> Vec<(&Entry, Area)> {
+    let (mut left, mut freed) = (vec![claim.area.span], Vec::new());
+    let Some(lane) = claim.area.lanes.iter().next() else { return freed };
+    for entry in &claim.amendments {
+        let cut = match &entry.fact {
+            Fact::Amendment { edit: Edit::Release(None), .. } => claim.area.span,
+            Fact::Amendment { edit: Edit::Release(Some(area)), .. } if area.lanes.contains(lane) => area.span,
+            _ => continue,
         };
-        let time = entry.time;
-        areas.into_iter().map(move |area| (time, area))
-    };
-    claim.amendments.iter().enumerate().flat_map(of)
+        let spans =
+            left.iter().filter_map(|span| span.intersection(cut)).filter(|_| entry.party() == Party::Holder);
+        freed.extend(spans.map(|span| (entry, Area { span, lanes: lane.into() })));
+        left = left.into_iter().flat_map(|span| outside(span, cut)).collect();
+    }
+    freed
+}
+
+/// `claim` without its live areas, and with only its confirmation, its holder's last change, its last notice and its last mark.
+/// A claim may have thousands of stretches, and as many amendments.
+fn abridged(claim: &Claim, owner: BrokerId) -> Claim {
+    let mark = mark_of(&[claim], owner).map(|(_, at)| at);
+    let kinds: [&dyn Fn(&Entry) -> bool; 5] = [
+        &is_confirmation,
+        &is_holders,
+        &|entry| Notice::in_entry(entry).is_some(),
+        &|entry| Some(entry.position) == mark,
+        &|entry| matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Booked, _))),
+    ];
+    let last = kinds.iter().filter_map(|is_of_kind| claim.amendments.iter().rfind(|entry| is_of_kind(entry)));
+    let mut amendments = Vec::from_iter(last.cloned());
+    amendments.sort_by_key(|entry| entry.position);
+    Claim { area: claim.area.clone(), live: Vec::new(), amendments, ..*claim }
+}
+
+/// The holders whose claims in `view` are too wide to be shown at every door.
+pub fn sprawlers(view: &claims::View) -> BTreeSet<BrokerId> {
+    let mut further = BTreeMap::<_, usize>::new();
+    for claim in view.standing().filter(|claim| claim.area.lanes.len() > 1) {
+        *further.entry(claim.holder).or_default() +=
+            claim.live.iter().map(|it| it.lanes.len().saturating_sub(1)).sum::<usize>();
+    }
+    further.into_iter().filter(|(_, doors)| *doors > FURTHER_DOORS_MAX).map(|(holder, _)| holder).collect()
 }
 
 impl Stretch {
@@ -133,17 +170,35 @@ impl Survey {
 
     /// The same in other `views` of these pages.
     pub fn stretches_in(&self, views: &[claims::View]) -> Vec<Stretch> {
-        let live = views.iter().flat_map(|view| view.live());
-        let areas = live
-            .flat_map(|claim| claim.live.iter().map(move |area| ((), State::of(claim), claim, area.clone())));
-        self.join(areas).into_iter().map(|((), stretch)| stretch).collect()
+        let mut areas = Vec::new();
+        for view in views {
+            let sprawlers = sprawlers(view);
+            for claim in view.live() {
+                // Claims that hold nothing may overlap without bound.
+                let is_whole = State::of(claim).holds_door() && !sprawlers.contains(&claim.holder);
+                areas.extend(claim.live.iter().map(|Area { span, lanes }| {
+                    let lanes = if is_whole { lanes.clone() } else { lanes.iter().take(1).collect() };
+                    ((), State::of(claim), claim, Area { span: *span, lanes })
+                }));
+            }
+        }
+        self.join(areas.into_iter()).into_iter().map(|((), stretch)| stretch).collect()
     }
 
     /// The time that holders gave up only once it had begun, in order of start.
     pub fn late_cancellations(&self) -> Vec<Stretch> {
         let all = self.views.iter().flat_map(|view| view.claims());
+        // An owner evicts its own appointment by releases that it signs as the holder.
+        let rulings = self
+            .sheets
+            .iter()
+            .flat_map(Sheet::counted)
+            .filter(|it| is_eviction_ruling(it, self.site.resource().owner));
+        let evictions = BTreeSet::from_iter(rulings.map(Entry::moment));
         let areas = all
-            .flat_map(|claim| released(claim).map(move |(time, area)| (time, State::Cancelled, claim, area)));
+            .flat_map(|claim| released(claim).into_iter().map(move |(entry, area)| (entry, claim, area)))
+            .filter(|(entry, ..)| !evictions.contains(&entry.moment()))
+            .map(|(entry, claim, area)| (entry.time, State::Cancelled, claim, area));
         let is_late = |(time, stretch): &(Time, Stretch)| stretch.span.start <= Minute::of_block(*time);
         self.join(areas).into_iter().filter(is_late).map(|(_, stretch)| stretch).collect()
     }
@@ -153,17 +208,20 @@ impl Survey {
         &self,
         areas: impl Iterator<Item = (K, State, &'a Claim, Area)>,
     ) -> Vec<(K, Stretch)> {
-        let mut pieces = Vec::new();
+        let (mut pieces, mut shared) = (Vec::new(), None::<(&Claim, Arc<Claim>)>);
         for (key, state, claim, area) in areas {
-            // Claims that hold nothing may overlap without bound, and a modified client's may each name every door.
-            let lanes = area.lanes.iter().take(if state.holds_door() { usize::MAX } else { 1 });
+            // One claim's areas come together.
+            shared.take_if(|(last, _)| !std::ptr::eq(*last, claim));
+            let (_, short) =
+                shared.get_or_insert_with(|| (claim, abridged(claim, self.site.resource().owner).into()));
             // Only version 1's cells can be at a door that has a borrowed lane.
-            let lanes = lanes.filter(|lane| claim.time.is_none() || self.site.lanes.label(*lane).is_some());
-            pieces.extend(
-                lanes.map(|lane| {
-                    ((claim.holder, claim.tag, lane, state, key), Span::of_claim(area.span), claim)
-                }),
-            );
+            let lanes = area
+                .lanes
+                .iter()
+                .filter(|lane| claim.time.is_none() || self.site.lanes.label(*lane).is_some());
+            pieces.extend(lanes.map(|lane| {
+                ((claim.holder, claim.tag, lane, state, key), Span::of_claim(area.span), short.clone())
+            }));
         }
         pieces.sort_by_key(|(whose, span, _)| (*whose, span.start));
         let (mut doors, mut stretches) = (BTreeMap::new(), Vec::new());

@@ -127,6 +127,16 @@ fn evictions(entries: &[Entry], holder: BrokerId) -> impl Iterator<Item = (claim
         .map(|it| (it.moment(), it.clone()))
 }
 
+/// The holds that `holder`'s claims among `entries` were made with.
+fn holds_made(entries: &[Entry], holder: BrokerId) -> impl Iterator<Item = (claims::Target, claims::Hold)> {
+    entries.iter().filter_map(move |entry| match entry.fact {
+        Fact::Claim { hold, .. } if entry.holder == holder => {
+            Some((claims::Target::Claim(entry.position), hold?))
+        }
+        _ => None,
+    })
+}
+
 /// All of a range of this broker's own copies.
 pub fn unsieved(range: claims::KeyRange) -> KeyRange {
     KeyRange::from(range).sieved(Sieve::first(usize::MAX))
@@ -302,10 +312,12 @@ impl Freight {
                 let found = self.claims_of(holder, snapshot, &survey, &old).await?;
                 claims.extend(found.into_iter().map(|(tag, claims)| ((holder, Id::of_tag(tag)), claims)));
             }
+            let waits = Arc::default();
             for (id, Filed { pages, booked, old, .. }) in all {
                 let mut claimed = claims.remove(&id).unwrap_or_default();
                 claimed.claims.retain(|claim| pages.contains(&crate::ops::holding::page_of(claim)));
-                let story = Story::new(id, survey.clone(), (booked, old), claimed, generation);
+                let story =
+                    Story::new(id, (survey.clone(), Arc::clone(&waits)), (booked, old), claimed, generation);
                 stories.extend(story.map(|story| (id, story)));
             }
         }
@@ -332,6 +344,7 @@ impl Freight {
             let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
             let (mut found, mut rulings) =
                 (Vec::<Claim>::new(), BTreeMap::from_iter(evictions(sheet.counted(), holder)));
+            holds.extend(holds_made(sheet.counted(), holder));
             if evicted.is_some() || !old.is_empty() {
                 let mut entries =
                     Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == holder).cloned());
@@ -341,10 +354,7 @@ impl Freight {
                     );
                 }
                 rulings.extend(evictions(&entries, holder));
-                holds.extend(entries.iter().filter_map(|entry| match entry.fact {
-                    Fact::Claim { hold, .. } => Some((claims::Target::Claim(entry.position), hold?)),
-                    _ => None,
-                }));
+                holds.extend(holds_made(&entries, holder));
                 let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned())
                     .at(survey.header.time);
                 found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());

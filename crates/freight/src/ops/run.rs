@@ -6,7 +6,7 @@ use client::{KeyRange, Snapshot};
 use futures::TryFutureExt;
 use futures::future::try_join;
 use jiff::civil::Date;
-use proofs::claims::{self, Claim, Claims, Entry, Lane, Page, Sheet, State, Target, View};
+use proofs::claims::{self, Claims, Entry, Page, Sheet, State, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Height, Position};
@@ -21,6 +21,7 @@ use crate::model::old_keys;
 use crate::model::time::{Minute, Span};
 use crate::model::title::{Title, why_abandoned};
 use crate::ops::load::Load;
+use crate::ops::pallets::{lanes_of_run, pallets_of, unsold};
 use crate::ops::room::PagesRead;
 use crate::ops::survey::{counted, header_of, sheets};
 use crate::{Details, Error, Freight};
@@ -73,7 +74,7 @@ pub struct Space {
     pub load: Option<String>,
     #[schema(value_type = Option<Object>)]
     pub details: Option<Details>,
-    /// Why the pallets will not be carried. Present once the owner of a run that is still to come has left the federation.
+    /// Why the pallets will not be carried. The run's owner has taken some back, has oversold the run, or has left the federation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stranded: Option<String>,
 }
@@ -162,15 +163,6 @@ pub fn end_of_run(page: Page) -> Minute {
     Span::of_claim(page.span()).end.plus(12 * 60)
 }
 
-fn lanes_of(claim: &Claim) -> impl Iterator<Item = Lane> {
-    claim.live.iter().flat_map(|area| area.lanes.iter())
-}
-
-/// How many lanes the live claims of a run's page cover.
-pub fn sold(view: &View) -> usize {
-    BTreeSet::from_iter(view.live().flat_map(lanes_of)).len()
-}
-
 impl Freight {
     /// A run and its bookings, with the loads that this broker may open.
     pub async fn trailer(&self, trailer: &str, day: &str) -> Result<TrailerRun, Error> {
@@ -191,14 +183,29 @@ impl Freight {
         view: &View,
         height: Height,
     ) -> Result<TrailerRun, Error> {
-        let mut lanes = BTreeMap::<_, BTreeSet<_>>::new();
-        for claim in Self::aboard(run, view) {
-            lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default().extend(lanes_of(claim));
+        let (aboard, mut lanes) =
+            (lanes_of_run(view, run.pallets, run.after), BTreeMap::<_, (BTreeSet<_>, _)>::new());
+        let mut loaded = BTreeSet::new();
+        for claim in view.live().filter(|claim| claim.state != State::Queued) {
+            if claim.live.iter().flat_map(|area| area.lanes.iter()).all(|lane| aboard.contains(&lane)) {
+                let ((all, loss), pallets) =
+                    (lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default(), pallets_of(claim));
+                loaded.extend(pallets.iter().copied());
+                if pallets.len() < claim.area.lanes.len() {
+                    *loss = Some(
+                        "some of its pallets have been taken back, or were not booked for the whole run",
+                    );
+                } else if loaded.len() > run.pallets.into() {
+                    *loss = Some("the run's owner has sold more pallets than the run takes");
+                }
+                all.extend(pallets);
+            }
         }
         let places = Vec::from_iter(lanes.keys().map(|(holder, id)| self.may_open(owner, *holder, *id)));
         let (stranded, mut bookings) =
             (self.why_stranded(&run.trailer, which.page, owner).await?, Vec::new());
-        for (load, ((holder, id), lanes)) in self.loads(&places, height).await?.into_iter().zip(lanes) {
+        for (load, ((holder, id), (lanes, loss))) in self.loads(&places, height).await?.into_iter().zip(lanes)
+        {
             let (id, (load, details)) = (id.map(|id| id.to_string()), Load::split(load));
             bookings.push(Space {
                 id,
@@ -206,7 +213,7 @@ impl Freight {
                 pallets: lanes.len() as u16,
                 load,
                 details,
-                stranded: stranded.clone(),
+                stranded: loss.map(String::from).or(stranded.clone()),
             });
         }
         Ok(TrailerRun {
@@ -215,7 +222,7 @@ impl Freight {
             day: which.day.to_string(),
             owner: self.name_of(owner).await?,
             pallets: run.pallets,
-            free: run.pallets.saturating_sub(sold(view) as u16),
+            free: unsold(view, &aboard).len() as u16,
             bookings,
             version: self.version_of(run.written.height, &run.pallets),
         })
@@ -231,20 +238,6 @@ impl Freight {
         let is_stranded =
             self.now() < end_of_run(run) && self.client().is_expelled(owner, &self.client().tip()).await?;
         Ok(is_stranded.then(|| why_abandoned(trailer)))
-    }
-
-    /// The claims that have space on `run`. Its lanes are those still held by claims from before it was saved, and then the
-    /// lowest others up to its size. Honest clients take no other lane, and no release takes a held lane from that set.
-    fn aboard<'a>(run: &Run, view: &'a View) -> Vec<&'a Claim> {
-        let is_earlier = |claim: &&Claim| match claim.target {
-            Target::Claim(at) => Some(at) <= run.after,
-            Target::Old(_) => true,
-        };
-        let mut lanes = BTreeSet::from_iter(view.live().filter(is_earlier).flat_map(lanes_of));
-        let room = usize::from(run.pallets).saturating_sub(lanes.len());
-        lanes.extend(Vec::from_iter(Lane::all().filter(|lane| !lanes.contains(lane)).take(room)));
-        let fits = |claim: &&Claim| lanes_of(claim).all(|lane| lanes.contains(&lane));
-        view.live().filter(|claim| claim.state != State::Queued).filter(fits).collect()
     }
 
     /// Which load to open for a booking, if this broker is its holder or the `owner` of its resource.

@@ -5,7 +5,7 @@
 //! the header that was read is dated at that or later.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
 use proofs::{BrokerId, Genesis, Height, Time, Value};
@@ -20,16 +20,16 @@ use crate::model::remark::Remark;
 use crate::model::site::Site;
 use crate::model::time::Span;
 use crate::ops::frozen::Recorded;
-use crate::ops::holding::{is_confirmation, is_holders, left_after, page_of};
+use crate::ops::holding::{is_confirmation, is_holders, page_of};
 use crate::ops::survey::Survey;
+use crate::ops::timeline::{self, Waits, ended, lapse, made};
 use crate::ops::version;
 
 /// A sequence leaps by this much for each recovery or restore, since a calendar ignores a change whose sequence is no
 /// higher than a lost one's.
 const LEAP: u32 = 100_000;
-/// An earlier revision replays at most this many releases of a claim, which is one for each five minutes of a day. A
-/// hostile owner can sign thousands that release nothing.
-const RELEASES_REPLAYED_MAX: usize = 288;
+
+type Standing = (State, Option<Hold>);
 
 /// All that has happened to one appointment.
 pub struct Story {
@@ -43,8 +43,11 @@ pub struct Story {
     claims: Vec<Claim>,
     /// See [`Claimed::holds`].
     holds: BTreeMap<Target, Hold>,
-    /// For each claim, its first releases.
-    releases: Vec<Vec<Entry>>,
+    /// Of the whole survey.
+    waits: Arc<OnceLock<Waits>>,
+    /// For each revision, once any earlier one is asked for.
+    stretches: OnceLock<Vec<Option<(claims::Lane, Span)>>>,
+    states: OnceLock<Vec<Option<Standing>>>,
     /// Oldest first, and never empty.
     steps: Vec<Step>,
     generation: Generation,
@@ -80,8 +83,7 @@ impl Generation {
 #[derive(Default)]
 pub struct Claimed {
     pub claims: Vec<Claim>,
-    /// The holds that its claims were made with, if they were evicted in bulk. A confirmed claim has forgotten its hold, and
-    /// its page is then read without the row that made it.
+    /// The holds that its claims were made with. A confirmed claim has forgotten its hold.
     pub holds: BTreeMap<Target, Hold>,
 }
 
@@ -97,7 +99,7 @@ struct Step {
     has_moved: bool,
     /// The owner's last notice since the holder's last change.
     notice: Option<Notice>,
-    /// Whether the owner has released any time since the holder's last change.
+    /// Whether the owner has released any time, or let any lapse, since the holder's last change.
     is_cut: bool,
     /// The time of the holder's last change.
     changed: Time,
@@ -191,6 +193,8 @@ pub struct Placed {
     pub span: Span,
     pub state: State,
     pub change: ChangeKind,
+    /// The state that the owner's ruling gave in this revision.
+    pub ruled: Option<State>,
     pub sequence: u32,
     /// The sequence that one more change would give it.
     pub next_sequence: u32,
@@ -221,21 +225,6 @@ impl Placed {
     }
 }
 
-/// When `claim` lapsed, and as which hold.
-fn lapse(claim: &Claim) -> Option<(Moment, Hold)> {
-    let hold = claim.hold.filter(|_| claim.state == claims::State::Lapsed)?;
-    Some((Moment { time: hold.lapse, position: None }, hold))
-}
-
-fn ended(claim: &Claim) -> Option<Moment> {
-    claim.ending().map(Entry::moment).or(lapse(claim).map(|(moment, _)| moment))
-}
-
-fn made(claim: &Claim) -> Moment {
-    let Target::Claim(position) = claim.target else { return Moment::default() };
-    Moment { time: claim.time.unwrap_or_default(), position: Some(Position { row: 0, ..position }) }
-}
-
 fn is_release(entry: &Entry) -> bool {
     matches!(entry.fact, Fact::Eviction | Fact::Amendment { edit: Edit::Release(_), .. })
 }
@@ -243,18 +232,15 @@ fn is_release(entry: &Entry) -> bool {
 /// The first stretch of time that `areas` cover without a gap, at the door of the earliest.
 pub fn first_stretch(mut areas: Vec<Area>) -> Option<(claims::Lane, Span)> {
     areas.sort_by_key(|area| area.span.start());
-    let (lane, mut span) = (areas.first()?.lanes.iter().next()?, Span::of_claim(areas[0].span));
-    for next in areas.iter().filter(|area| area.lanes.contains(lane)).map(|area| Span::of_claim(area.span)) {
-        span.end = if next.start <= span.end { next.end.max(span.end) } else { span.end };
-    }
-    Some((lane, span))
+    let lane = areas.first()?.lanes.iter().next()?;
+    timeline::first_of(areas.iter().filter(|area| area.lanes.contains(lane)).map(|area| (lane, area.span)))
 }
 
 impl Story {
     /// There is none if the appointment has never had a claim, or a record of version 1.
     pub fn new(
         (holder, id): (BrokerId, Id),
-        survey: Arc<Survey>,
+        (survey, waits): (Arc<Survey>, Arc<OnceLock<Waits>>),
         (booked, old): (Option<Booked>, Option<Recorded>),
         Claimed { claims, holds }: Claimed,
         generation: Generation,
@@ -290,16 +276,6 @@ impl Story {
                 }
             }
         }
-        let releases = |claim: &Claim| {
-            claim
-                .amendments
-                .iter()
-                .filter(|entry| is_release(entry))
-                .take(RELEASES_REPLAYED_MAX)
-                .cloned()
-                .collect()
-        };
-        let releases = claims.iter().map(releases).collect();
         let mut story = Self {
             holder,
             id,
@@ -308,7 +284,9 @@ impl Story {
             old,
             claims,
             holds,
-            releases,
+            waits,
+            stretches: OnceLock::new(),
+            states: OnceLock::new(),
             steps: Vec::new(),
             generation,
             is_owner_gone: false,
@@ -327,7 +305,8 @@ impl Story {
             match story.steps.last().filter(|_| !step.by_holder) {
                 Some(last) => {
                     step.notice = step.notice.or_else(|| last.notice.clone());
-                    (step.is_cut, step.changed) = (last.is_cut || step.has_moved, last.changed);
+                    (step.is_cut, step.changed) =
+                        (last.is_cut || step.has_moved || step.lapsed.is_some(), last.changed);
                 }
                 None => (step.notice, step.changed) = (None, moment.time),
             }
@@ -385,44 +364,24 @@ impl Story {
         self.revision(self.steps.len() - 1)
     }
 
-    /// Each claim that had time left after revision `index`, with that time.
-    fn live_after(&self, index: usize) -> Vec<(&Claim, Vec<Area>)> {
-        let moment = self.steps[index].moment;
-        let left = |(claim, releases): (_, &Vec<Entry>)| {
-            let has_ended = ended(claim).is_some_and(|end| end <= moment);
-            let releases = if index + 1 == self.steps.len() { &claim.amendments } else { releases };
-            let so_far = releases.iter().take_while(|entry| entry.moment() <= moment);
-            (made(claim) <= moment && !has_ended).then(|| (claim, left_after(claim, so_far)))
-        };
-        self.claims.iter().zip(&self.releases).filter_map(left).collect()
+    /// Where the appointment was after revision `index`, or where it last was if it had ended.
+    fn stretch_after(&self, index: usize) -> Option<(claims::Lane, Span)> {
+        let live =
+            self.claims.iter().take_while(|_| index + 1 == self.steps.len()).flat_map(|claim| &claim.live);
+        first_stretch(live.cloned().collect()).or_else(|| {
+            self.stretches.get_or_init(|| timeline::stretches(&self.claims, self.moments()))[index]
+        })
     }
 
-    /// The state and the hold of `claim`, which was live after revision `index`. Only the whole page can show that it was queued.
-    fn state_of(&self, claim: &Claim, index: usize) -> (State, Option<Hold>) {
-        let (of, moment) = (|claim: &Claim| (State::of(claim), claim.hold), self.steps[index].moment);
-        let is_it = |other: &&Claim| (other.holder, other.target) == (claim.holder, claim.target);
-        let Some((sheet, view)) = self.survey.page(page_of(claim)).filter(|_| index + 1 < self.steps.len())
-        else {
-            return of(claim);
-        };
-        let overlaps = |other: &Claim| {
-            other.area.span.intersection(claim.area.span).is_some()
-                && claim.area.lanes.iter().any(|lane| other.area.lanes.contains(lane))
-                && other.ending().is_none_or(|entry| entry.moment() > made(claim))
-        };
-        let was_hold = claim.hold.is_some() || claim.amendments.iter().any(is_confirmation);
-        if !was_hold && !view.claims().iter().take_while(|other| !is_it(other)).any(overlaps) {
-            return (State::Booked, None);
+    /// The state and the hold of its least firm claim after revision `index`, if any was live.
+    fn state_after(&self, index: usize) -> Option<Standing> {
+        if index + 1 == self.steps.len() {
+            let live = self.claims.iter().filter(|claim| claim.is_live());
+            return live.map(|claim| (State::of(claim), claim.hold)).max_by_key(|it| it.0);
         }
-        let is_confirmed_later =
-            claim.amendments.iter().any(|it| is_confirmation(it) && it.moment() > moment);
-        let hold = claim.hold.or(self.holds.get(&claim.target).copied().filter(|_| is_confirmed_later));
-        // A page is read without the claims that have been evicted in bulk.
-        sheet
-            .replay(moment)
-            .live()
-            .find(is_it)
-            .map_or((State::awaiting(hold.map(|it| it.confirmer)), hold), of)
+        let waits = self.waits.get_or_init(|| self.survey.views.iter().flat_map(timeline::waits).collect());
+        self.states.get_or_init(|| timeline::states(&self.claims, (&self.holds, waits), self.moments()))
+            [index]
     }
 
     /// Cuts the `live` claims that version 1's record stands for down to the cells that are really held. Returns why the
@@ -455,20 +414,14 @@ impl Story {
     }
 
     pub fn revision(&self, index: usize) -> Placed {
-        let (step, live) = (&self.steps[index], self.live_after(index));
-        let stretch = |live: Vec<(_, Vec<Area>)>| {
-            first_stretch(live.into_iter().flat_map(|(_, areas)| areas).collect())
+        let (step, stretch) = (&self.steps[index], self.stretch_after(index));
+        let (state, hold) = match self.state_after(index) {
+            Some((State::Booked, _)) => (step.remarks.mark.unwrap_or_default(), None),
+            Some(found) => found,
+            None if step.lapsed.is_some() => (State::Lapsed, step.lapsed),
+            None if step.by_holder => (State::Cancelled, None),
+            None => (State::Evicted, None),
         };
-        let (state, hold) =
-            match live.iter().map(|(claim, _)| self.state_of(claim, index)).max_by_key(|it| it.0) {
-                Some((State::Booked, _)) => (step.remarks.mark.unwrap_or_default(), None),
-                Some(found) => found,
-                None if step.lapsed.is_some() => (State::Lapsed, step.lapsed),
-                None if step.by_holder => (State::Cancelled, None),
-                None => (State::Evicted, None),
-            };
-        let stretch =
-            stretch(live).or_else(|| (0..index).rev().find_map(|earlier| stretch(self.live_after(earlier))));
         let old_door = self.old.as_ref().map(|old| old.door.clone());
         let door = stretch.and_then(|(lane, _)| self.survey.door(lane)).or(old_door.clone());
         let door = door.unwrap_or_else(|| Name::new("door", "unnamed").expect("it is a name"));
@@ -477,8 +430,9 @@ impl Story {
         let span = span.unwrap_or_else(|| Span::of_claim(self.claims[0].area.span));
 
         let is_newest = index + 1 == self.steps.len();
-        let mut claims =
-            Vec::from_iter(self.claims.iter().filter(|claim| is_newest && claim.is_live()).cloned());
+        let mut claims = Vec::from_iter(
+            self.claims.iter().take_while(|_| is_newest).filter(|claim| claim.is_live()).cloned(),
+        );
         let cut = step.is_cut.then(|| "the facility's owner has taken back some of its time".to_owned());
         let notice = if let Some(Notice::Stranded(why)) = &step.notice { Some(why.clone()) } else { None };
         let change = match state {
@@ -486,8 +440,7 @@ impl Story {
             State::Evicted => ChangeKind::Evicted,
             State::Lapsed => ChangeKind::Lapsed,
             _ if step.sequence == 0 => ChangeKind::Booked,
-            // Only a modified client's claims lapse apart.
-            _ if step.by_holder || step.lapsed.is_some() => ChangeKind::Moved,
+            _ if step.by_holder => ChangeKind::Moved,
             _ if step.has_act() && !step.has_moved && self.tells_nothing_new(index) => {
                 match (step.confirmed, step.ruled) {
                     (Some(Party::Holder), None) => ChangeKind::Confirmed,
@@ -519,6 +472,7 @@ impl Story {
             span,
             state,
             change,
+            ruled: step.ruled,
             sequence: step.sequence,
             next_sequence: self
                 .steps

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use client::{Evidence, Snapshot, Tx};
 use futures::future::try_join;
-use proofs::claims::{self, Against, Claim, Claims, Edit, Guard, Kind, Lane, Publication, View, Wish};
+use proofs::claims::{
+    self, Against, Amendment, Change, Claim, Claims, Edit, Guard, Kind, Publication, View, Wish,
+};
 use proofs::codec::List;
 use proofs::row::Row;
 use proofs::{Height, Position};
@@ -20,8 +22,9 @@ use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::load::Load;
+use crate::ops::pallets::{lanes_of_run, sold, unsold};
 use crate::ops::repeat::Dated;
-use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, end_of_run, sold};
+use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, end_of_run};
 use crate::ops::taking::{amend, list};
 use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun};
@@ -306,15 +309,13 @@ impl Freight {
         self.check_to_come(which)?;
         tx.depend_on_key(&resource.plan_key(Some(which.page)));
 
-        // Every lane that is held counts, whatever its number. All clients wish for the same lowest lanes, so those that
-        // race cannot together take more than is left.
+        // All clients wish for the same lanes, so those that race cannot together take more than is left.
         let page = (std::slice::from_ref(&survey.sheet), std::slice::from_ref(&survey.view));
         let mut space = self.free_space(&survey.header, resource, page, Span::of_claim(span), &[]).await?;
         // An answer of "taken" says how many are left.
         space.rest_on([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }]);
-        let left = usize::from(run.pallets).saturating_sub(sold(&space.views()[0]));
-        let lanes = Lane::all().filter(|lane| space.is_free(span, *lane)).take(left);
-        let wanted = Wish::new(span, lanes.collect(), pallets.into());
+        let lanes = unsold(&space.views()[0], &lanes_of_run(&space.views()[0], run.pallets, run.after));
+        let (left, wanted) = (lanes.len(), Wish::new(span, lanes.into_iter().collect(), pallets.into()));
         let Some(claims) = space.take_best(tx, id, wanted.as_slice())? else {
             let why = format!("{} has {left} of its {} pallets left", which.title(), run.pallets);
             let holders = Vec::from_iter(space.views()[0].live().map(|claim| claim.holder));
@@ -370,6 +371,52 @@ impl Freight {
             return Err(ask.planted());
         }
         Ok(saved)
+    }
+
+    /// Takes back all that `broker` has claimed of this broker's trailer on `day`, whether or not a run is offered then.
+    pub async fn evict_space(
+        &self,
+        trailer: &str,
+        day: &str,
+        broker: &str,
+        request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
+        let which = &Which::new(trailer, day)?;
+        let ask = &Ask::of(request_key, &("evict space", which.canonical(), broker.trim()))?;
+        let body = |tx: Tx| Box::pin(async move { self.decide_eviction(&tx, which, broker).await });
+        Ok(self.write(ask, &BY_CLAIMS, body).await?.stored(ask)?.0)
+    }
+
+    async fn decide_eviction(&self, tx: &Tx, which: &Which, broker: &str) -> Result<Decision<()>, Error> {
+        let survey = self.offered(&tx.snapshot(), which).await?;
+        let (resource, page) = (&survey.title.resource, which.page);
+        self.check_owner(which.title(), resource.owner).await?;
+        self.check_no_other_maker(&tx.snapshot(), &which.trailer, Some(page), which.title()).await?;
+        self.check_to_come(which)?;
+        let holder = self.broker_named(broker).await?;
+        let claims = survey.view.live().filter(|claim| claim.holder == holder);
+        if claims.clone().any(|claim| claim.is_inherited) {
+            return Err(Error::Conflict(format!(
+                "{} may have booked with an earlier owner, so only it can give its pallets back",
+                quoted(broker)
+            )));
+        }
+        // Beside an inherited booking only releases count.
+        let releases =
+            claims.filter(|_| !survey.view.can_be_swept()).map(|it| amend(resource, it, Edit::Release(None)));
+        let sweep =
+            Amendment { resource: resource.clone(), page, holder, change: Change::Evict, is_guarded: false };
+        let mut amendments = Vec::from_iter(releases);
+        if amendments.is_empty() {
+            amendments.push(sweep);
+        }
+        let guard = Guard { resource: resource.clone(), page, against: Against::RowsOf(holder) };
+        let guards = list((!survey.view.can_be_swept()).then_some(guard))?;
+        tx.claim(survey.admit(
+            self.broker_id(),
+            Claims { amendments: list(amendments)?, guards, ..Claims::default() },
+        )?);
+        Ok(Decision::storing((), &()))
     }
 
     async fn holds_space(&self, which: &Which, id: Id, since: Height) -> Result<bool, Error> {

@@ -152,6 +152,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(trailers::get_trailer, trailers::put_trailer))
         .routes(routes!(trailers::book_space))
         .routes(routes!(trailers::release_space))
+        .routes(routes!(trailers::evict_space))
 }
 
 impl From<Error> for Refusal {

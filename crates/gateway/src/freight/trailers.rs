@@ -85,3 +85,17 @@ pub async fn release_space(
         FreightAnswer::new(Ending::Done, format!("Gave back {booking} on {} on {day}", id.trim()))
     })
 }
+
+/// Take back all that one broker has claimed of this broker's trailer on one day.
+///
+/// Bar the broker first, or it can book again.
+#[utoipa::path(delete, path = "/v1/trailers/{id}/{day}/holders/{broker}", params(Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn evict_space(
+    State(gateway): Shared,
+    Path((id, day, broker)): Path<(String, String, String)>,
+    headers: HeaderMap,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    let evicted = freight.evict_space(&id, &day, &broker, once.key.as_deref()).await;
+    FreightAnswer::done(evicted, format!("Evicted {} from {} on {day}", broker.trim(), id.trim()))
+}

@@ -164,8 +164,10 @@ impl Dock {
             Vec::from_iter(swept.flat_map(|sheet| Copies(holder).at(resource, sheet.page())).map(unsieved));
         let copies = snapshot.scan(&copies).await?;
         let (mut copies, mut ended, mut live) = (copies.chunks(2), BTreeSet::new(), BTreeSet::new());
-        let is_ours = |Entry { position: at, .. }: &Entry| {
-            committed.positions.contains(&Position { height: at.height, index: at.index })
+        let is_ours = |entry @ Entry { position: at, .. }: &Entry| {
+            // An imported row has a height of an earlier log.
+            self.freight.height_of(entry.moment()).is_some()
+                && committed.positions.contains(&Position { height: at.height, index: at.index })
         };
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
             let whole = sheet.evicted(holder).and_then(|_| copies.next()).map(|rows| {

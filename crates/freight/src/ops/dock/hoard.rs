@@ -11,6 +11,7 @@ use proofs::claims::{
     Resource, Tag, Target,
 };
 
+use super::parts::are_scattered;
 use crate::Error;
 use crate::model::time::{Minute, Span};
 use crate::ops::holding::mark_of;
@@ -65,15 +66,18 @@ impl Hoard {
         }
         let is_to_come = |claim: &Claim| claim.live.iter().any(|area| Span::of_claim(area.span).end > now);
         appointments.retain(|_, claims| claims.iter().any(is_to_come));
-        let marks = BTreeMap::from_iter(
-            appointments.iter().map(|(tag, claims)| (tag, mark_of(claims, resource.owner))),
-        );
-        // A modified client can add claims to an appointment that is marked, so a mark spares only the earlier ones.
-        let is_doomed = |claim: &&Claim| {
-            marks
-                .get(&claim.tag)
-                .is_some_and(|mark| mark.is_none_or(|(_, at)| Target::Claim(at) < claim.target))
-        };
+        // A modified client can put any claims under a marked id. A mark spares only what the owner was shown.
+        let mut spared = BTreeSet::new();
+        for claims in appointments.values() {
+            let Some((_, at)) = mark_of(claims, resource.owner) else { continue };
+            let earlier = claims.iter().filter(|claim| claim.target < Target::Claim(at));
+            let is_whole = !are_scattered(earlier.clone());
+            let is_marked =
+                |claim: &Claim| mark_of(&[claim], resource.owner).is_some() && claim.area.lanes.len() == 1;
+            spared.extend(earlier.filter(|claim| is_whole || is_marked(claim)).map(|claim| claim.target));
+        }
+        let is_doomed =
+            |claim: &&Claim| appointments.contains_key(&claim.tag) && !spared.contains(&claim.target);
         let party = party_of(resource.owner, holder);
         let (mut pages, mut tags) = (BTreeMap::new(), BTreeSet::new());
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {

@@ -3,6 +3,7 @@
 mod eviction;
 mod feed;
 mod hoard;
+mod parts;
 mod report;
 mod ruling;
 mod visits;

@@ -7,10 +7,10 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::parts;
 use super::visits::{Dock, by_appointment, pages_of};
 use crate::error::require;
 use crate::model::day::parse_day;
-use crate::ops::story::Story;
 use crate::{Error, State};
 
 const DAYS_MAX: i32 = 366;
@@ -69,7 +69,7 @@ impl Dock {
         let (survey, sightings) = self.sightings(snapshot, vec![pages_of([from, to])]).await?;
         let mut lines = BTreeMap::<_, (BrokerReport, Vec<u64>)>::new();
         let stories = self.stories(snapshot, by_appointment(sightings)).await?;
-        for placed in stories.iter().map(Story::newest).filter(|it| (from..=to).contains(&it.day())) {
+        for placed in parts::visits(&stories).into_iter().filter(|it| (from..=to).contains(&it.day())) {
             let ((line, dwells), remarks) = (lines.entry(placed.holder).or_default(), &placed.remarks);
             line.appointments += 1;
             line.arrived += u32::from(matches!(remarks.mark, Some(State::Arrived | State::Completed)));

@@ -1,11 +1,15 @@
 //! Approving, marking or evicting one appointment. Seats copy the ruling to its holder in the same transaction.
 
+use std::collections::BTreeSet;
+
 use client::{Snapshot, Tx};
+use jiff::civil::Date;
 use proofs::claims::{Claims, Edit, Target};
 use proofs::{BrokerId, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::parts;
 use super::visits::Dock;
 use crate::error::require;
 use crate::model::day::parse_day;
@@ -14,7 +18,7 @@ use crate::model::remark::{RULED, Remark};
 use crate::ops::amending::or_lapsed;
 use crate::ops::holding::page_of;
 use crate::ops::load::Load;
-use crate::ops::story::Story;
+use crate::ops::story::{Placed, Story};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision};
 use crate::{Error, Replaces, Saved, State};
@@ -68,26 +72,57 @@ impl Dock {
         let body = |tx: Tx| {
             Box::pin(async move {
                 let story = story(tx.snapshot()).await?;
-                self.freight.check_revision(&story.newest(), *replaces)?;
-                self.decide_ruling(&tx, ask, &story, *state, reason.as_ref())
+                let placed = self.subject(&story, *state, *replaces, day)?;
+                self.decide_ruling(&tx, ask, (&story, placed), *state, reason.as_ref())
                     .await
                     .map(|()| Decision::storing((), &()))
             })
         };
         let written =
             self.freight.write(ask, &BY_CLAIMS, body).await.map_err(|trouble| or_lapsed(trouble, id))?;
-        self.freight.done((ask, written), story, |placed| placed.state == *state).await
+        self.freight
+            .done((ask, written), story, |placed| placed.state == *state || placed.ruled == Some(*state))
+            .await
+    }
+
+    /// What a ruling that gives `state` acts on. An eviction ends all that an id holds. Any other ruling touches only claims
+    /// that lie wholly within the visit which the owner was shown.
+    fn subject(
+        &self,
+        story: &Story,
+        state: State,
+        replaces: Option<u64>,
+        day: Option<Date>,
+    ) -> Result<Placed, Error> {
+        let (whole, visit) = (story.newest(), parts::visit(story, replaces, day));
+        // A feed shows the whole.
+        self.freight
+            .check_revision(if replaces == Some(whole.version) { &whole } else { &visit }, replaces)?;
+        if state == State::Evicted {
+            return Ok(whole);
+        }
+        let targets = BTreeSet::from_iter(visit.claims.iter().map(|claim| claim.target));
+        let is_other =
+            replaces == Some(whole.version) && (&visit.door, visit.span) != (&whole.door, whole.span);
+        if is_other
+            || parts::are_scattered(whole.claims.iter().filter(|claim| targets.contains(&claim.target)))
+        {
+            return Err(Error::Conflict(format!(
+                "appointment {} also holds other doors or times, so it can only be evicted",
+                whole.id
+            )));
+        }
+        Ok(visit)
     }
 
     async fn decide_ruling(
         &self,
         tx: &Tx,
         ask: &Ask<'_>,
-        story: &Story,
+        (story, placed): (&Story, Placed),
         state: State,
         reason: Option<&Load>,
     ) -> Result<(), Error> {
-        let placed = story.newest();
         let refuse = |why: &str| Err(Error::Conflict(format!("appointment {} {why}", placed.id)));
         let edit = match (placed.state, state) {
             (old, new) if old == new => return Ok(tx.require_fresh()?),

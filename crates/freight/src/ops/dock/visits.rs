@@ -11,6 +11,7 @@ use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
+use super::parts;
 use crate::error::quoted;
 use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
@@ -89,7 +90,7 @@ impl Dock {
             self.stories(snapshot, by_appointment(self.sightings(snapshot, vec![pages]).await?.1)).await
         };
         let stories = self.freight.client().bulk_read(Box::pin(stories));
-        let mut found = Vec::from_iter(stories.await?.iter().map(Story::newest));
+        let mut found = parts::visits(&stories.await?);
         found.retain(|it| {
             days.map_or(it.span.end > since, |[first, last]| (first..=last).contains(&it.day()))
         });
@@ -102,7 +103,7 @@ impl Dock {
         let (id, day) = (self.parse_id(id)?, whereabouts.day.as_deref().map(parse_day).transpose()?);
         let snapshot = &self.freight.snapshot().await?;
         let sighted = self.locate(snapshot, id, whereabouts.holder.as_deref(), day).await?;
-        let found = vec![self.story(snapshot, id, &sighted).await?.newest()];
+        let found = vec![parts::visit(&self.story(snapshot, id, &sighted).await?, None, day)];
         Ok(self.freight.listing(snapshot, found, None, true).await?.appointments.remove(0))
     }
 

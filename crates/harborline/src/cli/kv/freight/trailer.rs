@@ -42,6 +42,14 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
+    /// Take back all of one broker's pallets on your trailer for one day. Bar the broker first
+    Evict {
+        trailer: String,
+        day: String,
+        holder: String,
+        #[command(flatten)]
+        how: HowOnce,
+    },
     /// Show a run, and who has space on it
     Show {
         trailer: String,
@@ -79,6 +87,11 @@ pub fn run(command: Command) -> ExitCode {
         Command::Release { trailer, day, id, how } => how.run(|gateway| {
             how.on_day(&day, |day| {
                 how.book(gateway, ("DELETE", &target(&["trailers", &trailer, day, "space", &id])), &())
+            })
+        }),
+        Command::Evict { trailer, day, holder, how } => how.run(|gateway| {
+            how.on_day(&day, |day| {
+                how.book(gateway, ("DELETE", &target(&["trailers", &trailer, day, "holders", &holder])), &())
             })
         }),
         Command::Show { trailer, day, how } => how.run(|gateway| {
