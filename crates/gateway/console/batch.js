@@ -7,6 +7,7 @@ import { heading, openPanel } from "./panel.js";
 import { drawTools } from "./place.js";
 import { clearResult, request } from "./request.js";
 import { actButton, session } from "./session.js";
+import { isProvisional } from "./states.js";
 import { where, withPlainTimes } from "./time.js";
 
 /** How many bookings go in one request. */
@@ -20,11 +21,17 @@ const RESULTS = {
   denied: ["Denied", "bad"],
   taken: ["Taken", "wary"],
   free: ["Free", ""],
+  held: ["Held", "wary"],
+  requested: ["Requested", "wary"],
   booked: ["Booked", "good"],
   already: ["Already booked", "good"],
 };
 
-function results(rows, unit) {
+/** The gateway's result for a hold or a request is that of a firm booking. */
+const byState = (row) => (["booked", "already"].includes(row.result) && row.appointment && isProvisional(row.appointment) ? { ...row, result: row.appointment.state } : row);
+
+function results(answers, unit) {
+  const rows = answers.map(byState);
   const groups = Object.keys(RESULTS).map((result) => rows.filter((row) => row.result === result).sort((one, other) => one[unit] - other[unit]));
   const tag = (result, lead) => h(`span.tag.${RESULTS[result][1]}`, lead, RESULTS[result][0]);
   // The message of an invalid row may show how to write a time.

@@ -8,29 +8,28 @@ import { explain, get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
 import { notify } from "./notices.js";
 import { heading, openPanel } from "./panel.js";
-import { isUnconfirmed, request } from "./request.js";
-import { writeButton } from "./session.js";
+import { inTurn, request } from "./request.js";
+import { actButton, writeButton } from "./session.js";
 import { addDays, dayOf, length, overlap, where } from "./time.js";
 
 const HOLD_MINUTES = [5, 15, 30, 60, 240, 1440];
 
 /** The length that was last asked for. */
 let usualMinutes = 60;
-/** Gives the load and the notes of the newest form, if that form is open and has not been sent. */
+/** Gives what was typed and chosen, but for the door and the start, in the newest form, if that form is open and has not been sent. */
 let unsent = () => null;
-/** Settles once every booking that was entered in this tab has been answered. */
-let queue = Promise.resolve();
 
 /** Opens the form for another door or time. One who has lost a race need not type the load again. */
 export const chooseSlot = (wish) => openBooking({ ...wish, ...unsent() });
 
-export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, ...wish }) {
+export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, weeks: firstWeeks = 1, ...wish }) {
   const [finder, asked] = [doorFinder({ minutes: usualMinutes, ...wish }), h("div.stack", { role: "alert" })];
-  const load = h("input", { value: firstLoad, autocomplete: "off", required: "", autofocus: "" });
-  const notes = h("input", { value: firstNotes, autocomplete: "off" });
+  const load = h("input", { autocomplete: "off", required: "", autofocus: "" });
+  const notes = h("input", { autocomplete: "off" });
   const holdOption = (minutes) => h("option", { value: minutes * 60, selected: minutes * 60 === firstHold && "" }, `Only for ${length(minutes)}`);
   const hold = h("select", h("option", { value: "" }, "No, book it"), HOLD_MINUTES.map(holdOption));
   const weeks = input(null, 1, { type: "number", min: 1, max: 260, required: "" });
+  [load.value, notes.value, weeks.value] = [firstLoad, firstNotes, firstWeeks];
   let [isSent, areNotesOld] = [false, false];
 
   /** Selects a load that was typed earlier. To type over it starts another load, which has none of its notes. */
@@ -39,7 +38,8 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     load.focus();
     load.select();
   }
-  load.addEventListener("beforeinput", () => {
+  load.addEventListener("beforeinput", ({ inputType }) => {
+    if (inputType === "insertLineBreak") return;
     if (areNotesOld && load.selectionEnd - load.selectionStart === load.value.length) notes.value = "";
     areNotesOld = false;
   });
@@ -53,35 +53,40 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     ...(hold.value && { hold_seconds: Number(hold.value) }),
   });
 
+  const draft = () => ({ ...finder.draft(), load: load.value, notes: notes.value, hold_seconds: Number(hold.value), weeks: weeks.value });
+
   async function book(mayRepeat) {
     const isEarly = !finder.isReady() && load.value && weeks.value === "1";
     if (isSent || !(isEarly || content.reportValidity())) return;
     let body = isEarly ? null : entered();
     if (weeks.value > 1) return openSeries(body, Number(weeks.value), () => openPanel(content, finder.run));
     const fillLists = finder.postpone();
-    async function attempt(mayRepeat) {
+    async function attempt(send) {
       if (!body) {
         const doubt = await fillLists().then(() => !content.checkValidity() && "Choose a time that is free.", explain);
         if (doubt) return { doubt };
         body = entered();
       }
       usualMinutes = body.minutes;
-      return mayRepeat ? send(body) : sendUnlessBooked(body);
+      const { doubt, warning } = mayRepeat ? {} : await findTwin(body);
+      if (doubt) return { doubt };
+      const words = { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning, hasNotice: true };
+      return { answer: await send("POST", "/v1/appointments", body, words) };
     }
     // Keys that are pressed from here on are for the next booking.
     isSent = load.readOnly = notes.readOnly = true;
     $("panel").focus();
     fill(asked);
-    const { answer, doubt } = await (isUnconfirmed() ? attempt(true) : inTurn(load.value, () => attempt(mayRepeat)));
+    const { answer, doubt } = await inTurn(`Booking ${load.value}`, attempt);
     if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
 
     isSent = load.readOnly = notes.readOnly = false;
     if (!content.isConnected) {
-      const open = () => openBooking({ ...(body ? { ...body, day: dayOf(body.start) } : wish), load: load.value, notes: notes.value });
+      const open = () => openBooking({ ...(body ? { ...body, day: dayOf(body.start) } : wish), ...draft() });
       const words = answer || doubt ? " was not booked. " : " is not confirmed. Look for it before you book it again.";
       return notify("wary", [h("b", load.value), words, doubt], { open });
     }
-    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), body && h("div.row", h("button", { type: "button", onclick: () => book(true) }, "Book it all the same")));
+    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), body && h("div.row", actButton("Book it all the same", () => book(true))));
     if (document.activeElement === $("panel")) offerAgain();
     asked.scrollIntoView({ block: "nearest" });
   }
@@ -99,29 +104,9 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
   );
   content.noValidate = true;
   content.addEventListener("input", () => fill(asked));
-  unsent = () => (content.isConnected && !isSent ? { load: load.value, notes: notes.value } : null);
+  unsent = () => (content.isConnected && !isSent ? draft() : null);
   openPanel(content, finder.run);
   offerAgain();
-}
-
-/** Runs `work` once the bookings that were entered before that of `load` have been answered. */
-function inTurn(load, work) {
-  const waiting = new AbortController();
-  const timer = setTimeout(() => notify("wary", [h("b", load), " has not been sent yet: it waits for the booking before it."], { until: waiting.signal }));
-  addEventListener("beforeunload", (event) => event.preventDefault(), { signal: waiting.signal });
-  const begin = () => {
-    clearTimeout(timer);
-    waiting.abort();
-    return work();
-  };
-  return (queue = queue.then(begin, begin));
-}
-
-const send = async (body, warning) => ({ answer: await request("POST", "/v1/appointments", body, { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning }) });
-
-async function sendUnlessBooked(body) {
-  const { doubt, warning } = await findTwin(body);
-  return doubt ? { doubt } : send(body, warning);
 }
 
 /** Gives a `doubt` if the load has a door at that facility and time already, or a `warning` if it has one elsewhere. Two sites may use one number. */

@@ -38,8 +38,13 @@ export function showBrokers(signal) {
   if (toField.value !== to) toField.value = to;
   atOwnFacility(signal, [range], (id, signal) => {
     const path = (file) => url`/v1/facilities/${id}/${file}?from=${from}&to=${to}`;
-    const both = async (signal) => ({ ...(await get(path("report"), signal)), ...(await get("/v1/barred", signal)) });
-    follow(signal, { read: both, draw: (report) => draw(id, report, path("report.csv")), refused: drawRefusal, everyMs: 60_000 });
+    const known = {};
+    function learn(part) {
+      Object.assign(known, part);
+      if (known.brokers && known.barred) draw(id, known, path("report.csv"));
+    }
+    follow(signal, { read: (signal) => get(path("report"), signal), draw: learn, refused: drawRefusal, stream: url`/v1/facilities/${id}/changes`, everyMs: 60_000 });
+    follow(signal, { read: (signal) => get("/v1/barred", signal), draw: learn, everyMs: POLLED_MS });
   });
 }
 
@@ -58,18 +63,19 @@ function draw(id, { from, to, brokers, barred }, csvPath) {
 
 function askForBroker(id) {
   const name = input("broker", "", { required: "", autofocus: "" });
-  openPanel(form(() => openBroker(id, name.value.trim().toLowerCase()), heading("Bar or evict a broker"), field("Broker", name), h("div.row", h("button.primary", "Next"))));
+  openPanel(form(() => openBroker(id, name.value.trim()), heading("Bar or evict a broker"), field("Broker", name), h("div.row", h("button.primary", "Next"))));
 }
 
 function openBroker(id, broker) {
   const [bar, eviction] = [h("div.stack", h("p.quiet", "Reading…")), h("div")];
   function draw({ barred }) {
-    const [state, words, method, doing, done] = barred.includes(broker)
-      ? [`${broker} is barred from all of your facilities and trailers.`, "Lift the bar", "DELETE", "Lifting the bar on", "Lifted the bar on"]
-      : ["A bar stops its bookings, moves and cancellations at all of your facilities and trailers. What it has booked stands.", `Bar ${broker}`, "PUT", "Barring", "Barred"];
-    const send = () => request(method, url`/v1/barred/${broker}`, undefined, { doing: `${doing} ${broker}`, done: `${done} ${broker}` });
+    const act = (words, method, name, [doing, done]) => h("div.row", actButton(words, () => request(method, url`/v1/barred/${name}`, undefined, { doing: `${doing} ${name}`, done: `${done} ${name}` })));
+    const lift = (name) => [h("p", `${name} is barred from all of your facilities and trailers.`), act(name === broker ? "Lift the bar" : `Lift the bar on ${name}`, "DELETE", name, ["Lifting the bar on", "Lifted the bar on"])];
+    // Two firms' names may differ only in case, and only the gateway knows whether they do. So each bar is shown under its firm's own name.
+    const alike = barred.filter((name) => name.toLowerCase() === broker.toLowerCase());
+    const words = alike.length ? `If ${broker} is another firm, it is not barred.` : "A bar stops its bookings, moves and cancellations at all of your facilities and trailers. What it has booked stands.";
     if (bar.contains(document.activeElement)) bar.closest("#panel").focus();
-    fill(bar, h("p", state), h("div.row", actButton(words, send)));
+    fill(bar, barred.includes(broker) ? lift(broker) : [alike.map(lift), h("p", words), act(`Bar ${broker}`, "PUT", broker, ["Barring", "Barred"])]);
   }
   const offer = () => fill(eviction, button("Evict all of its appointments…", confirm));
   async function evict({ reason }) {

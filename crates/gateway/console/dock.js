@@ -5,7 +5,7 @@ import { lines, searchLead, searchQuery } from "./day.js";
 import { $, button, count, h } from "./dom.js";
 import { openBlock } from "./facilities.js";
 import { get, url } from "./gateway.js";
-import { drawRefusal, drawView, follow } from "./live.js";
+import { POLLED_MS, announce, drawRefusal, drawView, follow } from "./live.js";
 import { atOwnFacility } from "./owner.js";
 import { awaitLoad, dayTools, loadSearch, place } from "./place.js";
 import { session } from "./session.js";
@@ -36,21 +36,40 @@ export function showRequests(signal) {
 
 export function showGate(signal) {
   const { load } = place();
-  atOwnFacility(signal, [loadSearch], (id, signal) => {
+  atOwnFacility(signal, [loadSearch], (id, signal, hasOthers) => {
     if (!load) return drawView(h("p.empty", "Scan or type a load's number, and press Enter."));
-    const draw = ({ appointments }) =>
-      drawView(appointments.length ? appointments.toSorted((one, other) => hoursOff(one) - hoursOff(other)).map(card) : h("p.empty", `${id} has no appointment for the load ${load}.`));
-    follow(signal, { read: visits(id, searchQuery()), draw, refused: drawRefusal });
+    const none = h("p.empty", `${id} has no appointment for the load ${load}.`, hasOthers && " It may have one at another of your firm's facilities, which you can choose above.");
+    const draw = ({ appointments }) => drawView(appointments.length ? appointments.toSorted((one, other) => hoursOff(one) - hoursOff(other)).map(card) : none);
+    follow(signal, { read: visits(id, searchQuery()), draw, refused: drawRefusal, everyMs: POLLED_MS });
   });
   // The next load may be half typed already.
   if (!loadSearch.contains(document.activeElement)) awaitLoad();
-  // A scanner's Enter must search, and not press the last button again.
-  $("view").addEventListener("click", awaitLoad, { signal });
 }
+
+const isAtGate = () => !$("work").hidden && $("work").dataset.view === "gate";
+
+/** Whether the field still has the load that was last looked for, with no key pressed there since. */
+let isScanOver = true;
+
+// At the gate a scan replaces the last one, whatever was clicked or has the keyboard.
+addEventListener("keydown", ({ key, target, ctrlKey, metaKey }) => {
+  if (!isAtGate() || ctrlKey || metaKey || target.closest("#panel")) return;
+  const [isLetter, isInField] = [/^\S$/u.test(key), loadSearch.contains(target)];
+  if (isLetter && (isScanOver || !isInField)) awaitLoad();
+  else if (isInField && /^(Arrow|Home|End)/.test(key)) isScanOver = false;
+});
+// A scanner's Enter must search, and not press the last button again.
+addEventListener("click", ({ target }) => isAtGate() && !target.closest("select, #panel") && awaitLoad());
+loadSearch.addEventListener("input", () => (isScanOver = false));
+loadSearch.addEventListener("submit", () => {
+  isScanOver = true;
+  // To scan the same load again does not change the address.
+  if (isAtGate()) announce(session.height);
+});
 
 const hoursOff = (visit) => Math.max(ends(visit)[0] - Date.now(), Date.now() - ends(visit)[1], 0) / 3_600_000;
 
 function card(visit) {
   const warning = hoursOff(visit) > NEAR_HOURS && h("p.note.wary", `Check the date: this appointment is over ${NEAR_HOURS} hours from now.`);
-  return h("div.stack.visit", describeVisit(visit), warning, h("div.row", markButtons(visit)), detailsOf(visit));
+  return h("div.stack.visit", describeVisit(visit), warning, h("div.row", markButtons(() => visit)), detailsOf(visit));
 }

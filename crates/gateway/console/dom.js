@@ -61,6 +61,42 @@ export function form(submit, ...children) {
   return h("form", { onsubmit }, children);
 }
 
+/** Tells a form that a row of `part` has come or gone, which changes what it would send as much as typing does. */
+export const edited = (part) => part.dispatchEvent(new Event("input", { bubbles: true }));
+
+export function removeRow(row) {
+  edited(row);
+  row.remove();
+}
+
+/** Two presses are one double press if they are this near. Not every touch screen counts its taps. */
+const [DOUBLE_MS, DOUBLE_PX] = [600, 8];
+
+/** The second half of a double click, tap or Enter writes nothing and answers no question, whatever has appeared under it. */
+export function ignoreSecondPresses() {
+  let last = null;
+  function press(event, isSecond) {
+    last = event;
+    if (!isSecond) return;
+    event.preventDefault();
+    event.stopPropagation();
+  }
+  const isSoon = ({ type, timeStamp }) => last?.type === type && timeStamp - last.timeStamp < DOUBLE_MS;
+  function click(event) {
+    // A key made this click.
+    if (!event.detail) return;
+    const isDouble = event.detail > 1 || (isSoon(event) && Math.hypot(event.x - last.x, event.y - last.y) < DOUBLE_PX);
+    press(event, isDouble && event.target.closest("button.writes, #panel button, #result button"));
+  }
+  function keydown(event) {
+    if (event.key === "Enter") press(event, (event.repeat || isSoon(event)) && event.target.closest("#panel, #result"));
+    else last = null;
+  }
+  addEventListener("click", click, true);
+  addEventListener("keydown", keydown, true);
+  addEventListener("input", ({ target }) => target.matches("input, select") && (last = null), true);
+}
+
 /** Lets the up and down keys move among a list's buttons. */
 export function arrowKeys(list) {
   list.addEventListener("keydown", (event) => {

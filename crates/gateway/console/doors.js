@@ -7,6 +7,7 @@ import { get, url } from "./gateway.js";
 import { drawRefusal, drawView, follow } from "./live.js";
 import { closePanel, heading, openPanel } from "./panel.js";
 import { address, dayTools, drawTools, go, newButton, place } from "./place.js";
+import { typesOf } from "./rules.js";
 import { session } from "./session.js";
 import { MARKS } from "./states.js";
 import { clock, clocks, ends, length, where } from "./time.js";
@@ -105,8 +106,6 @@ function draw(data) {
   const sought = cells.map((row) => row[doors.indexOf(place().door)]).filter(Boolean);
   if (isFirst) (sought.find((cell) => cell.matches(".own")) ?? sought[0])?.scrollIntoView({ block: "center", inline: "center" });
 }
-
-const typesOf = ({ door_types: types = {} }, door) => Object.keys(types).filter((type) => types[type].includes(door));
 
 function step(event, cells, isWide) {
   const [down, across] = (isWide ? STEPS[event.key]?.toReversed() : STEPS[event.key]) ?? [];

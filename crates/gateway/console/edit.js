@@ -12,8 +12,9 @@ import { where } from "./time.js";
 export function openEdit(appointment) {
   const { id, details, version } = appointment;
   const load = input(null, appointment.load, { required: "", autofocus: "" });
+  const hasNotes = Object.keys(details ?? {}).some((name) => name.toLowerCase() === "notes");
   // Details that are not text are a program's, and go back as they came. Without `rawJSON` a long number could not.
-  const texts = Object.entries(JSON.rawJSON ? { notes: "", ...details } : {}).filter(([, value]) => typeof value === "string");
+  const texts = Object.entries(JSON.rawJSON ? { ...(!hasNotes && { notes: "" }), ...details } : {}).filter(([, value]) => typeof value === "string");
   const fields = texts.map(([, value]) => input(null, value)).map((control, at) => ({ name: texts[at][0], control, first: control.value }));
 
   async function save() {

@@ -1,13 +1,13 @@
 // Every facility, and the editor for those that the firm owns.
 
-import { arrowKeys, button, facts, field, fill, form, h } from "./dom.js";
+import { arrowKeys, button, facts, field, fill, form, h, removeRow } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, drawView, follow } from "./live.js";
 import { closePanel, heading, openPanel } from "./panel.js";
 import { address, drawTools, newButton, place } from "./place.js";
 import { request } from "./request.js";
 import { limitsInWords, listed, namesIn, ruleFields, typeFacts } from "./rules.js";
-import { session, writeButton } from "./session.js";
+import { actButton, session, writeButton } from "./session.js";
 import { clock, dayOf, exactClock, length } from "./time.js";
 
 const DAYS = { mon: "Monday", tue: "Tuesday", wed: "Wednesday", thu: "Thursday", fri: "Friday", sat: "Saturday", sun: "Sunday" };
@@ -58,16 +58,16 @@ function openFacility(id, how) {
 }
 
 function closureRow({ start = "", end = "", door = "" } = {}) {
-  // A door may be blocked for only part of a day, which a date field could not hold. Unless that is edited, it keeps its offset.
+  // A door may be blocked for only part of a day, which a date field could not hold. Unless that or the zone is edited, it keeps its offset.
   const when = (name, value) => h("input", { name, value: plainTime(value, clock), "data-stored": value, required: "", type: value.length > 10 ? "text" : "date" });
-  const remove = h("button.link", { type: "button", onclick: () => row.remove() }, "Remove");
+  const remove = h("button.link", { type: "button", onclick: () => removeRow(row) }, "Remove");
   const row = h("div.pair.closure", field("First day closed", when("start", start)), field("Last day closed", when("end", end)), field("Only door", h("input", { name: "door", value: door })), remove);
   return row;
 }
 
 function offerToStrand(answer, box, insist) {
   if (answer?.status !== 409 || !answer.message.includes("would strand")) return;
-  fill(box, h("p", "Stranded appointments keep their doors, and their holders are shown that they must move."), h("div.row", button("Save, and strand them", insist)));
+  fill(box, h("p", "Stranded appointments keep their doors, and their holders are shown that they must move."), h("div.row", actButton("Save, and strand them", insist)));
   box.scrollIntoView({ block: "nearest" });
 }
 
@@ -76,6 +76,7 @@ export function openBlock(id) {
   const [door, asked] = [h("select", { required: "", autofocus: "" }), h("div.stack")];
   const [from, until] = ["00:00", "23:59"].map((time) => h("input", { type: "datetime-local", value: `${place().day}T${time}`, required: "" }));
   async function save(strands) {
+    if (!content.reportValidity()) return;
     fill(asked);
     const [body, what] = [{ close: [{ door: door.value, start: from.value, end: until.value }] }, `door ${door.value} at ${id}`];
     const answer = await request("PATCH", url`/v1/facilities/${id}?strand=${strands}`, body, { doing: `Blocking ${what}`, done: `Blocked ${what}` });
@@ -104,9 +105,11 @@ function openEditor(old) {
   }
 
   async function save(fields, strands = false) {
+    if (!content.reportValidity()) return;
+    const isSameZone = fields.zone.value.trim() === plan.time_zone;
     const id = old?.id ?? fields.code.value;
     fill(asked);
-    const closure = (row) => Object.fromEntries([...row.querySelectorAll("input")].filter(({ value }) => value).map((each) => [each.name, (each.value === each.defaultValue && each.dataset.stored) || each.value]));
+    const closure = (row) => Object.fromEntries([...row.querySelectorAll("input")].filter(({ value }) => value).map((each) => [each.name, (isSameZone && each.value === each.defaultValue && each.dataset.stored) || each.value]));
     const body = {
       name: fields.title.value,
       time_zone: fields.zone.value,
@@ -118,6 +121,7 @@ function openEditor(old) {
     };
     const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` });
     if (answer?.isSaved && content.isConnected) openFacility(answer.id, { keepsResult: true });
+    if (answer?.message?.includes(" has no door ")) fill(asked, h("p.note.wary", "A type of door or a closure still names a door that is not among the doors. Remove it there too."));
     offerToStrand(answer, asked, () => save(fields, true));
   }
 

@@ -3,7 +3,7 @@
 import { checkbox, field, fill, h } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
-import { limitsInWords } from "./rules.js";
+import { limitsInWords, suits } from "./rules.js";
 import { session } from "./session.js";
 import { clock, dayOf, exactClock, inZone, length } from "./time.js";
 
@@ -42,7 +42,8 @@ export function doorFinder(wish) {
 
   const options = (box, pairs, chosen) => fill(box, pairs.map(([value, words]) => h("option", { value, selected: value === chosen && "" }, words)));
 
-  const givesUp = checkbox("Give up the confirmed time for a request", { hidden: "" });
+  const givesUp = checkbox("Give up the confirmed time for a request");
+  givesUp.hidden = true;
 
   async function read(signal) {
     const plan = await get(url`/v1/facilities/${wish.facility}`, signal);
@@ -72,12 +73,14 @@ export function doorFinder(wish) {
     if (wanted) wanted = [...byStart.keys()].find((start) => start.startsWith(wanted)) ?? wanted;
     const chosen = byStart.has(wanted) ? wanted : "";
     options(time, [["", "Choose a time"], ...[...byStart.keys()].map((start) => [start, exactClock(start)])], chosen);
+    const isUnfit = door.value && type.value && !suits(plan, door.value, type.value);
+    const nothing = isUnfit ? `Door ${door.value} takes no load of type ${type.value}. Choose another door.` : isClosed ? `${plan.name} is closed on this day.` : "Nothing is free for that long on this day.";
     choose = (start) => {
       wanted = start;
       const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);
       const more = doors && byStart.get(start).length - doors.length;
       const lacking = start && dayOf(start) === day.value ? `${clock(start)} is not free for that long. Choose another time or door.` : "";
-      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}${more ? `, and ${more} more` : ""}.` : byStart.size ? lacking : isClosed ? `${plan.name} is closed on this day.` : "Nothing is free for that long on this day.";
+      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}${more ? `, and ${more} more` : ""}.` : byStart.size ? lacking : nothing;
     };
     choose(wanted);
   }
@@ -107,9 +110,12 @@ export function doorFinder(wish) {
       ...(time.disabled ? { start: inZone(`${day.value}T${earliest.value}`, shown.time_zone), latest_start: inZone(latest.value, shown.time_zone) } : { start: time.value }),
       minutes: Number(minutes.value),
       ...(door.value && { door: door.value }),
-      ...(givesUp.control.checked && { give_up_approval: true }),
+      ...(!givesUp.hidden && givesUp.control.checked && { give_up_approval: true }),
       ...(type.value && !wish.moving && { load_type: type.value }),
     }),
+    day: () => day.value,
+    /** The choices that hold for another door or start too. */
+    draft: () => ({ minutes: wish.minutes, load_type: wish.load_type, latest_start: time.disabled ? latest.value : undefined }),
     isReady: () => Boolean(shown),
     /** A scanner sends Enter before the lists have come. This gives a function that fills them later, even in a closed form,
      * and forgets any time that was offered meanwhile. */

@@ -13,7 +13,13 @@ export async function showGovernance(status, signal) {
   askedAt = Date.now();
   const governance = await get("/v1/governance", AbortSignal.any([signal, AbortSignal.timeout(ASK_GAP_MS)])).catch(() => null);
   drawUpgrade(status, governance);
-  fill($("resolutions"), h("h2", "Resolutions"), governance ? resolutions(governance) : unknown());
+  redraw("resolutions", h("h2", "Resolutions"), governance ? resolutions(governance) : unknown());
+}
+
+/** A card that would look the same is left alone, so that a command in it stays selected. */
+function redraw(id, ...content) {
+  const drawn = fill($(id).cloneNode(), content);
+  if (!drawn.isEqualNode($(id))) $(id).replaceWith(drawn);
 }
 
 const unknown = () => h("p.quiet", "This peer cannot tell just now.");
@@ -22,7 +28,7 @@ function drawUpgrade({ protocol, newest_protocol: newest, ready_for_protocol: re
   const versions = facts([["The log runs", protocol], ["This program runs up to", newest], ["This peer is ready for", ready ?? "–"]]);
   const upgrade = governance?.upgrade;
   const news = !governance ? unknown() : upgrade ? [h("p", upgrade.outlook), readiness(upgrade.readiness)] : h("p.quiet", "No upgrade is under way.");
-  fill($("upgrade"), h("h2", "Protocol version"), versions, news);
+  redraw("upgrade", h("h2", "Protocol version"), versions, news);
 }
 
 function readiness(count) {

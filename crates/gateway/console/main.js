@@ -4,14 +4,14 @@ import { showSheet } from "./batch.js";
 import { showBrokers } from "./brokers.js";
 import { showDay, showStranded } from "./day.js";
 import { showGate, showRequests, showVisitors } from "./dock.js";
-import { $ } from "./dom.js";
+import { $, ignoreSecondPresses } from "./dom.js";
 import { showDoors } from "./doors.js";
 import { showFacilities } from "./facilities.js";
 import { repeat, token } from "./gateway.js";
 import { beginView } from "./live.js";
 import { followAppointments } from "./news.js";
 import { showOperator } from "./operator.js";
-import { closePanel, escapePanel, runPanel } from "./panel.js";
+import { escapePanel, leavePanel, runPanel } from "./panel.js";
 import { address, awaitLoad, place, turnDay } from "./place.js";
 import { clearResult, followResult, resumeRequest } from "./request.js";
 import { explainSignIn, forgetDoubts, pulse, reload, session, signIn, signOut } from "./session.js";
@@ -88,7 +88,7 @@ $("sign-out").addEventListener("click", async () => {
 });
 addEventListener("hashchange", () => {
   // What was said of one day or facility must not be read as being about the next. What was out of sight is yet to be read.
-  closePanel();
+  leavePanel();
   if (!$("work").hidden) clearResult();
   route();
 });
@@ -104,5 +104,6 @@ document.addEventListener("keydown", (event) => {
   if (button.matches("input")) awaitLoad();
   else button.click();
 });
+ignoreSecondPresses();
 $("loading").hidden = true;
 route();

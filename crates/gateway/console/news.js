@@ -25,8 +25,18 @@ function missed(height) {
 function heard({ height, changes, stranded_spaces: spaces = [] }) {
   told = height;
   for (const { height, appointment } of changes) announce(height, appointment);
-  for (const { kind, appointment } of changes.slice(-LINES_MAX)) tell(appointment, `was ${changeInWords(kind)}`, where(appointment));
+  for (const [appointment, what] of changes.map(inWords).slice(-LINES_MAX)) tell(appointment, what, where(appointment));
   for (const { trailer, day, space } of spaces.slice(-LINES_MAX)) tell(space, `is stranded, since ${space.stranded}`, `Trailer ${trailer}, ${dayInWords(day)}`);
+}
+
+/** The ids of the requests that the page has heard of, while they wait. */
+const requests = new Set();
+
+function inWords({ kind, appointment }) {
+  const { id, state } = appointment;
+  const wasRequested = requests.delete(id);
+  if (state === "requested") requests.add(id);
+  return [appointment, kind === "lapsed" ? "has lapsed, and has no door" : `was ${changeInWords({ change: kind, state }, wasRequested)}`];
 }
 
 function tell({ load, id }, what, place) {

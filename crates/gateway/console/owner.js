@@ -32,7 +32,7 @@ export function atOwnFacility(signal, tools, show) {
     if (new URLSearchParams(location.hash.slice(1)).get("facility") !== id) return location.replace(address({ facility: id, load: place().load }));
     localStorage.setItem("facility", id);
     fill(chooser, own.map((each) => h("option", { value: each.id, selected: each.id === id && "" }, `${each.id}: ${each.name}`)));
-    show(id, AbortSignal.any([signal, showing.signal]));
+    show(id, AbortSignal.any([signal, showing.signal]), own.length > 1);
   }
   const read = async (signal) => ({ own: (await get("/v1/facilities", signal)).facilities.filter(({ owner }) => owner === session.broker) });
   follow(signal, { read, draw, everyMs: 60_000 });

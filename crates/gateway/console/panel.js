@@ -36,10 +36,18 @@ export function closePanel() {
   if (isOpen) (opener?.isConnected ? opener : opener?.dataset.key && keyed(opener.dataset.key))?.focus();
 }
 
-/** Closes the panel for Esc, which is easily pressed by mistake. If that would discard typed text, it asks first. */
-export function escapePanel() {
-  const typed = [...$("panel").querySelectorAll("input")].find((each) => each.type === "text" && !each.readOnly && each.value && each.value !== each.defaultValue);
-  if (!typed || $("panel").querySelector(".discard")) return closePanel();
+const isChanged = (input) => !input.disabled && (input.type === "checkbox" ? input.checked !== input.defaultChecked : input.value !== input.defaultValue);
+
+/** A form that is being sent has read-only fields. */
+const hasTypedWork = () => [...$("panel").querySelectorAll("form:not(:has([readonly])) input")].some(isChanged);
+
+/** Esc is easily pressed by mistake, so only a second one discards what was typed. */
+export const escapePanel = () => ($("panel").querySelector(".discard") ? closePanel() : leavePanel());
+
+/** Closes the panel. If that would discard what was typed, it asks instead. */
+export function leavePanel() {
+  if (!hasTypedWork()) return closePanel();
+  $("panel").querySelector(".discard")?.remove();
   const question = h("div.note.wary.discard", { role: "alert" }, h("p", "Discard what you typed? Press Esc again to do so."), button("Discard it", closePanel));
   $("panel").addEventListener("input", () => question.remove(), { once: true });
   $("panel").appendChild(question).scrollIntoView({ block: "nearest" });

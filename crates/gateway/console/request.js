@@ -1,12 +1,13 @@
-// Sees one write through, and says whether it was saved.
+// Sends the writes of all of a browser's tabs in turn, and says whether each was saved.
 //
-// While one is unconfirmed no other begins in any tab, since that could give one load two doors. The browser remembers
+// While one is unconfirmed a new one is refused, since that could give one load two doors. The browser remembers
 // it, and every tab that knows of it sends it again under its first name until it has the result. It takes effect once.
 // One that was left behind may have been booked in another way since, so only a dispatcher sends that on.
 
 import { $, count, fill, h, number } from "./dom.js";
 import { Refusal, explain, get, parse, pause, token, url, write } from "./gateway.js";
 import { POLLED_MS, announce, follow, onChange } from "./live.js";
+import { notify } from "./notices.js";
 import { session } from "./session.js";
 import { changeInWords, condition, holdsDoor, remedy } from "./states.js";
 import { dayOf, exactClock, where, withPlainTimes } from "./time.js";
@@ -17,6 +18,10 @@ const LEFT_MS = 300_000;
 
 /** The write that this tab is seeing through. */
 let sending = null;
+/** Ends the turn of that write, without waiting for the try that is on its way. */
+let giveUp = () => {};
+/** How many of this tab's writes wait for their turn, and the one that was last requested, until it is answered. */
+let [waitingCount, newest] = [0, null];
 /** The `path` of what the result on screen speaks of, how to tell that the result `isPast`, and what to do once it is `outdated`. */
 let subject = null;
 let [following, page] = [new AbortController(), AbortSignal.abort()];
@@ -38,27 +43,65 @@ function isLeft(sent) {
 }
 
 /**
- * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. Returns the answer, with `isSaved`, or nothing if
- * the result is not known.
+ * Runs `work` once every write that was entered before it, in any tab, has been answered. `work` is given the only function that
+ * sends a write. Returns what `work` does, or `{ isUnsent: true }` after a notice that says why it was not run.
  */
-export async function request(method, path, body, words) {
-  resumeRequest();
-  if (sending) return void $("result").querySelector("button")?.focus();
-  const sent = { method, path, body, words, name: crypto.randomUUID() };
+export async function inTurn(doing, work) {
+  if (pending()?.isUnconfirmed) resumeRequest();
+  if ($("result").querySelector(".unconfirmed, .left")) {
+    notify("bad", [h("b", doing), " was not sent, since an earlier request was not confirmed. Enter it again if it is still wanted."], {});
+    $("result").querySelector("button").focus();
+    return { isUnsent: true };
+  }
+  const waiting = new AbortController();
+  if (waitingCount || pending()) notify("wary", [h("b", doing), " has not been sent yet: it waits for the request before it."], { until: waiting.signal });
+  addEventListener("beforeunload", (event) => event.preventDefault(), { signal: waiting.signal });
+  waitingCount += 1;
+  return navigator.locks.request(slot(), async () => {
+    // A tab that was closed has left its write behind.
+    while (sending || pending()) await (sending ? pause(100) : resume());
+    waitingCount -= 1;
+    waiting.abort();
+    return work(send);
+  });
+}
+
+/** Sends a write in its turn, as `send` does. The same write twice in a row, before its answer has come, is one write. */
+export function request(method, path, body, words) {
+  const text = JSON.stringify([method, path, body]);
+  if (newest?.text === text) return newest.answer;
+  const answer = inTurn(words.doing, (send) => send(method, path, body, words)).finally(() => newest?.answer === answer && (newest = null));
+  newest = { text, answer };
+  return answer;
+}
+
+/**
+ * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. With `hasNotice`, the caller gives notice of a
+ * failure. Returns the answer, with `isSaved`, or nothing if the result is not known.
+ */
+async function send(method, path, body, words) {
+  const sent = { method, path, body, words, scope: session.scope, name: crypto.randomUUID() };
   try {
     noteTry();
     remember(sent);
   } catch {
     return conclude({ result: "failed", message: "Nothing was sent: the browser has no room to remember this request. If it is a spreadsheet, split it." }, sent);
   }
-  return settle(sent, true);
+  return seeThrough(sent, true);
 }
 
-/** Whether a write's answer has been lost or is another tab's to hear. No other write begins until that is settled. */
-export const isUnconfirmed = () => Boolean($("result").querySelector(".unconfirmed, .left"));
+const resume = () => seeThrough(pending(), false);
 
 /** Goes on with a write that another tab, or this one before it was loaded, has left unconfirmed. */
-export const resumeRequest = () => (session.mayWrite || session.mayMark) && !sending && pending() && settle(pending(), false);
+export const resumeRequest = () => (session.mayWrite || session.mayMark) && !sending && pending() && resume();
+
+async function seeThrough(sent, isFirst) {
+  const answer = await Promise.race([new Promise((end) => (giveUp = end)), settle(sent, isFirst)]);
+  // The next write is about to take this result's place on screen.
+  const result = waitingCount > 0 && $("result").querySelector(".note:not(.good) p");
+  if (result && (answer?.isSaved || !(isFirst && sent.words.hasNotice))) notify("wary", [answer?.isSaved === false && h("b", `${sent.words.doing}: `), result.textContent], {});
+  return answer;
+}
 
 async function settle(sent, isFirst) {
   sending = sent;
@@ -101,17 +144,20 @@ async function tryWrite(sent, bearer) {
     // A batch is settled only once every row is.
     return answer.rows?.find((row) => row.result === "unknown") ?? { result: "done", ...answer };
   } catch (error) {
+    // That this token may not make the write says nothing of the try that another token made.
+    if (error.status === 403 && sent.scope !== session.scope) return { result: "unknown", message: "This token may not ask. Sign in as before to find out." };
     return { result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status };
   }
 }
 
 /** The gateway goes on to tell a program how to use its request key, which the console does for its user. */
-const causeIn = (message) => message.replace("Not confirmed: ", "The reason: ").replace(/ This request may have been saved.*/s, "");
+const causeIn = (message) => message.replace("Not confirmed: ", "The reason: ").replace(/ This request may have been saved.*/s, "").replace(/(\.|:|, and) try again\b.*/is, ".");
 
 function abandon(sent) {
   if (isPending(sent)) localStorage.removeItem(slot());
   sending = null;
   say("wary", `${sent.words.doing} may still be saved. Look for it before you book elsewhere.`);
+  giveUp();
 }
 
 function conclude(answer, { path, words }) {
@@ -142,15 +188,25 @@ function conclude(answer, { path, words }) {
     else if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });
     announce(height ?? 0, appointment);
   } else {
-    // A dispatcher does not need the names of the gateway's parameters.
-    say(result === "taken" ? "wary" : "bad", withPlainTimes(answer.message).replace("with `strand`", "all the same"));
+    say(result === "taken" ? "wary" : "bad", inFormsWords(answer.message));
   }
   return { ...answer, appointment: answer.current ?? appointment, isSaved };
 }
 
+/** The gateway's names for what a form has under another. */
+const FORMS_WORDS = [
+  ["with `strand`", "all the same"],
+  ["Leave out hold_seconds", "Under “Hold until confirmed”, choose “No, book it”"],
+  ["latest_start is no earlier than start", "“Not after” must be no earlier than “Not before”"],
+  [/for appointment (\d+) of the trip/, "for stop $1 of the trip"],
+];
+
+const inFormsWords = (message) => FORMS_WORDS.reduce((words, pair) => words.replace(...pair), withPlainTimes(message));
+
 function since(now) {
+  if (now.state === "lapsed") return "it has since lapsed, and has no door.";
   if (now.stranded) return `it no longer stands: ${remedy(now)}`;
-  return `it has since been ${changeInWords(now.change)}${holdsDoor(now) ? `, and is at ${where(now)}` : ", and has no door"}.`;
+  return `it has since been ${changeInWords(now)}${holdsDoor(now) ? `, and is at ${where(now)}` : ", and has no door"}.`;
 }
 
 function sayUnconfirmed(sent) {

@@ -1,6 +1,6 @@
 // A plan's limits, approval and types: in words, and as fields of the facility's editor.
 
-import { button, checkbox, count, field, h, input } from "./dom.js";
+import { button, checkbox, count, field, h, input, removeRow } from "./dom.js";
 import { length } from "./time.js";
 
 export const limitsInWords = ({ limit_per_day: limit, min_notice_minutes: notice, max_days_ahead: days }) =>
@@ -15,10 +15,20 @@ export const typeFacts = ({ door_types: doors = {}, load_types: loads = {} }) =>
   ...Object.entries(loads).map(([name, { minutes, door_types: types }]) => [`Loads of type ${name}`, `${length(minutes)}, at ${types.length ? `a door of type ${types.join(" or ")}` : "any door"}`]),
 ];
 
-export const listed = (names) => names.join(", ");
+/** The gateway tells names apart by neither case nor accents. */
+const isAmong = (names, name) => names.some((each) => each.localeCompare(name, "en", { sensitivity: "base" }) === 0);
 
-/** The names in a field that began with `first`. A name may itself have a comma, if a program gave it. */
-export const namesIn = ({ value }, first) => (value === listed(first) ? first : value.split(",").map((name) => name.trim()).filter(Boolean));
+export const typesOf = ({ door_types: types = {} }, door) => Object.keys(types).filter((type) => isAmong(types[type], door));
+
+export function suits(plan, door, loadType) {
+  const needed = plan.load_types[loadType].door_types;
+  return !needed.length || typesOf(plan, door).some((type) => isAmong(needed, type));
+}
+
+export const listed = (names) => names.map((name) => (name.includes(",") ? `"${name}"` : name)).join(", ");
+
+/** The names in a field that began with `first`. A name with a comma is in double quotes, which the gateway reads. */
+export const namesIn = ({ value }, first) => (value === listed(first) ? first : (value.match(/(?:"[^"]*"|[^,])+/g) ?? []).map((name) => name.trim()).filter(Boolean));
 
 /** Rows that each give one type a name. `rest` makes a row's other `fields`, and says what is `entered` in them. */
 function typeRows(noun, placeholder, stored, rest) {
@@ -28,7 +38,7 @@ function typeRows(noun, placeholder, stored, rest) {
     const row = h("div.pair.closure", field(`Type of ${noun}`, name), fields, button("Remove", remove, "link"));
     function remove() {
       rows.delete(name);
-      row.remove();
+      removeRow(row);
       checkNames();
     }
     rows.set(name, entered);

@@ -64,11 +64,12 @@ export async function signIn(given) {
     await token.trade(text);
   } catch (error) {
     if (error.status !== 401) return refuse(explain(error));
-    // A link that is opened a second time finds its browser signed in.
-    if (isCode(text)) return Boolean(before) || refuse(`You are not signed in: ${error.message}.`);
+    // A link that is opened a second time finds its browser signed in, unless another has been opened since.
+    if (isCode(text)) return (Boolean(before) && localStorage.getItem("spent code") === text) || refuse(`You are not signed in: ${error.message}.`);
     return refuse("That is not this peer's token, or it has been revoked.");
   }
   localStorage.removeItem("signed out");
+  localStorage.setItem("spent code", isCode(text) ? text : "");
   if (token.get() === before) return true;
   if (before) await token.end(before);
   // What the page holds was read, or typed, for whoever had the last session.

@@ -31,5 +31,13 @@ export function condition({ state, lapses_at: lapse }) {
 export const remedy = (appointment) =>
   `${withPlainTimes(appointment.stranded)}${appointment.state === "evicted" && appointment.reason ? `, saying “${appointment.reason}”` : ""}. ${isLive(appointment) ? "Move or cancel it" : "Book it again"}.`;
 
-/** What follows "was". */
-export const changeInWords = (kind) => ({ restored: "allowed again", arrived: "marked as arrived", completed: "marked as completed", no_show: "marked as a no-show" })[kind] ?? kind;
+/** Whether it has its door only until it lapses. */
+export const isProvisional = ({ state }) => state === "held" || state === "requested";
+
+/** An appointment's last change, as a past participle. */
+export function changeInWords({ change, state }, wasRequested) {
+  if (change === "booked" && isProvisional({ state })) return state;
+  if (change === "moved" && isProvisional({ state })) return `moved as a ${state === "held" ? "hold" : "request"}`;
+  if (change === "evicted" && wasRequested) return "declined";
+  return { restored: "allowed again", arrived: "marked as arrived", completed: "marked as completed", no_show: "marked as a no-show" }[change] ?? change;
+}

@@ -23,11 +23,15 @@ async function tell(id) {
   const { revisions, height } = await get(url`/v1/appointments/${id}/history`);
   if (!revisions.length) return h("p.quiet", "It has not changed since the federation was founded.");
   // The seats that signed a block from before a recovery are not on record.
-  const block = await get(`/v1/blocks/${revisions.at(-1).height}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
-  const line = ({ appointment, time, height }) => {
+  const signing = ({ height }) => get(`/v1/blocks/${height}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+  // No transaction makes a lapse, so no one signed that.
+  const block = revisions.at(-1).appointment.change !== "lapsed" && (await signing(revisions.at(-1)));
+  const line = ({ appointment, time, height }, at) => {
     const { change, stranded, reason, load } = appointment;
-    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}`, confirmed: "", cancelled: "" }[change] ?? " by the facility's owner";
-    const deed = [h("b", capital(changeInWords(change))), how, stranded && change !== "evicted" && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
+    const wasRequested = revisions[at - 1]?.appointment.state === "requested";
+    const lapsed = `: it was not ${wasRequested ? "approved" : "confirmed"} in time`;
+    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
+    const deed = [h("b", capital(changeInWords(appointment, wasRequested))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
     return h("li", h("div", deed), h("div.quiet", `${moment(time)}, block ${number(height)}`));
   };
   return [

@@ -62,6 +62,7 @@ function openRun(trailer, day, how) {
     const sent = load.value;
     // The next load may be typed before this one is saved, and must replace it.
     load.select();
+    wanted.defaultValue = wanted.value;
     const what = `${count(Number(wanted.value), "pallet")} for ${sent}`;
     const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: sent }, { doing: `Booking ${what}`, done: `Booked ${what}` });
     if (answer?.isSaved && load.value === sent) load.value = "";
@@ -71,7 +72,7 @@ function openRun(trailer, day, how) {
   function drawSize({ version, pallets: all }) {
     async function resize({ size }) {
       const answer = await request("PUT", `${path}?replaces=${version}`, { pallets: Number(size.value) }, { doing: `Resizing ${trailer}`, done: `Resized ${trailer}` });
-      if (!answer) return;
+      if (!answer || answer.isUnsent) return;
       if (owners.contains(document.activeElement)) owners.closest("#panel").focus();
       drawSize(answer.height > newest.height ? answer : newest);
     }

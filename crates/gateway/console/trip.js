@@ -1,15 +1,15 @@
 // The form that books a load's stops and its trailer space, all or nothing.
 
 import { findTwin } from "./booking.js";
-import { button, count, field, fill, form, h, input } from "./dom.js";
+import { button, count, edited, field, fill, form, h, input } from "./dom.js";
 import { doorFinder } from "./finder.js";
 import { get, url } from "./gateway.js";
 import { follow } from "./live.js";
 import { notify } from "./notices.js";
 import { closePanel, heading, openPanel, rerunPanel } from "./panel.js";
-import { request } from "./request.js";
-import { writeButton } from "./session.js";
-import { ends } from "./time.js";
+import { inTurn } from "./request.js";
+import { actButton, writeButton } from "./session.js";
+import { dayInWords, ends } from "./time.js";
 
 const STOPS_MAX = 10;
 
@@ -18,11 +18,24 @@ export function openTrip({ facility, day }) {
   const [finders, stops, asked] = [new Set(), h("div.stack"), h("div.stack", { role: "alert" })];
   const more = button("Add a stop", addStop, "link");
   const runDay = input(null, day, { type: "date", required: "", onchange: rerunPanel });
-  const [trailer, pallets] = [h("select"), input(null, 1, { type: "number", min: 1, max: 1000, required: "" })];
+  const trailer = h("select", { oninput: () => (pallets.value = trailer.value && (pallets.value || 1)) });
+  const pallets = input(null, "", { type: "number", min: 1, max: 1000 });
+
+  let isRunDayChosen = false;
+  /** Pallets need a trailer. Its run is on the first stop's day, until another is chosen. */
+  function alignSpace({ target }) {
+    [trailer.required, pallets.required] = [Boolean(pallets.value), Boolean(trailer.value)];
+    isRunDayChosen ||= target === runDay;
+    const [first] = finders;
+    if (isRunDayChosen || !first.day() || runDay.value === first.day()) return;
+    runDay.value = first.day();
+    rerunPanel();
+  }
 
   function renumber() {
     stops.querySelectorAll("h3").forEach((title, at) => fill(title, `Stop ${at + 1}`));
     more.hidden = finders.size === STOPS_MAX;
+    edited(stops);
     if (stops.isConnected) rerunPanel();
   }
   function addStop() {
@@ -50,31 +63,34 @@ export function openTrip({ facility, day }) {
   }
 
   let isBusy = false;
-  async function book() {
-    if (isBusy) return;
+  /** Books what the form has now, unless there are doubts other than those `accepted`. */
+  async function book(accepted = []) {
+    if (isBusy || !content.reportValidity()) return;
     if (![...finders].every((finder) => finder.isReady())) return object("The facilities have not been read yet. Try again.");
     const appointments = [...finders].map((finder) => ({ facility: finder.facility(), ...finder.chosen(), load: load.value, ...(notes.value && { details: { notes: notes.value } }) }));
     const space = trailer.value ? { trailer: trailer.value, day: runDay.value, pallets: Number(pallets.value) } : undefined;
     const what = `${count(appointments.length, "stop")}${space ? ` and ${count(space.pallets, "pallet")} on ${space.trailer}` : ""} for ${load.value}`;
-    async function send() {
-      fill(asked);
-      const answer = await request("POST", "/v1/trips", { appointments, space }, { doing: `Booking ${what}`, done: `Booked ${what}` });
-      if (answer?.isSaved && content.isConnected) closePanel();
+    const words = { doing: `Booking ${what}`, done: `Booked ${what}${space ? `, on the run of ${dayInWords(space.day)}` : ""}` };
+    async function attempt(send) {
+      const doubts = (await Promise.all(appointments.map(findTwin))).map(({ doubt, warning }) => doubt ?? warning).filter(Boolean);
+      const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
+      if (early > 0) doubts.push(`Stop ${early + 1} may start before stop ${early} has ended.`);
+      if (doubts.every((doubt) => accepted.includes(doubt))) return send("POST", "/v1/trips", { appointments, space }, words);
+      object(doubts.join(" "), actButton("Book it all the same", () => book(doubts)));
     }
-    isBusy = true;
-    const doubts = (await Promise.all(appointments.map(findTwin))).map(({ doubt, warning }) => doubt ?? warning).filter(Boolean);
-    const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
-    if (early > 0) doubts.push(`Stop ${early + 1} may start before stop ${early} has ended.`);
-    if (doubts.length) object(doubts.join(" "), button("Book it all the same", send));
-    else await send();
-    isBusy = false;
+    fill(asked);
+    isBusy = load.readOnly = notes.readOnly = true;
+    const answer = await inTurn(words.doing, attempt);
+    isBusy = load.readOnly = notes.readOnly = false;
+    if (answer?.isSaved && content.isConnected) closePanel();
   }
 
   addStop();
   addStop();
   const space = h("div.pair", field("Trailer", trailer), field("Pallets", pallets), field("Runs on", runDay));
-  const content = form(book, heading("Book a trip", "All of it is booked, or none of it."), field("Load", load), field("Notes", notes), stops, more, h("h3", "Trailer space"), space, h("div.row", writeButton("Book the trip")), asked);
+  const content = form(() => book(), heading("Book a trip", "All of it is booked, or none of it."), field("Load", load), field("Notes", notes), stops, more, h("h3", "Trailer space"), space, h("div.row", writeButton("Book the trip")), asked);
   content.addEventListener("input", () => fill(asked));
+  content.addEventListener("input", alignSpace);
   openPanel(content, (signal) => {
     finders.forEach((finder) => finder.run(signal));
     if (runDay.value) follow(signal, { read: (signal) => get(url`/v1/trailers?day=${runDay.value}`, signal), draw: drawTrailers, refused() {} });

@@ -2,10 +2,10 @@
 
 import { detailsOf, looksAlike } from "./appointment.js";
 import { button, field, fill, form, h, input } from "./dom.js";
-import { get, url, withoutLead } from "./gateway.js";
+import { get, send as ask, url, withoutLead } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
-import { request } from "./request.js";
+import { inTurn } from "./request.js";
 import { actButton, session, writeButton } from "./session.js";
 import { MARKS, condition, holdsDoor, stateTag } from "./states.js";
 import { dayOf, ends, length, where, withPlainTimes } from "./time.js";
@@ -13,12 +13,37 @@ import { dayOf, ends, length, where, withPlainTimes } from "./time.js";
 const pathOf = ({ facility, id }) => url`/v1/facilities/${facility}/appointments/${id}`;
 const nameOf = ({ load, holder }) => load ?? `${holder}'s appointment`;
 
-export const reasonField = () => field("Reason, which the broker is shown", input("reason", "", { maxlength: 200 }));
+const REASON_BYTES_MAX = 200;
 
-/** `doing` and `done` are the verbs that go before the appointment's name, and `rest` goes after it. */
+export function reasonField() {
+  const oninput = ({ target }) => target.setCustomValidity(new Blob([target.value.trim()]).size > REASON_BYTES_MAX ? `Shorten this to ${REASON_BYTES_MAX} letters. One with an accent, or of another alphabet, counts as two or more.` : "");
+  return field("Reason, which the broker is shown", input("reason", "", { oninput }));
+}
+
+/** This tab's last ruling: the `visit` that was on screen, the `state` that was asked for, and its `outcome`. */
+let last = null;
+
+/**
+ * Rules on `visit` as it was on screen, and is refused if anyone else has changed it since. `doing` and `done` are the verbs that go
+ * before the appointment's name, and `rest` goes after it.
+ */
 function rule(visit, state, [doing, done, rest = ""], reason) {
-  const [body, what] = [{ state, holder: visit.holder, day: dayOf(visit.start), ...(reason && { reason }) }, nameOf(visit) + rest];
-  return request("POST", `${pathOf(visit)}/state`, body, { doing: `${doing} ${what}`, done: `${done} ${what}` });
+  const words = { doing: `${doing} ${nameOf(visit)}${rest}`, done: `${done} ${nameOf(visit)}${rest}` };
+  const before = last?.visit.id === visit.id && last.visit.version === visit.version ? last : null;
+  async function attempt(send) {
+    const earlier = await before?.outcome;
+    if (earlier?.isSaved && before.state === state) return earlier;
+    const seen = (earlier?.isSaved && (await leftBy(earlier, before.state))) || visit;
+    const body = { state, holder: visit.holder, day: dayOf(visit.start), replaces: seen.version, ...(reason && { reason }) };
+    return { ...(await send("POST", `${pathOf(visit)}/state`, body, words)), seen };
+  }
+  last = { visit, state, outcome: inTurn(words.doing, attempt) };
+}
+
+/** The visit as a saved ruling left it, if nothing else has changed it. A second mark may be entered before the first is on screen. */
+async function leftBy({ seen, height }, state) {
+  const now = await ask(pathOf(seen) + url`?holder=${seen.holder}&min_height=${height ?? 1}`).then((answer) => answer.json()).catch(() => null);
+  return now?.state === state && now.sequence === seen.sequence + 1 && now;
 }
 
 export const describeVisit = (visit) => [
@@ -28,24 +53,27 @@ export const describeVisit = (visit) => [
   condition(visit) && h("p.note.wary", condition(visit)),
 ];
 
-export function markButtons(visit) {
+export function markButtons(shown) {
+  const visit = shown();
   if (!session.mayMark || !(visit.state === "booked" || visit.state in MARKS)) return null;
-  const mark = ([state, words]) => actButton(words, () => rule(visit, state, ["Marking", "Marked", ` as ${words.toLowerCase()}`]), { "aria-pressed": String(state === visit.state) });
+  const mark = ([state, words]) => actButton(words, () => rule(shown(), state, ["Marking", "Marked", ` as ${words.toLowerCase()}`]), { "aria-pressed": String(state === visit.state) });
   return Object.entries(MARKS).map(mark);
 }
 
-function actions(visit) {
+/** `shown` gives the visit that is on screen, whose load may be edited while a reason is typed. */
+function actions(shown) {
+  const visit = shown();
   const [box, { state }] = [h("div.stack"), visit];
   const [verb, ...verbs] = state === "requested" ? ["Decline", "Declining", "Declined"] : ["Evict", "Evicting", "Evicted"];
   const mayEvict = (holdsDoor(visit) || state === "queued") && state !== "completed" && ends(visit)[1] > Date.now();
   const rulings = () => [
-    state === "requested" && actButton("Approve", () => rule(visit, "booked", ["Approving", "Approved"])),
-    state in MARKS && actButton("Take the mark back", () => rule(visit, "booked", ["Unmarking", "Unmarked"])),
+    state === "requested" && actButton("Approve", () => rule(shown(), "booked", ["Approving", "Approved"])),
+    state in MARKS && actButton("Take the mark back", () => rule(shown(), "booked", ["Unmarking", "Unmarked"])),
     mayEvict && button(`${verb}…`, confirm),
   ];
-  const buttons = () => fill(box, h("div.row", markButtons(visit)), session.mayManage && h("div.row", rulings()));
+  const buttons = () => fill(box, h("div.row", markButtons(shown)), session.mayManage && h("div.row", rulings()));
   function confirm() {
-    const evict = ({ reason }) => rule(visit, "evicted", verbs, reason.value.trim());
+    const evict = ({ reason }) => rule(shown(), "evicted", verbs, reason.value.trim());
     const keep = button("Keep it", () => buttons().querySelector("button").focus());
     fill(box, form(evict, h("p", `${visit.holder} loses the door for good, and is told so.`), reasonField(), h("div.row", keep, writeButton(`${verb} it`))));
     box.querySelector("input").focus();
@@ -54,12 +82,15 @@ function actions(visit) {
 }
 
 export function openVisit(first) {
-  const box = h("div.stack");
+  const [box, about] = [h("div.stack"), h("div.stack")];
   let shown = null;
   function draw(visit) {
-    if (shown && looksAlike(shown, visit)) return;
-    const hadFocus = box.contains(document.activeElement);
-    fill(box, describeVisit((shown = visit)), detailsOf(visit), first.breaks && h("p.note.bad", `It was booked against the rules: ${withPlainTimes(first.breaks)}.`), actions(visit));
+    const [before, hadFocus] = [shown, box.contains(document.activeElement)];
+    shown = visit;
+    if (!before || !looksAlike(before, visit)) fill(about, describeVisit(visit), detailsOf(visit), first.breaks && h("p.note.bad", `It was booked against the rules: ${withPlainTimes(first.breaks)}.`));
+    if (before?.version !== undefined && ["state", "start", "minutes", "door"].every((name) => before[name] === visit[name])) return;
+    // The board gives no version, so a visit that is opened from it has no rulings until it is read.
+    fill(box, about, visit.version !== undefined && actions(() => shown));
     if (hadFocus) box.parentElement.focus();
   }
   function refused(why) {
