@@ -164,7 +164,9 @@ def test_a_second_click_confirms_nothing(federation, desk, facility, size):
 
 
 @at_each_size("uncounted")
-def test_a_second_click_that_the_browser_does_not_count_confirms_nothing_and_a_later_one_does(federation, desk, facility, size):
+def test_a_second_click_that_the_browser_does_not_count_confirms_nothing_and_a_later_one_does(
+    federation, desk, facility, size
+):
     federation.book("b2", facility, at("08:00"), "D-2", door="1")
     page = desk("b2")
     sent, devtools = writes(page), page.context.new_cdp_session(page)
@@ -180,7 +182,9 @@ def test_a_second_click_that_the_browser_does_not_count_confirms_nothing_and_a_l
 
     # The button appears under the pointer between the two clicks, whatever the layout.
     for after_s, visibility in [(0, "hidden"), (0.45, "visible")]:
-        panel(page).locator("button.primary").evaluate("(button, visibility) => button.style.visibility = visibility", visibility)
+        panel(page).locator("button.primary").evaluate(
+            "(button, visibility) => button.style.visibility = visibility", visibility
+        )
         click(after_s)
     expect(result(page)).to_be_empty()
     assert not sent
@@ -221,6 +225,20 @@ def test_the_editor_sends_a_quoted_door_whole_and_says_where_a_removed_door_is_s
     with page.expect_request(lambda request: request.method == "PUT") as sent:
         button(page, "Save").click()
     assert sent.value.post_data_json["doors"] == ["3", '"Bay 1, North"']
+
+
+def test_a_question_about_pallets_outlasts_a_rivals_booking(federation, desk):
+    run = f"/v1/trailers/ASKING/{DAY}"
+    federation.ask("b3", f"PUT {run}", {"pallets": 8})
+    federation.ask("b0", f"POST {run}/space", {"pallets": 1, "load": "OURS"})
+    page = desk("b0")
+    go(page, "Trailers")
+    button(page, re.compile("^ASKING")).click()
+    button(page, "Give back…").click()
+    federation.ask("b1", f"POST {run}/space", {"pallets": 2, "load": "THEIRS"})
+    expect(panel(page)).to_contain_text("5 of 8 pallets free")
+    button(page, "Give them back").click()
+    expect(panel(page)).to_contain_text("6 of 8 pallets free")
 
 
 def test_a_bar_is_sent_as_typed_and_shown_under_the_firms_own_name(federation, desk):

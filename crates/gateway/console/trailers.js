@@ -88,9 +88,12 @@ function openRun(trailer, day, how) {
     return h("li.booking", h("span", h("b", isOwn ? "Yours" : holder), `: ${what}`, stranded && [" ", h("span.tag.bad", "Stranded"), ` since ${stranded}`]), action);
   }
 
+  /** Each booking's line, by its text. One that has not changed is kept, since it may be asking a question. */
+  let lines = new Map();
   function draw(run) {
+    lines = new Map(run.bookings.map((each, at) => [JSON.stringify(each.id ? each : [each, at]), each]).map(([text, each]) => [text, lines.get(text) ?? booking(each)]));
     const hadFocus = standing.contains(document.activeElement);
-    fill(standing, h("p.room", `${run.free} of ${count(run.pallets, "pallet")} free`, gauge(run)), h("ul.plain", run.bookings.map(booking)));
+    fill(standing, h("p.room", `${run.free} of ${count(run.pallets, "pallet")} free`, gauge(run)), h("ul.plain", [...lines.values()]));
     if (hadFocus) standing.closest("#panel").focus();
     newest = run;
     if (run.owner === session.broker && session.mayManage && !owners.contains(document.activeElement)) drawSize(run);
