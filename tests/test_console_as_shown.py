@@ -1,5 +1,6 @@
 """The console saves what it shows, drops no write, takes no double click for a confirmation, and calls each state by its name."""
 
+import json
 import re
 import time
 
@@ -239,6 +240,17 @@ def test_a_question_about_pallets_outlasts_a_rivals_booking(federation, desk):
     expect(panel(page)).to_contain_text("5 of 8 pallets free")
     button(page, "Give them back").click()
     expect(panel(page)).to_contain_text("6 of 8 pallets free")
+
+
+def test_the_news_tells_of_pallets_that_were_taken_back(desk):
+    """The feed's event is made here, so this shows only the page's words for it."""
+    page = desk("b0")
+    expect(cell(page, "08:00", "1")).to_be_visible()
+    space = {"trailer": "T", "day": DAY, "space": {"load": "TAKEN", "pallets": 2}, "evicted": True}
+    event = json.dumps({"height": 1, "changes": [], "stranded_spaces": [space]})
+    page.route("**/v1/appointment-changes?*", lambda route: route.fulfill(body=f"event: changes\ndata: {event}\n\n"))
+    page.reload()
+    expect(page.locator("#news")).to_contain_text("TAKEN had pallets taken back by the trailer's owner, and has 2 left")
 
 
 def test_a_bar_is_sent_as_typed_and_shown_under_the_firms_own_name(federation, desk):

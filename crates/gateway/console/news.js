@@ -26,7 +26,7 @@ function heard({ height, changes, stranded_spaces: spaces = [] }) {
   told = height;
   for (const { height, appointment } of changes) announce(height, appointment);
   for (const [appointment, what] of changes.map(inWords).slice(-LINES_MAX)) tell(appointment, what, where(appointment));
-  for (const { trailer, day, space } of spaces.slice(-LINES_MAX)) tell(space, `is stranded, since ${space.stranded}`, `Trailer ${trailer}, ${dayInWords(day)}`);
+  for (const { trailer, day, space, evicted } of spaces.slice(-LINES_MAX)) tell(space, evicted ? `had pallets taken back by the trailer's owner, and has ${space.pallets} left` : `is stranded, since ${space.stranded}`, `Trailer ${trailer}, ${dayInWords(day)}`);
 }
 
 /** The ids of the requests that the page has heard of, while they wait. */
