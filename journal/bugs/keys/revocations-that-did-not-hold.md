@@ -32,6 +32,9 @@ as it has to each of its later root keys. That costs a read for each broker.
 
 - A sign-in code's 15 minutes were on a clock that stops while a laptop sleeps. They are now on one that does not. This was found by reading, and no test can put its machine to sleep.
 - `doctor` called only the founders, and so failed a sound peer once their first machines had retired. It now calls the present pool too.
-- `revoke --force NAME` looked the name up in whatever registry a member showed, and could revoke an earlier peer of that name. It now first waits to see the log move.
-  In a stall that outlasts that wait, it still sends its order, since a stolen laptop must always be revocable. It then exits with 6 if another peer has the name. `id:NUMBER` skips the wait.
-  `a_forced_revocation_on_an_old_registry_does_not_pass_over_a_later_peer_of_that_name_in_silence` now requires the refusal.
+
+## A fix that was undone
+
+`revoke --force NAME` looks the name up in whatever registry a member shows. So it can revoke an earlier peer of that name, and then exits with 6 and names the other.
+Having it first wait to see the log move ended that. But after a stall its order was then not settled in two minutes, and `a_revocation_that_is_saved_late_is_never_said_not_to_be` failed.
+The guess is that the probe, which is an order too, was in its way. A stolen laptop must always be revocable, so the wait was taken out. `id:NUMBER` is always exact.

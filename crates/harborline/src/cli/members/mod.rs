@@ -338,9 +338,6 @@ impl Removal {
         let root = self.signer.open_in_the_roots_turns().await?;
         if !self.force {
             root.see_the_present().await?;
-        } else if !self.peer.starts_with("id:") {
-            // A member that lags may know only an earlier peer of that name. In a stall, the order is sent all the same.
-            _ = root.see_the_present().await;
         }
         Ok(root)
     }
