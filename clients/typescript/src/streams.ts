@@ -34,10 +34,14 @@ async function* messages(body: ReadableStream<Uint8Array>, timeout: Timeout, sil
   const parsed: EventSourceMessage[] = [];
   const parser = createParser({ onEvent: (message) => parsed.push(message) });
   const [reader, decoder] = [body.getReader(), new TextDecoder()];
+  // `fetch` hears of an abort only until its `Request` has been collected as garbage.
+  timeout.signal.addEventListener("abort", () => reader.cancel().catch(() => {}));
+  timeout.signal.throwIfAborted();
   for (;;) {
     timeout.restart(silenceMs);
     const { done, value } = await reader.read();
     timeout.suspend();
+    timeout.signal.throwIfAborted();
     if (done) return;
     parser.feed(decoder.decode(value, { stream: true }));
     yield* parsed.splice(0);
