@@ -175,17 +175,14 @@ impl Freight {
         let name = &Name::new("facility", id)?;
         let check = |plan| Schedule::new(name.clone(), plan).map(|schedule| schedule.plan);
         let (tidied, mut parsing) = (self.tidy_plan(id, plan, request_key).await, self.parsing(request_key));
-        let tidied = parsing.or(tidied.and_then(check), || check(plan.clone()).ok())?;
+        let tidied = parsing.or(tidied, || check(plan.clone()).ok())?;
         let parsed = (&verb, name.folded(), &tidied, stranding);
         let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?.after(parsing);
-        let whole = WholePlan { plan: tidied, removes };
-        let edit = Edit {
-            id: name,
-            plan: &|old| Ok(whole.over(old)),
-            replaces,
-            stranding,
-            is_blind: replaces == Replaces::Any,
+        let whole = |old: Option<&Plan>| {
+            let plan = plan.tidied(old.map_or(&[], |old| &old.doors))?;
+            Ok(WholePlan { plan, removes: removes.clone() }.over(old))
         };
+        let edit = Edit { id: name, plan: &whole, replaces, stranding, is_blind: replaces == Replaces::Any };
         Box::pin(self.edit(ask, &edit, Some(plan))).await
     }
 
@@ -307,6 +304,7 @@ impl Freight {
             claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
         } else {
             self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
+            Box::pin(self.check_spacing(edit.id, None)).await?;
             claims.deeds = List::first_of([resource.name.clone()]);
         }
 

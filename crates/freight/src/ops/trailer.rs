@@ -129,6 +129,7 @@ impl Freight {
             Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
             None => {
                 Box::pin(self.check_old_runs(tx, ask, which)).await?;
+                Box::pin(self.check_spacing(&which.trailer, Some(which.page))).await?;
                 claims.deeds = List::first_of([resource.name.clone()]);
             }
         }
