@@ -675,8 +675,13 @@ class Checker:
             said = re.search(r'(\w+) held door "(.*)" at "(.*)" from (\S+) for (\d+) minutes(.*)', event["text"])
             found = said and (said[1], fold(said[2]), fold(said[3]), instant(said[4]), int(said[5]), "only until" not in said[6])
             wanted = last and (last.broker, last.door, last.facility, last.start, last.shown["minutes"], last.is_booked)
-            has_none = event["exit"] == 1 and last and last.shown["state"] == "lapsed" and "do not show that the appointment held a door" in event["text"]
-            self.expect(has_none or event["exit"] == 0 and found == wanted, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
+            is_as_firm = last and ("NOT A FIRM BOOKING" in event["text"]) != self.was_firm(event["id"])
+            self.expect(event["exit"] == 0 and found == wanted and is_as_firm, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
+
+    def was_firm(self, id):
+        """Whether the appointment was neither a hold nor a request when it last had its door."""
+        states = [each.shown["state"] for each in self.model.appointments[id] if each.is_booked]
+        return not {"held", "requested"} & set(states[-1:])
 
     # ---- What is told of changes
 
@@ -687,20 +692,20 @@ class Checker:
             return False
         plans, is_stranded = self.model.plans[revision.facility], bool(shown["stranded"])
         judges = [at(plans, height)] + [plan for plan in plans if plan.height > height and at(revisions, plan.height) is revision]
-        is_news = not (is_stranded and revision.shown["change"] == "stranded")
+        # A new feed cannot know what its reader has heard of a plan that contradicted the revision.
+        since = [at(plans, revision.height)] + [plan for plan in plans if plan.height > revision.height and at(revisions, plan.height - 1) is revision]
+        is_news = is_stranded != (revision.shown["change"] == "stranded") or any(plan.strands(revision) != is_stranded for plan in since if plan.height <= height or plan in judges)
         return is_news and kind == ("stranded" if is_stranded else "restored") and any(plan.strands(revision) == is_stranded for plan in judges)
 
     def in_order(self, name, broker, changes):
         """Each of `changes` is a height, a kind, an appointment and whether it is unsaved. The saved ones must be all of the broker's, once each and in order."""
         wanted = {(each.id, each.sequence): (each.height, each.shown["change"], each.shown) for revisions in self.model.by_broker[broker] for each in revisions}
         found = [((change[2]["id"], change[2]["sequence"]), change[:3]) for change in changes if not change[3]]
-        what, told_stranded = name.split()[0], set()
+        what = name.split()[0]
         for height, kind, shown, is_unsaved in changes:
             if is_unsaved:
-                is_right = self.is_true_unsaved(broker, height, kind, shown) and (kind == "stranded" or (shown["id"], shown["sequence"]) in told_stranded)
+                is_right = self.is_true_unsaved(broker, height, kind, shown)
                 self.expect(is_right, f"a {what} told of an unsaved change that never was", f"{name}: {kind} at height {height}: {shown}")
-            if kind == "stranded":
-                told_stranded.add((shown["id"], shown["sequence"]))
         self.expect(not (missed := wanted.keys() - dict(found).keys()), f"a {what} missed a change", f"{name}: {sorted(missed)}")
         self.expect(len(found) == len(dict(found)), f"a {what} told of a change twice", name)
         self.expect(not (wrong := [change for key, change in found if wanted.get(key) != change]), f"a {what} told of a change wrongly", f"{name}: {wrong[:2]}")

@@ -39,7 +39,7 @@ def stops_of(call: dict) -> list[dict]:
 
 
 class DockChecker(Checker):
-    """In `model` a lapse is one more revision. What tells only of transactions is held against `written`."""
+    """In `model` each lapse is a revision that the blocks' dates give, whatever the histories say. `written` has only transactions."""
 
     def __init__(self, events: list[dict]) -> None:
         super().__init__(events)
@@ -49,15 +49,20 @@ class DockChecker(Checker):
         self.times = list(itertools.starmap(self.made, enumerate(self.block_dates)))
         self.fill_in_lapses(events)
         self.by_reason = defaultdict(list)
-        for revisions in self.model.appointments.values():
+        self.read_back = {event["id"]: event["height"] for event in self.all("history")}
+        for id, revisions in self.model.appointments.items():
+            told = revisions.pop() if len(revisions) > 1 and state(revisions[-1]) == "lapsed" else None
+            del self.written.model.appointments[id][len(revisions) :]
             for each in (each for each in revisions if each.shown["change"] in RULINGS):
                 self.by_reason[each.shown.get("reason")].append(each)
             last, lapse = revisions[-1], lapse_of(revisions[-1])
             if height := next((height for height, date in enumerate(self.block_dates) if date >= lapse), None):
-                revisions.append(
-                    Revision(height, self.times[height], last.broker, last.shown | {"state": "lapsed"}, False)
-                )
-                revisions[-1].sequence += 1
+                lapsed = {"state": "lapsed", "change": "lapsed", "sequence": last.sequence + 1}
+                shown = last.shown | lapsed | {"version": told and told.shown["version"]}
+                revisions.append(Revision(height, self.times[height], last.broker, shown, False))
+            if told or height and height <= self.read_back[id]:
+                is_right = told and (told.height, told.date, told.shown) == (height, lapse, revisions[-1].shown)
+                self.expect(is_right, "a history leaves out a lapse, or has a wrong one", id)
         self.bars = defaultdict(list)  # an owner and a rival -> the calls of each request, in turn
         for calls in (calls for calls in self.requests.values() if calls[0]["kind"] == "bar"):
             self.bars[calls[0]["broker"], calls[0]["about"]["rival"]].append(calls)
@@ -410,11 +415,6 @@ class DockChecker(Checker):
             and self.are_taken(facility, choices, [height], own)
         )
 
-    def may_show(self, call: dict, revision: Revision, shown: dict) -> bool:
-        if state(revision) == "lapsed":  # No history gives its version.
-            shown = shown | {"version": revision.shown["version"]}
-        return super().may_show(call, revision, shown)
-
     def read_visits(self, call: dict, answer: dict) -> None:
         facility = fold(call["about"]["facility"])
         newest = filter(None, (at(revisions, answer["height"]) for revisions in self.model.by_facility[facility]))
@@ -423,9 +423,6 @@ class DockChecker(Checker):
         is_right = sorted(key for key, _ in found) == sorted(wanted) and call["broker"] == self.plan(facility).owner
         is_right = is_right and all(self.may_show(call, wanted[key], each) for key, each in found)
         self.expect(is_right, "a facility's visitors are wrong", dict(found).keys() ^ wanted.keys(), call)
-
-    def read_history(self, call: dict, answer: dict) -> None:
-        self.written.read_history(call, answer)
 
     def readers(self) -> dict:
         readers = super().readers()
@@ -443,12 +440,9 @@ class DockChecker(Checker):
 
     # ---- What is told of changes
 
-    def in_order(self, name: str, broker: str, changes: list) -> None:
-        self.written.in_order(name, broker, changes)
-
     def feeds(self) -> None:
         super().feeds()
-        for facility, histories in self.written.model.by_facility.items():
+        for facility, histories in self.model.by_facility.items():
             events = [event for event in self.all("visitors") if fold(event["facility"]) == facility]
             found = [
                 (each["height"], each["kind"], plain(each["appointment"]))
@@ -476,7 +470,7 @@ class Reporter(DockChecker):
     def run(self) -> list:
         violations = super().run()
         revisions = itertools.chain(*self.model.appointments.values())
-        seen = Counter("lapsed" if state(each) == "lapsed" else each.shown["change"] for each in revisions)
+        seen = Counter(each.shown["change"] for each in revisions)
         for calls in self.requests.values():
             seen["trips"] += calls[0]["kind"] == "trip" and SAVED in map(verdict, calls)
             seen["bulk evictions"] += calls[0]["kind"] == "evict" and bool(self.by_reason[calls[0]["body"]["reason"]])

@@ -222,8 +222,25 @@ def date_a_hold_by_a_gateways_old_block(events: list) -> None:
 
 
 @catches("a receipt does not prove its appointment")
-def fail_a_lapsed_holds_receipt_for_another_reason(events: list) -> None:
-    next(each for each in every(events, "receipt") if each["exit"])["text"] = "no receipt can be made: a proof is wrong"
+def pass_a_hold_for_a_firm_booking(events: list) -> None:
+    found = next(each for each in every(events, "receipt") if "NOT A FIRM" in each["text"])
+    found["text"] = found["text"].replace("NOT A FIRM", "")
+
+
+@catches("a history leaves out a lapse")
+def leave_a_lapse_out_of_its_history(events: list) -> None:
+    history(events, step(events, "lapsed")[1]["id"])["revisions"].pop()
+
+
+@catches("a feed missed a change")
+def leave_lapses_out_of_feeds(events: list) -> None:
+    for event in every(events, "feed"):
+        event["changes"] = [each for each in event["changes"] if each["kind"] != "lapsed"]
+
+
+@catches("a webhook missed a change")
+def post_no_lapse(events: list) -> None:
+    events[:] = [each for each in events if each["what"] != "webhook" or "appointment.lapsed" not in each["body"]]
 
 
 @catches("a move gave up an approval unasked")

@@ -22,7 +22,7 @@ use crate::doors::{DAY, Dock, desk_of, time};
 type Book = BTreeMap<String, (u32, State, String, String, bool)>;
 
 fn enter(book: &mut Book, it: Appointment) {
-    book.insert(it.id, (it.sequence, it.state, it.door, it.start, it.stranded.is_some()));
+    book.insert(it.id, (it.sequence, it.state, it.door.to_uppercase(), it.start, it.stranded.is_some()));
 }
 
 /// All that `feed` tells within so many milliseconds.
