@@ -245,7 +245,8 @@ def post_no_lapse(events: list) -> None:
 
 @catches("a move gave up an approval unasked")
 def move_what_was_approved(events: list) -> None:
-    step(events, "moved", lambda before, _: before["state"] == "requested")[0]["state"] = "booked"
+    asked = {it["about"].get("id") for it in every(events, "call") if (it["body"] or {}).get("give_up_approval")}
+    step(events, "moved", lambda was, _: was["state"] == "requested" and was["id"] not in asked)[0]["state"] = "booked"
 
 
 @catches("a refusal was never true [move: 409")

@@ -153,18 +153,21 @@ class Space:
 
 @dataclass(frozen=True)
 class StrandedSpace:
-    """This broker's pallets on a run whose owner has left the federation."""
+    """This broker's pallets on a run whose owner has left the federation, or has `evicted` them."""
 
     height: int
     trailer: str
     day: str
     space: Space
+    evicted: bool = False
 
 
 class Revisions(Listed[Revision]):
     """One step of a feed. It may have only `stranded_spaces`, of which a new feed tells again."""
 
     stranded_spaces: Sequence[StrandedSpace] = ()
+    unread: Sequence[str] = ()
+    """The facilities and trailers that cannot be read. Their changes come once they can be."""
 
 
 @dataclass(frozen=True)
@@ -252,7 +255,8 @@ class ChangeFeed:
         self._place = place
         if revisions is None:
             raise TimeoutError(f"no change was heard of in {timeout} s")
-        return revisions
+        revisions.unread = found.get("unread", [])
+    return revisions
 
     def __iter__(self) -> Self:
         return self

@@ -1079,7 +1079,7 @@ export interface components {
             kind: components["schemas"]["ChangeKind"];
             /**
              * @description Present, as true, for a stranding or its end that the owner has not noted and that this program cannot. That is no
-             *     revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of the stranding again.
+             *     revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of it again.
              */
             unsaved?: boolean;
         };
@@ -1088,14 +1088,16 @@ export interface components {
             changes: components["schemas"]["AppointmentChange"][];
             /**
              * Format: int64
-             * @description A new feed from here misses nothing and repeats nothing.
+             * @description A new feed from here misses nothing. It repeats no revision, unless something is `unread`.
              */
             height: number;
             /**
              * @description This broker's pallets on runs whose owners have left the federation. A new feed tells of them again, until they are
-             *     given back or their day is past.
+             *     given back or their day is past. Also those that an owner has evicted.
              */
             stranded_spaces?: components["schemas"]["StrandedSpace"][];
+            /** @description The facilities and trailers that cannot be read. Their changes come once they can be, and `height` stays before those. */
+            unread?: string[];
         };
         /** @description Every state that an appointment has been in. */
         AppointmentHistory: {
@@ -2200,12 +2202,14 @@ export interface components {
             /** @description The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none. */
             unreadable_shards: number[];
         };
-        /** @description Pallets that this broker has on a run whose owner is no longer in the federation. */
+        /** @description Pallets that this broker has on a run whose owner is no longer in the federation, or has evicted them. */
         StrandedSpace: {
             day: string;
+            /** @description Present, as true, if the owner took some or all of the pallets back. `space` has those that are left. */
+            evicted?: boolean;
             /**
              * Format: int64
-             * @description The certified height that was read.
+             * @description The certified height that was read, or that of the eviction.
              */
             height: number;
             space: components["schemas"]["Space"];

@@ -13,6 +13,7 @@ use crate::model::name::Name;
 use crate::model::time::Minute;
 use crate::state::known::Known;
 use crate::state::markers::EarlierMarkers;
+use crate::state::plans::FormerPlans;
 use crate::{Error, Keyring, Secret};
 
 /// Books for one broker. Cheap to clone.
@@ -29,6 +30,7 @@ struct Shared {
     secret: Secret,
     keyring: Mutex<Arc<Keyring>>,
     known: Known,
+    plans: FormerPlans,
     markers: Mutex<Option<Arc<EarlierMarkers>>>,
 }
 
@@ -38,8 +40,8 @@ impl Freight {
         let (client, id) = (broker.client(), broker.id().await?);
         let name = client.broker_name(id).await?.to_string();
         let keyring = Mutex::new(Arc::new(secret.keyring(client, &name).await?));
-        let (known, markers) = Default::default();
-        let shared = Arc::new(Shared { broker, id, name, secret, keyring, known, markers });
+        let (known, plans, markers) = Default::default();
+        let shared = Arc::new(Shared { broker, id, name, secret, keyring, known, plans, markers });
         Ok(Self { shared, floor: Height(0) })
     }
 
@@ -100,6 +102,10 @@ impl Freight {
 
     pub(crate) fn known(&self) -> &crate::state::known::Known {
         &self.shared.known
+    }
+
+    pub(crate) fn kept_plans(&self) -> &FormerPlans {
+        &self.shared.plans
     }
 
     pub(crate) fn floor(&self) -> Height {

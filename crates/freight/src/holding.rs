@@ -1,5 +1,7 @@
 //! A claimed stretch of a door's time, as answers and refusals show it.
 
+use std::sync::Arc;
+
 use proofs::claims::{self, Claim, Party};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,7 +19,7 @@ pub struct Holding {
     /// Null, as are the details, unless this broker is the holder or owns the facility.
     pub load: Option<String>,
     #[schema(value_type = Option<Object>)]
-    pub details: Option<Details>,
+    pub details: Option<DetailsText>,
     #[serde(default)]
     pub state: State,
     /// Why the facility's present plan no longer allows the appointment.
@@ -54,6 +56,47 @@ pub enum State {
 
 /// Whatever else a broker wants the facility to know: the driver, the carrier, purchase orders.
 pub type Details = serde_json::Map<String, serde_json::Value>;
+
+/// [`Details`] as answers have them: JSON text that clones share. Parsed, a rival's could take 90 times the memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Details", into = "Details")]
+pub struct DetailsText(Arc<str>);
+
+impl DetailsText {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Details that nest too deep to be parsed were never accepted, and give none.
+    pub fn parse(&self) -> Details {
+        serde_json::from_str(&self.0).unwrap_or_default()
+    }
+}
+
+impl From<&Details> for DetailsText {
+    fn from(details: &Details) -> Self {
+        Self(crate::json::json(details).into())
+    }
+}
+
+impl From<Details> for DetailsText {
+    fn from(details: Details) -> Self {
+        Self::from(&details)
+    }
+}
+
+impl From<DetailsText> for Details {
+    fn from(text: DetailsText) -> Self {
+        text.parse()
+    }
+}
+
+/// The order of fields does not count.
+impl PartialEq for DetailsText {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0 || self.parse() == other.parse()
+    }
+}
 
 impl std::fmt::Display for State {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -36,7 +36,7 @@ pub mod typed;
 
 pub use error::{Error, Taken};
 pub use freight::Freight;
-pub use holding::{Details, Holding, State};
+pub use holding::{Details, DetailsText, Holding, State};
 pub use model::keys::{NAMESPACES, lists_pages};
 pub use model::number::whole_or_none;
 pub use model::plan::{Closure, LoadType, Plan, Rules};

@@ -82,8 +82,13 @@ pub async fn calendar(
     let tip = client.tip();
     let has_old = listed.changed.len() < listed.appointments.len() && tip.protocol >= Protocol::V2;
     let switched = if has_old { client.block_time(tip.protocol_since).await.ok() } else { None };
+    // A plan can strand an appointment with no revision, and a calendar then goes by the later stamp.
+    let plans =
+        freight.plan_dates(listed.appointments.iter().map(|it| it.facility.clone()).collect()).await?;
     let events = listed.appointments.iter().filter_map(|appointment| {
-        event(appointment, listed.changed.get(&appointment.id).copied().or(switched).unwrap_or(tip.time))
+        let revised = listed.changed.get(&appointment.id).copied().or(switched).unwrap_or(tip.time);
+        let planned = plans.get(&appointment.facility).filter(|_| appointment.state.holds_door());
+        event(appointment, planned.map_or(revised, |planned| revised.max(*planned)))
     });
     let (name, events) = (text(freight.broker_name()), String::from_iter(events));
     let feed = format!("{PREFACE}\nX-WR-CALNAME:{name} appointments\n{ZONE}\n{events}END:VCALENDAR");
@@ -119,6 +124,7 @@ fn event(appointment: &Appointment, changed: Time) -> Option<String> {
     let detail = |(name, value): (&String, &serde_json::Value)| {
         format!("{name}: {}", value.as_str().map_or_else(|| value.to_string(), str::to_owned))
     };
+    let details = details.as_ref().map(freight::DetailsText::parse);
     let lines = stranded.iter().chain(reason).cloned().chain(details.iter().flatten().map(detail));
     let description = text(&Vec::from_iter(lines.chain([format!("Appointment {id}")])).join("\n"));
     Some(format!(

@@ -69,7 +69,9 @@ impl Start {
         };
         let genesis = &gateway.config.genesis;
         let is_plain_height = last.is_none() && named.is_empty();
-        let is_sure = named == tag(genesis, genesis.id()) || is_plain_height && height == Height(0);
+        // Imported rows are in no block, so not even a stream from the start tells of them.
+        let is_sure = named == tag(genesis, genesis.id())
+            || is_plain_height && height == Height(0) && genesis.began_empty();
         let is_kept = genesis.lineage().any(|(old, last)| named == tag(genesis, old) && height <= last);
         if !(is_sure || is_kept || is_plain_height) {
             let why = format!(

@@ -243,10 +243,13 @@ impl Sender {
         let from = client.vouched_place(Height(self.to.delivered_through));
         let mut feed =
             freight.feed(self.to.facility.as_deref(), from).await.map_err(|why| why.to_string())?;
+        let mut waiting = None;
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
-                let AppointmentChanges { changes, stranded_spaces, .. } =
+                let AppointmentChanges { changes, stranded_spaces, unread, .. } =
                     batch.map_err(|why| why.to_string())?;
+                waiting = (!unread.is_empty())
+                    .then(|| format!("cannot read {}, whose changes wait", unread.join(", ")));
                 let heights = changes.iter().map(|it| it.height);
                 if let Some(last) = heights.chain(stranded_spaces.iter().map(|it| it.height)).max() {
                     self.note_posted(Height(last)).await.map_err(|Refusal(_, why)| why)?;
@@ -262,6 +265,9 @@ impl Sender {
                     self.pause = PAUSE_MIN;
                 }
             }
+            if let Some(own) = self.own(&mut self.gateway.webhooks.rows()).filter(|_| waiting.is_some()) {
+                own.error.clone_from(&waiting);
+            }
             let look_up = |height| block_at(&self.gateway, height);
             // Only progress shows that an error has passed.
             if !self.to.advance(|| feed.height(), look_up).await.map_err(|Refusal(_, why)| why)? {
@@ -269,7 +275,7 @@ impl Sender {
             }
             self.pause = PAUSE_MIN;
             let stored = self.store(|own| {
-                (own.delivered_through, own.error) = (self.to.delivered_through, None);
+                (own.delivered_through, own.error) = (self.to.delivered_through, waiting.clone());
                 own.root.clone_from(&self.to.root);
             });
             // That only means that more is sent again after a restart.
@@ -365,13 +371,14 @@ impl Sender {
         Ok(format!("{:.3}", Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX)))
     }
 
-    /// Pallets are stranded only once, so the post has one id at whatever height a feed finds them.
+    /// An owner leaves only once, so that post has one id at whatever height a feed finds the pallets.
     async fn message_of_space(&self, stranded: &StrandedSpace) -> Result<Message, Refusal> {
         let (genesis, timestamp) =
             (&self.gateway.config.genesis, self.timestamp(Height(stranded.height)).await?);
         let id = stranded.space.id.as_deref().unwrap_or_default();
+        let what = if stranded.evicted { format!("evicted-{}", stranded.height) } else { "stranded".into() };
         Ok(Message {
-            id: format!("{id}-stranded{}", tag(genesis, genesis.id())),
+            id: format!("{id}-{what}{}", tag(genesis, genesis.id())),
             body: serde_json::json!({"type": "space.stranded", "timestamp": timestamp, "data": stranded})
                 .to_string(),
         })
@@ -379,7 +386,7 @@ impl Sender {
 
     async fn message(
         &self,
-        AppointmentChange { kind, height, appointment, unsaved }: &AppointmentChange,
+        AppointmentChange { kind, height, appointment, unsaved, .. }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
         let timestamp = self.timestamp(Height(*height)).await?;
         let mut body = serde_json::json!({

@@ -26,6 +26,8 @@ const BACKOFFS_MAX: u32 = 4;
 /// A request with a key goes back to store the refusal of its transaction this often. Once is enough, unless a held key
 /// keeps changing hands.
 const REFUSALS_MAX: usize = 3;
+/// A body is run again after so many missed deadlines. One that heeds the time of its read misses each only once.
+const DEADLINES_MAX: usize = 3;
 
 /// A client, and a key that writes for one broker. Cheap to clone, and a busy one's clones share signatures.
 #[derive(Clone)]
@@ -215,6 +217,7 @@ impl<'a> Request<'a> {
         }
         let deadline = core.deadline() + self.think;
         let (mut losses, mut was_late, mut occupied) = (0, false, BTreeMap::new());
+        let mut missed = 0;
         let (mut refused, mut refusals, mut is_first) = (None, 0, true);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
@@ -263,6 +266,13 @@ impl<'a> Request<'a> {
                 Error::Overloaded { .. } => Some(RESPITE + core.up_to(RESPITE)),
                 // The seats judge who holds a key as of the read, and their denial has proved a fresh height.
                 Error::Held { .. } if staleness.spoils_answers && self.retries => continue,
+                // The seats check a deadline before they look for conflicts, so it may be that of a state which is gone.
+                Error::ClaimDenied(proofs::claims::Refusal::Lapsed)
+                    if self.retries && missed < DEADLINES_MAX =>
+                {
+                    (missed, losses) = (missed + 1, losses + 1);
+                    continue;
+                }
                 _ => error.may_pass().then_some(RESPITE),
             };
             let may_retry = self.retries || error.may_pass();

@@ -1,6 +1,8 @@
 //! A holder's feed tells of a stranding whatever the owner does.
 
 mod cursors;
+mod hidden;
+mod old_reads;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

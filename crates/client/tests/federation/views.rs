@@ -22,7 +22,7 @@ impl Dock {
         dock
     }
 
-    async fn expel(&self, sequence: u64, broker: u32) {
+    pub async fn expel(&self, sequence: u64, broker: u32) {
         let resolution =
             Resolution { sequence, governance_ops: List::first_of([GovernanceOp::Remove(BrokerId(broker))]) };
         let approve =

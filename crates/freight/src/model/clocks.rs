@@ -1,6 +1,9 @@
 //! The clocks that a facility used to have. An appointment is an instant, so a change of time zone, or of that zone's
 //! rules, moves it to another local time than its holder was told. That strands it.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use jiff::tz::TimeZone;
 use proofs::Time;
 use serde::{Deserialize, Serialize};
@@ -9,13 +12,19 @@ use crate::model::plan::Schedule;
 use crate::model::time::{DAY_MINUTES, Minute};
 use crate::model::zone::{self, ZoneRules};
 
-/// A plan must fit in a value. An appointment that outlasts more changes is held to the oldest clocks that are kept.
+/// A plan must fit in a value.
 const EARLIER_MAX: usize = 8;
 const DAYS_COMPARED: u32 = 6 * 366;
 
-/// Oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct EarlierClocks(Vec<Clocks>);
+#[serde(transparent)]
+pub struct EarlierClocks {
+    /// Those that the plan admits, oldest first.
+    declared: Vec<Clocks>,
+    /// The plan that the log shows to have been in force at each time when this broker booked or moved something.
+    #[serde(skip)]
+    proven: BTreeMap<Time, Arc<Schedule>>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Clocks {
@@ -43,11 +52,11 @@ pub fn differ(old: &Schedule, new: &Schedule, now: Minute) -> bool {
 
 impl EarlierClocks {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.declared.is_empty()
     }
 
     pub fn time_zones(&self) -> Vec<String> {
-        self.0
+        self.declared
             .iter()
             .filter_map(|clocks| Some(zone::named(&clocks.time_zone).ok()?.iana_name()?.to_owned()))
             .collect()
@@ -55,23 +64,29 @@ impl EarlierClocks {
 
     /// Adds the clocks of the plan `old`, under which nothing is booked after `until`.
     pub fn push(&mut self, old: &Schedule, until: Time) {
-        self.0.push(Clocks {
+        self.declared.push(Clocks {
             until: until.0,
             time_zone: old.plan.time_zone.clone(),
             rules: old.zone_rules.clone(),
         });
-        self.0.drain(..self.0.len().saturating_sub(EARLIER_MAX));
+        self.declared.drain(..self.declared.len().saturating_sub(EARLIER_MAX));
+    }
+
+    pub fn prove(&mut self, plan: &Arc<Schedule>, changed: Time) {
+        self.proven.insert(changed, plan.clone());
     }
 
     /// How the `present` clocks have moved an appointment at `start`, which its holder last `changed` then.
     pub fn shift(&self, present: &Schedule, start: Minute, changed: Time) -> Option<String> {
-        let told = self.0.iter().find(|clocks| changed.0 <= clocks.until)?;
-        let later = offset_by(present, start)
-            - offset(&zone::named(&told.time_zone).ok()?, told.rules.as_ref(), start);
+        let declared = self.declared.iter().find(|clocks| changed.0 <= clocks.until);
+        let declared =
+            declared.and_then(|it| Some(offset(&zone::named(&it.time_zone).ok()?, it.rules.as_ref(), start)));
+        let told = self.proven.get(&changed).map(|plan| offset_by(plan, start)).into_iter().chain(declared);
+        let later = told.map(|told| offset_by(present, start) - told).find(|later| *later != 0)?;
         let (id, at) = (&present.id, start.in_zone(&present.zone));
         let (minutes, way) = (later.abs(), if later > 0 { "later" } else { "earlier" });
-        (later != 0).then(|| {
-            format!("the time zone of {id} has changed, so {at} is {minutes} minutes {way} by its clocks than was booked")
-        })
+        Some(format!(
+            "the time zone of {id} has changed, so {at} is {minutes} minutes {way} by its clocks than was booked"
+        ))
     }
 }

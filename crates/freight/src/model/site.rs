@@ -64,6 +64,7 @@ pub struct Published {
 }
 
 /// A facility at one height, whether or not its plan is usable.
+#[derive(Clone)]
 pub struct Site {
     pub title: Title,
     pub lanes: LaneNames,
@@ -117,6 +118,10 @@ impl Published {
     /// The plan's doors, and then those that earlier plans had.
     pub fn doors_ever(&self) -> impl Iterator<Item = &Name> {
         self.schedule.doors.iter().chain(self.former_doors.iter())
+    }
+
+    pub fn with_clocks(self, clocks: EarlierClocks) -> Self {
+        Self { earlier_clocks: clocks.into(), ..self }
     }
 
     pub fn terms(&self) -> Terms {

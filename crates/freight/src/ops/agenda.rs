@@ -33,7 +33,6 @@ use crate::ops::story::Placed;
 use crate::ops::survey::{counted, header_of};
 use crate::{Appointment, Appointments, Error, Freight};
 
-const OLD_DAYS_AHEAD: i32 = 92;
 /// So many of one facility's pages are read with its plan, which is enough for a calendar.
 const PAGES_AHEAD_MAX: usize = 128;
 const DEEDS_AT_ONCE: usize = 16;
@@ -112,16 +111,19 @@ impl Freight {
         self.list(snapshot, title.as_ref(), &days, false, |_| true).await
     }
 
-    /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted. Those that have not
-    /// moved since protocol version 1 are looked for only in the next 92 days, since version 1 has a folder for each day.
+    /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted.
     pub async fn stranded_appointments(&self) -> Result<Appointments, Error> {
         let (snapshot, now) = (&self.snapshot().await?, self.now());
         let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
         let rows = snapshot.scan(&[unsieved(Copies(self.broker_id()).own(now.page()..=Page::LAST))]).await?;
         let pages = rows[0].iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry.page);
         let mut days = BTreeSet::from_iter(pages.map(|page| date(Minute::of_claim(page.span().start()))));
-        let old_days = if self.era(snapshot) == Era::OnlyClaims { 0 } else { OLD_DAYS_AHEAD };
-        days.extend((0..=old_days).map(|ahead| date(now).saturating_add(ahead.days())));
+        if self.era(snapshot) != Era::OnlyClaims {
+            let (records, at) =
+                (old_keys::records(self.broker_name()), client::At::AtLeast(header_of(snapshot).height));
+            let keep = |row| Recorded::parse(&row).filter(|old| old.span.end > now).map(|old| old.day);
+            days.extend(self.client().sift(&records, None, at, keep).await?.0);
+        }
         let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
         // An appointment may start a day before its page, and its facility's date may be another day behind.
         self.list(snapshot, None, &around(&days, 2), false, is_stranded).await

@@ -1,7 +1,7 @@
 //! A holder's changes that leave an appointment where it is: confirming a hold, and editing the load.
 
 use client::Tx;
-use proofs::claims::{Claims, Edit};
+use proofs::claims::{Claims, Edit, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -10,6 +10,7 @@ use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
 use crate::ops::load::Load;
+use crate::ops::story::Placed;
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision};
 use crate::{Details, Error, Freight, Saved, State};
@@ -37,6 +38,17 @@ pub fn or_lapsed(trouble: Error, id: Id) -> Error {
     }
 }
 
+impl Placed {
+    /// Seats deny a booking with an owner that has left, but not an amendment, which could seal a load to that owner.
+    fn check_owner_is_member(&self) -> Result<(), Error> {
+        if self.is_owner_gone {
+            Err(client::Error::ClaimDenied(Refusal::OwnerExpelled).into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
 impl Freight {
     /// Makes a held appointment permanent, unless it has lapsed. Confirming a booked one writes nothing, and is no error.
     pub async fn confirm(&self, id: &str, request_key: Option<&str>) -> Result<Saved<()>, Error> {
@@ -46,6 +58,7 @@ impl Freight {
             let story = Box::pin(self.story(&tx.snapshot(), id)).await?;
             let placed = story.newest();
             placed.check_live()?;
+            placed.check_owner_is_member()?;
             match placed.state {
                 State::Held => {
                     let (amendments, deadline) =
@@ -63,7 +76,7 @@ impl Freight {
             }
             Ok(Decision::storing((), &()))
         };
-        let written = self.write(ask, &BY_CLAIMS, body).await.map_err(|trouble| or_lapsed(trouble, id))?;
+        let written = self.write(ask, &BY_CLAIMS, body).await?;
         let story = |snapshot| async move { self.story(&snapshot, id).await };
         self.done((ask, written), story, |placed| placed.state == State::Booked).await
     }
@@ -81,7 +94,7 @@ impl Freight {
         let ask = &Ask::of(request_key, &("edit load", id.to_string(), changes))?.sealing();
         let body = |tx: Tx| Box::pin(async move { self.decide_load(&tx, ask, id, changes).await });
         let story = |snapshot| async move { self.story(&snapshot, id).await };
-        let written = self.write(ask, &BY_CLAIMS, body).await.map_err(|trouble| or_lapsed(trouble, id))?;
+        let written = self.write(ask, &BY_CLAIMS, body).await?;
         // An edit that changed nothing has left no revision.
         self.done((ask, written), story, |_| true).await
     }
@@ -97,13 +110,15 @@ impl Freight {
         let story = self.story(snapshot, id).await?;
         let (placed, old) = self.open_one(story.newest(), snapshot).await?;
         placed.check_live()?;
+        placed.check_owner_is_member()?;
         self.check_revision(&placed, changes.replaces)?;
         let Some(name) = changes.load.as_ref().or(old.as_ref().map(|old| &old.load)) else {
             return Err(Error::Conflict(format!(
                 "the load of appointment {id} cannot be read, so give that too"
             )));
         };
-        let new = Load::new(name, changes.details.as_ref().or(old.as_ref().map(|old| &old.details)))?
+        let details = changes.details.clone().or_else(|| Some(old.as_ref()?.details.parse()));
+        let new = Load::new(name, details.as_ref())?
             .of_type(old.as_ref().and_then(|old| old.load_type.as_deref()))?;
         if Some(&new) == old.as_ref() {
             tx.require_fresh()?;

@@ -21,7 +21,7 @@ use crate::ops::story::{ChangeKind, Placed};
 use crate::ops::survey::header_of;
 use crate::ops::version;
 use crate::ops::version::{DIGEST_MIN, Replaces};
-use crate::{Details, Error, Freight};
+use crate::{DetailsText, Error, Freight};
 
 /// One of this broker's appointments, or a visitor's at one of its facilities.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -35,7 +35,7 @@ pub struct Appointment {
     /// Null, as are the details, only if the sealed load cannot be read.
     pub load: Option<String>,
     #[schema(value_type = Option<Object>)]
-    pub details: Option<Details>,
+    pub details: Option<DetailsText>,
     pub state: State,
     /// The change that left the appointment as it is.
     #[serde(default)]

@@ -8,16 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Changes, Errand, Place, Snapshot};
+use futures::future::join_all;
 use proofs::claims::{Copies, Entry, Fact, Kind, Moment, Page, Position, Resource, Tag, Target};
 use proofs::row::Row;
 use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use crate::model::name::Id;
 use crate::model::old_keys;
 use crate::ops::abandoned::StrandedSpace;
+use crate::ops::follow::backlog::{Backlog, ByResource, Causes};
 use crate::ops::follow::follower::Follower;
 use crate::ops::follow::lapses::{Lapse, LapseHeights};
 use crate::ops::frozen::Recorded;
@@ -28,19 +30,41 @@ use crate::{Appointment, ChangeKind, Error, Freight};
 
 /// While a feed has suspects, it looks this often whether its watch has passed their plans.
 const SUSPECT_PAUSE: Duration = Duration::from_millis(250);
+/// Changes wait this long for an earlier one at a facility that cannot be read, so that a passing fault reorders nothing.
+const ORDER_KEPT_FOR: Duration = Duration::from_secs(45);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const PROBE_PAUSE: Duration = Duration::from_secs(10);
 
 /// Some claims of some pages, by position. `None` stands for all of the broker's claims in a page.
 pub type Targets = BTreeMap<(Resource, Page), BTreeSet<Option<Position>>>;
-/// The appointments of which a feed has told the opposite of their newest revision, each with that revision's sequence.
-type Unsaved = BTreeMap<Id, u32>;
+/// The appointments of which a feed has told the opposite of their newest revision, each with that revision's sequence. There
+/// is no sequence if the feed's reader may have heard either.
+type Unsaved = BTreeMap<Id, Option<u32>>;
+
+/// What a feed has passed, and has not told yet.
+#[derive(Clone)]
+struct Pending {
+    /// A place that it follows.
+    from: Place,
+    to: Height,
+    /// Version 1's records.
+    records: Vec<Row>,
+    causes: ByResource,
+    /// Whether the causes include the lapses and the suspects.
+    is_complete: bool,
+}
 
 /// A place in the changes to a broker's appointments. An error or a cancelled call loses no change.
 pub struct ChangeFeed {
     freight: Freight,
     watch: Follower,
-    /// Rows that the watch has passed and that have not been told yet, with a place that they follow.
-    pending: Option<(Place, Changes)>,
-    telling: Errand<Result<Vec<AppointmentChange>, Error>>,
+    pending: Option<Pending>,
+    dating: Errand<Result<Vec<Lapse>, client::Error>>,
+    /// It also gives the causes at the resources that could not be read.
+    telling: Errand<Result<(AppointmentChanges, ByResource), Error>>,
+    backlog: Backlog,
+    /// The last batch's [`AppointmentChanges::unread`].
+    unread: Vec<String>,
     /// It is loaded once the feed has passed the switch to version 2.
     portfolio: Option<Arc<Portfolio>>,
     loading: Errand<Result<Portfolio, Error>>,
@@ -53,13 +77,16 @@ pub struct ChangeFeed {
 /// Every change after the last batch and up to `height`, in the order of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct AppointmentChanges {
-    /// A new feed from here misses nothing and repeats nothing.
+    /// A new feed from here misses nothing. It repeats no revision, unless something is `unread`.
     pub height: u64,
     pub changes: Vec<AppointmentChange>,
     /// This broker's pallets on runs whose owners have left the federation. A new feed tells of them again, until they are
-    /// given back or their day is past.
+    /// given back or their day is past. Also those that an owner has evicted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stranded_spaces: Vec<StrandedSpace>,
+    /// The facilities and trailers that cannot be read. Their changes come once they can be, and `height` stays before those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread: Vec<String>,
 }
 
 /// One change. The appointment's id and sequence together name the change for good, unless it is `unsaved`.
@@ -71,9 +98,12 @@ pub struct AppointmentChange {
     /// As the change left it.
     pub appointment: Appointment,
     /// Present, as true, for a stranding or its end that the owner has not noted and that this program cannot. That is no
-    /// revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of the stranding again.
+    /// revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of it again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsaved: bool,
+    /// Whether it says the opposite of the revision with its sequence.
+    #[serde(skip)]
+    pub(crate) contradicts: bool,
 }
 
 impl Appointment {
@@ -83,7 +113,13 @@ impl Appointment {
     }
 
     fn changed_at(self, height: Height) -> AppointmentChange {
-        AppointmentChange { kind: self.change, height: height.0, appointment: self, unsaved: false }
+        AppointmentChange {
+            kind: self.change,
+            height: height.0,
+            appointment: self,
+            unsaved: false,
+            contradicts: false,
+        }
     }
 }
 
@@ -97,7 +133,10 @@ impl Freight {
             freight: self.clone(),
             watch,
             pending,
+            dating: Errand::default(),
             telling,
+            backlog: Backlog::default(),
+            unread: Vec::new(),
             portfolio,
             loading,
             polls,
@@ -117,6 +156,54 @@ impl Freight {
             .zip(loads)
             .map(|(old, load)| old.record.show(load).changed_at(old.written))
             .collect())
+    }
+
+    /// All that `causes` made, after one height and up to another.
+    async fn effects(
+        &self,
+        (portfolio, unsaved): (&Portfolio, &Unsaved),
+        Causes { copies, lapses, suspects }: &Causes,
+        [from, to]: [Height; 2],
+    ) -> Result<AppointmentChanges, Error> {
+        let mut changes = Box::pin(self.new_changes(portfolio, (copies, lapses), [from, to])).await?;
+        if !suspects.is_empty() {
+            let mut unsaved = unsaved.clone();
+            changes.iter().for_each(|change| remember(&mut unsaved, change));
+            changes.extend(Box::pin(self.unsaved_changes(suspects, &unsaved, to)).await?);
+        }
+        let stranded_spaces = Box::pin(self.evicted_spaces(copies, to)).await?;
+        Ok(AppointmentChanges { changes, stranded_spaces, ..Default::default() })
+    }
+
+    /// The same, but for the resources that stay unreadable while the log goes on. Their causes are given back.
+    async fn readable_effects(
+        &self,
+        feed: (&Portfolio, &Unsaved),
+        mut causes: ByResource,
+        heights: [Height; 2],
+    ) -> Result<(AppointmentChanges, ByResource), Error> {
+        let (began, mut unread) = (Instant::now(), ByResource::new());
+        loop {
+            let (mut all, height) = (Causes::default(), self.client().tip().height);
+            causes.values().for_each(|some| all.add(some.clone()));
+            let trouble = match self.effects(feed, &all, heights).await {
+                Ok(changes) => return Ok((changes, unread)),
+                Err(trouble) => trouble,
+            };
+            sleep(RETRY_PAUSE).await;
+            let apart = Vec::from_iter(causes.values().map(|some| self.effects(feed, some, heights)));
+            let apart = Vec::from_iter(join_all(apart).await.iter().map(Result::is_err));
+            if apart.contains(&true) && self.client().latest().await?.height == height || causes.is_empty() {
+                return Err(trouble);
+            }
+            if began.elapsed() >= ORDER_KEPT_FOR {
+                if !apart.contains(&true) {
+                    return Err(trouble);
+                }
+                let mut has_failed = apart.into_iter();
+                unread.extend(causes.extract_if(.., |_, _| has_failed.next() == Some(true)));
+            }
+        }
     }
 
     /// The revisions that `copies` and `lapses` made, after one height and up to another.
@@ -149,7 +236,7 @@ impl Freight {
             self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await?;
         for story in &stories {
             // A note may be false, or may have been overtaken.
-            if story.newest().is_untold(self.now()) {
+            if story.newest().is_outdated(self.now()) {
                 portfolio.doubt(story.survey.site.resource().clone());
             }
         }
@@ -224,70 +311,118 @@ impl Freight {
         let mut found = Vec::from_iter(stories.iter().map(|story| story.newest()));
         // A later revision is checked when the feed comes to it.
         found.retain(|it| {
-            let is_told = unsaved.get(&it.id) == Some(&it.sequence);
+            let is_told =
+                unsaved.get(&it.id).map_or(Some(false), |told| told.map(|told| told == it.sequence));
             it.is_subject_to_edits(now)
                 && self.height_of(it.moment) <= Some(to)
-                && it.is_untold(now) != is_told
+                && Some(it.is_outdated(now)) != is_told
         });
         let change = |(placed, load): (Placed, _)| {
             let appointment = placed.check(load, now);
             let kind =
                 if placed.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored };
-            AppointmentChange { kind, height: to.0, appointment, unsaved: true }
+            AppointmentChange {
+                kind,
+                height: to.0,
+                appointment,
+                unsaved: true,
+                contradicts: placed.is_outdated(now),
+            }
         };
         Ok(self.open_all(found, to).await?.into_iter().map(change).collect())
     }
+}
+
+fn remember(unsaved: &mut Unsaved, AppointmentChange { appointment, contradicts, .. }: &AppointmentChange) {
+    let id = Id::parse(&appointment.id).expect("an appointment has an id");
+    unsaved.remove(&id);
+    unsaved.extend(contradicts.then_some((id, Some(appointment.sequence))));
 }
 
 impl ChangeFeed {
     /// The cursor to store: every change up to this place has been returned. It also rises while nothing changes,
     /// so a program that gives [`Self::next`] a timeout and stores the cursor has less to catch up on after a restart.
     pub fn place(&self) -> Place {
-        self.pending.as_ref().map_or(self.watch.place(), |(from, _)| *from)
+        let untold = self.backlog.places().chain(self.pending.as_ref().map(|pending| pending.from));
+        untold.min_by_key(Place::height).unwrap_or(self.watch.place())
     }
 
     pub fn height(&self) -> Height {
         self.place().height()
     }
 
-    /// Waits for at least one change, or one booking of pallets that is stranded.
+    /// Waits for at least one change, one booking of pallets that is stranded, or a change in what is unread.
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         loop {
-            if self.pending.is_none() {
-                self.pending = Some(self.step().await?);
+            if self.backlog.is_full() {
+                let names = self.backlog.names().join(", ");
+                return Err(Error::Conflict(format!(
+                    "too many changes wait for {names}, which cannot be read"
+                )));
             }
-            let (from, Changes { rows, to }) = self.pending.clone().expect("there has been a step");
-            let (freight, portfolio, to) = (self.freight.clone(), self.portfolio.clone(), to.height());
-            let (suspects, unsaved) = (self.suspects_by(to), self.unsaved.clone());
+            let Pending { from, to, records, causes, .. } = self.complete_step().await?;
+            let (freight, portfolio, unsaved) =
+                (self.freight.clone(), self.portfolio.clone(), self.unsaved.clone());
             let tell = async move {
-                let Some(portfolio) = portfolio else { return freight.old_changes(&rows, to).await };
-                let lapses = portfolio.lapses.due_at(freight.client(), to).await?;
-                let mut changes =
-                    freight.new_changes(&portfolio, (&rows, &lapses), [from.height(), to]).await?;
-                if !suspects.is_empty() {
-                    changes.extend(freight.unsaved_changes(&suspects, &unsaved, to).await?);
-                }
-                lapses.last().into_iter().for_each(|last| portfolio.lapses.pass(last.time));
-                Ok(changes)
+                let Some(portfolio) = portfolio else {
+                    let changes = freight.old_changes(&records, to).await?;
+                    return Ok((AppointmentChanges { changes, ..Default::default() }, ByResource::new()));
+                };
+                freight.readable_effects((&portfolio, &unsaved), causes, [from.height(), to]).await
             };
-            let changes = self.telling.finish(tell).await?;
+            let (mut told, unread) = self.telling.finish(tell).await?;
             self.pending = None;
-            self.suspects.retain(|_, plan| *plan > to);
-            changes.iter().for_each(|change| self.remember(change));
-            let stranded_spaces = std::mem::take(&mut self.stranded_spaces);
-            if !changes.is_empty() || !stranded_spaces.is_empty() {
-                return Ok(AppointmentChanges { height: to.0, changes, stranded_spaces });
+            told.changes.iter().for_each(|change| remember(&mut self.unsaved, change));
+            unread.into_iter().for_each(|(resource, causes)| self.set_aside(resource, causes, (from, to)));
+            told.stranded_spaces.append(&mut self.stranded_spaces);
+            (told.height, told.unread) = (self.height().0, self.backlog.names());
+            let was_unread = std::mem::replace(&mut self.unread, told.unread.clone());
+            if !told.changes.is_empty() || !told.stranded_spaces.is_empty() || told.unread != was_unread {
+                return Ok(told);
             }
         }
     }
 
+    fn set_aside(&mut self, resource: Resource, causes: Causes, (from, to): (Place, Height)) {
+        let portfolio = self.portfolio.clone().expect("only a feed with a portfolio has causes");
+        let (freight, tried, none) = (self.freight.clone(), causes.clone(), Unsaved::new());
+        self.backlog.set_aside(resource, (from, causes), async move {
+            sleep(PROBE_PAUSE).await;
+            while freight.effects((&portfolio, &none), &tried, [from.height(), to]).await.is_err() {
+                sleep(PROBE_PAUSE).await;
+            }
+        });
+    }
+
+    /// The pending step, or else the next, with the lapses and the suspects that it has reached.
+    async fn complete_step(&mut self) -> Result<Pending, Error> {
+        if self.pending.is_none() {
+            self.pending = Some(self.step().await?);
+        }
+        let pending = self.pending.as_mut().expect("there has been a step");
+        if !pending.is_complete {
+            let (client, all, to) = (self.freight.client().clone(), self.watch.lapses.clone(), pending.to);
+            for lapse in self.dating.finish(async move { all.due_at(&client, to).await }).await? {
+                self.watch.lapses.pass(lapse.time);
+                pending.causes.entry(lapse.resource.clone()).or_default().lapses.push(lapse);
+            }
+            for (id, suspect) in self.suspects.extract_if(.., |_, suspect| suspect.plan <= to) {
+                pending.causes.entry(suspect.resource).or_default().suspects.push(id);
+            }
+            self.backlog.hold_back(&mut pending.causes);
+            pending.is_complete = true;
+        }
+        Ok(pending.clone())
+    }
+
     /// About how much memory the feed keeps between changes. The first call loads that.
     pub async fn kept_bytes(&mut self) -> Result<usize, Error> {
-        Ok(if self.watch.has_switched() && self.pending.is_none() {
-            self.portfolio().await?.bytes()
-        } else {
-            self.portfolio.as_ref().map_or(0, |it| it.bytes())
-        })
+        Ok(self.backlog.bytes()
+            + if self.watch.has_switched() && self.pending.is_none() {
+                self.portfolio().await?.bytes()
+            } else {
+                self.portfolio.as_ref().map_or(0, |it| it.bytes())
+            })
     }
 
     async fn portfolio(&mut self) -> Result<Arc<Portfolio>, Error> {
@@ -299,46 +434,46 @@ impl ChangeFeed {
         Ok(self.portfolio.insert(loaded.into()).clone())
     }
 
-    fn remember(&mut self, AppointmentChange { appointment, unsaved, .. }: &AppointmentChange) {
-        let id = Id::parse(&appointment.id).expect("an appointment has an id");
-        if self.unsaved.remove(&id).is_none() && *unsaved {
-            self.unsaved.insert(id, appointment.sequence);
-        }
-    }
-
-    fn suspects_by(&self, height: Height) -> Vec<Id> {
-        self.suspects.iter().filter(|(_, plan)| **plan <= height).map(|(id, _)| *id).collect()
-    }
-
-    /// Waits for the next rows, or for the watch to pass a suspect's plan. Returns the place that they follow too.
-    async fn step(&mut self) -> Result<(Place, Changes), Error> {
+    /// Waits for the next rows, for a lapse, for the watch to pass a suspect's plan, or for a resource to be readable again.
+    async fn step(&mut self) -> Result<Pending, Error> {
         loop {
             let from = self.watch.place();
+            let (records, mut causes) = (Vec::new(), ByResource::new());
+            let empty =
+                Pending { from, to: from.height(), records, causes: ByResource::new(), is_complete: false };
             if !self.watch.has_switched() {
-                return Ok((from, self.watch.next(None).await?));
+                let Changes { rows, to } = self.watch.next(None).await?;
+                return Ok(Pending { to: to.height(), records: rows, ..empty });
             }
             let portfolio = self.portfolio().await?;
-            if !self.suspects_by(from.height()).is_empty() || !self.stranded_spaces.is_empty() {
-                return Ok((from, Changes { rows: Vec::new(), to: from }));
+            if self.suspects.values().any(|it| it.plan <= from.height()) || !self.stranded_spaces.is_empty() {
+                return Ok(empty);
             }
             let followed = Arc::new(self.unsaved.keys().chain(self.suspects.keys()).copied().collect());
             let watched = portfolio.watched();
             tokio::select! {
                 biased;
                 (suspects, spaces) = self.polls.next(&portfolio, followed) => {
+                    self.unsaved.extend(suspects.iter().filter(|(_, it)| it.is_unsure).map(|(id, _)| (*id, None)));
                     self.suspects.extend(suspects);
                     self.stranded_spaces.extend(spaces);
                 }
+                (from, causes) = self.backlog.next() => return Ok(Pending { from, causes, ..empty }),
                 changes = self.watch.next(Some(watched.clone())) => {
-                    let changes = changes?;
-                    portfolio.add(&changes.rows);
-                    if changes.rows.is_empty() || portfolio.watched() == watched {
-                        return Ok((from, changes));
+                    let Changes { rows, to } = changes?;
+                    portfolio.add(&rows);
+                    if !rows.is_empty() && portfolio.watched() != watched {
+                        // A new claim's owner may have amended that claim within these very blocks.
+                        let to = rows[0].position.height.previous();
+                        self.watch.go_back(self.freight.client().vouched_place(to));
+                        return Ok(Pending { to, ..empty });
                     }
-                    // A new claim's owner may have amended that claim within these very blocks.
-                    let first = changes.rows[0].position.height;
-                    self.watch.go_back(self.freight.client().vouched_place(first.previous()));
-                    return Ok((from, Changes { rows: Vec::new(), to: self.watch.place() }));
+                    for row in rows {
+                        if let Some((resource, _)) = Entry::parse_copy(&row) {
+                            causes.entry(resource).or_default().copies.push(row);
+                        }
+                    }
+                    return Ok(Pending { to: to.height(), causes, ..empty });
                 }
                 () = sleep(SUSPECT_PAUSE), if !self.suspects.is_empty() => {}
             }

@@ -252,6 +252,9 @@ impl Placing {
         if !candidates.guards.is_empty() {
             taking.guards = list(taking.guards.into_iter().chain(candidates.guards.drain(..)))?;
         }
+        // It may be held up on its way, and nothing is booked in the past.
+        let starts = taking.takes.iter().flat_map(|take| take.wishes.iter().map(|wish| wish.span().start()));
+        taking.deadline = starts.map(|start| Minute::of_claim(start).time()).chain(taking.deadline).min();
         candidates.starts.truncate(1);
         Ok(Self { id, candidates, claims: taking.into(), hold, sequence })
     }
@@ -354,6 +357,10 @@ impl Freight {
         }
         // A move within a day adds nothing to that day.
         days.retain(|_, ids| ids.len() >= limit as usize && !ids.contains(&id));
+        let ([first, last], against) = (candidates.whole_days().pages(), Against::RowsOf(self.broker_id()));
+        let guard = |page| Guard { resource: survey.site.resource().clone(), page, against };
+        candidates.guards = first.through(last).map(guard).collect();
+        let offered = candidates.starts.len();
         let (first, mut starts) =
             (candidates.day_of(candidates.starts[0].0), std::mem::take(&mut candidates.starts));
         starts.retain(|(span, _)| !days.contains_key(&candidates.day_of(*span)));
@@ -364,10 +371,18 @@ impl Freight {
                 schedule.id
             )));
         }
+        // No guard sees a lapse, which may have made room on a day that is passed over.
+        let has_holds = || {
+            survey
+                .views
+                .iter()
+                .flat_map(|view| view.live())
+                .any(|it| it.holder == self.broker_id() && it.hold.is_some())
+        };
+        if starts.len() < offered && has_holds() {
+            tx.require_fresh()?;
+        }
         candidates.starts = starts;
-        let ([first, last], against) = (candidates.whole_days().pages(), Against::RowsOf(self.broker_id()));
-        let guard = |page| Guard { resource: survey.site.resource().clone(), page, against };
-        candidates.guards = first.through(last).map(guard).collect();
         Ok((survey, candidates))
     }
 

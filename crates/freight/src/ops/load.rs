@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::require;
-use crate::holding::Details;
+use crate::holding::{Details, DetailsText};
 use crate::model::booked::Booked;
 use crate::model::keys;
 use crate::model::name::{Id, Name};
@@ -30,7 +30,7 @@ const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     pub load: String,
-    pub details: Details,
+    pub details: DetailsText,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load_type: Option<String>,
 }
@@ -56,25 +56,28 @@ impl Load {
     pub fn new(load: &str, details: Option<&Details>) -> Result<Self, Error> {
         let load = Self::within_limits(load, details)?;
         require!(
-            !load.details.values().any(may_be_rounded),
+            !details.into_iter().flat_map(Details::values).any(may_be_rounded),
             "a number in the details is too large to be kept exactly: put it in quotes"
         );
         Ok(load)
     }
 
     fn within_limits(load: &str, details: Option<&Details>) -> Result<Self, Error> {
-        let load =
-            Self { load: load.to_owned(), details: details.cloned().unwrap_or_default(), load_type: None };
+        let load = Self {
+            load: load.to_owned(),
+            details: details.unwrap_or(&Details::new()).into(),
+            load_type: None,
+        };
         require!(
             !load.load.trim().is_empty() && load.load.len() <= LOAD_BYTES_MAX,
             "a load is named in 1 to {LOAD_BYTES_MAX} bytes: put the rest in its details"
         );
         require!(
-            crate::json::json(&load.details).len() <= DETAILS_BYTES_MAX,
+            load.details.as_str().len() <= DETAILS_BYTES_MAX,
             "details take at most {DETAILS_BYTES_MAX} bytes of JSON: leave some out"
         );
         require!(
-            load.details.values().all(|value| depth(value) < DETAILS_DEPTH_MAX),
+            details.into_iter().flat_map(Details::values).all(|value| depth(value) < DETAILS_DEPTH_MAX),
             "details nest at most {DETAILS_DEPTH_MAX} deep: flatten them"
         );
         Ok(load)
@@ -83,7 +86,7 @@ impl Load {
     /// A modified client can seal anything, so what is opened is held to the same limits.
     pub fn parse(text: &[u8]) -> Option<Self> {
         let Self { load, details, load_type } = serde_json::from_slice(text).ok()?;
-        Self::within_limits(&load, Some(&details)).ok()?.of_type(load_type.as_deref()).ok()
+        Self::within_limits(&load, Some(&details.parse())).ok()?.of_type(load_type.as_deref()).ok()
     }
 
     pub fn of_type(self, load_type: Option<&str>) -> Result<Self, Error> {
@@ -115,7 +118,7 @@ impl Load {
     }
 
     /// The fields of an answer, which are null for a load that this broker cannot open.
-    pub fn split(load: Option<Self>) -> (Option<String>, Option<Details>) {
+    pub fn split(load: Option<Self>) -> (Option<String>, Option<DetailsText>) {
         load.map(|Self { load, details, .. }| (load, details)).unzip()
     }
 }

@@ -136,11 +136,7 @@ impl Freight {
         )?
         .after(parsing);
         let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to).await });
-        let written = match self.write(ask, &PLACED, body).await {
-            Err(trouble) if trouble.is_past_deadline() => return Err(Box::pin(self.why_late(id)).await),
-            written => written?,
-        };
-        match written {
+        match self.write(ask, &PLACED, body).await? {
             Written::Now((placing, load), receipt) => placing.saved(receipt.as_deref(), 0, load),
             Written::Earlier(stored, marker) => {
                 let first = match serde_json::from_slice(&stored) {
@@ -261,21 +257,9 @@ impl Freight {
             }
             Ok(Decision::storing((), &()))
         };
-        let written = self.write(ask, &BY_CLAIMS, body).await;
-        let written =
-            written.map_err(|trouble| if trouble.is_past_deadline() { ended(id) } else { trouble })?;
+        let written = self.write(ask, &BY_CLAIMS, body).await?;
         let story = |snapshot| async move { self.story(&snapshot, id).await };
         self.done((ask, written), story, |it| !it.state.holds_door() && it.state != State::Queued).await
-    }
-
-    /// Which of its deadlines a move has missed.
-    async fn why_late(&self, id: Id) -> Error {
-        match async { self.find(&self.at_tip().snapshot().await?, id).await }.await {
-            Ok(placed) if placed.span.end <= self.now() => ended(id),
-            Ok(placed) if placed.claims.is_empty() => placed.why_gone(),
-            Ok(_) => Error::Invalid(format!("the time that appointment {id} was to move to is in the past")),
-            Err(_) => Error::Conflict(format!("it is too late to move appointment {id} to that time")),
-        }
     }
 
     /// An appointment that has ended is the facility's record of what was booked, whether or not a truck came. The client's

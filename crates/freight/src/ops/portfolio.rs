@@ -30,9 +30,13 @@ const POLL_PERIOD: Duration = Duration::from_secs(8);
 const SHARD_PAUSE: Duration = Duration::from_millis(2);
 /// A feed starts by reading the broker's claims of this long ago and later. It reads the rest only if it meets another owner.
 const FOLLOWED_MINUTES: u32 = 31 * DAY_MINUTES;
+/// A new feed tells how an appointment stands, rather than hold it to more former plans than this.
+const FORMER_PLANS_MAX: usize = 256;
 
 pub struct Portfolio {
     freight: Freight,
+    /// The height that the feed began from.
+    from: Height,
     facilities: Mutex<BTreeMap<Resource, Held>>,
     /// The pages of version 1's appointments at facilities that were deleted with their deeds, and may be made again.
     unowned: Mutex<BTreeMap<Label, BTreeSet<Page>>>,
@@ -58,10 +62,20 @@ struct Held {
     unchecked: Height,
     /// The height at which a poll found that the owner had left the federation. That counts as the facility's last plan.
     abandoned: Option<Height>,
+    /// Whether it is known what an earlier feed, or a list, [may have said otherwise](Portfolio::unsure).
+    is_recalled: bool,
 }
 
-/// Appointments whose notes a poll may have failed to save, each with the height of its plan.
-pub type Suspects = BTreeMap<Id, Height>;
+/// An appointment of which a feed may have to tell with no revision.
+pub struct Suspect {
+    pub resource: Resource,
+    /// The height of its facility's plan.
+    pub plan: Height,
+    /// Whether the feed's reader may have heard either that it is stranded or that it is not.
+    pub is_unsure: bool,
+}
+
+pub type Suspects = BTreeMap<Id, Suspect>;
 
 /// A feed's polls. None begins unless someone is waiting for the feed.
 #[derive(Default)]
@@ -151,7 +165,7 @@ impl Portfolio {
     async fn read(freight: &Freight, first: Page, from: Height, lapses: Lapses) -> Result<Self, Error> {
         let owners = Owners { are_all_known: first == Page::FIRST, ..Owners::default() }.into();
         let (facilities, unowned, runs) = Default::default();
-        let portfolio = Self { freight: freight.clone(), facilities, unowned, owners, runs, lapses };
+        let portfolio = Self { freight: freight.clone(), from, facilities, unowned, owners, runs, lapses };
         let (client, height) = (freight.client(), from.max(freight.client().tip().height));
         let own = Copies(freight.broker_id()).own(first..=Page::LAST);
         let add = |row| {
@@ -214,10 +228,13 @@ impl Portfolio {
             if let Some((resource, entry @ Entry { page, fact: Fact::Claim { .. }, .. })) =
                 Entry::parse_copy(row)
             {
-                self.lapses.extend(Lapse::of(&entry));
+                self.lapses.extend(Lapse::of(&resource, &entry));
                 match resource.name.kind {
                     Kind::Facility => self.hold(resource, [page], row.position.height),
-                    Kind::Trailer => self.runs.add(resource, page),
+                    Kind::Trailer => {
+                        self.owners.lock().known.insert(resource.owner);
+                        self.runs.add(resource, page);
+                    }
                 }
             }
         }
@@ -233,6 +250,7 @@ impl Portfolio {
             pages: BTreeSet::new(),
             unchecked: since,
             abandoned: None,
+            is_recalled: false,
         });
         held.pages.extend(pages);
         held.unchecked = held.unchecked.min(since);
@@ -264,7 +282,7 @@ impl Portfolio {
             .values()
             .map(|held| FACILITY_BYTES + 2 * size_of::<Page>() * held.pages.len())
             .sum();
-        pages + FACILITY_BYTES * (self.unowned.lock().len() + self.runs.count())
+        pages + FACILITY_BYTES * (self.unowned.lock().len() + self.runs.count()) + self.lapses.bytes()
     }
 
     /// The copies that a feed must fetch.
@@ -296,7 +314,8 @@ impl Portfolio {
         let (plans, mut suspects) = (read.await.unwrap_or_default(), Suspects::new());
         for (resource, plan) in resources.iter().zip(plans) {
             let saved = plan.map(|row| row.position.height).max(self.abandoned(resource).await);
-            let Some(saved) = saved else { continue };
+            // With no such row, version 1's plan is in force.
+            let saved = saved.unwrap_or_default();
             let Some(pages) = self.begin_check(resource, saved) else { continue };
             let Ok(found) = self.appointments_at(resource, pages).await else {
                 self.doubt(resource.clone());
@@ -306,10 +325,56 @@ impl Portfolio {
             if found.iter().any(|placed| self.freight.owes_note(placed)) {
                 self.doubt(resource.clone());
             }
-            let is_suspect = |it: &&Placed| it.is_untold(self.freight.now()) || followed.contains(&it.id);
-            suspects.extend(found.iter().filter(is_suspect).map(|it| (it.id, saved)));
+            let unsure = Box::pin(self.unsure(resource, &found)).await.unwrap_or_else(|_| {
+                self.doubt(resource.clone());
+                BTreeSet::new()
+            });
+            for placed in &found {
+                let is_unsure = unsure.contains(&placed.id);
+                if is_unsure || placed.is_outdated(self.freight.now()) || followed.contains(&placed.id) {
+                    suspects
+                        .insert(placed.id, Suspect { resource: resource.clone(), plan: saved, is_unsure });
+                }
+            }
         }
         suspects
+    }
+
+    /// Those of the newest revisions `found` that precede the feed, and that a former plan has contradicted since. No row says
+    /// whether an earlier feed told of that. Each facility's are given once.
+    async fn unsure(&self, resource: &Resource, found: &[Placed]) -> Result<BTreeSet<Id>, Error> {
+        let (freight, mut unsure, mut plans) = (&self.freight, BTreeSet::new(), BTreeMap::new());
+        if self.facilities.lock().get(resource).is_none_or(|held| held.is_recalled) {
+            return Ok(unsure);
+        }
+        for placed in found {
+            let (made, now) = (freight.height_of(placed.moment).unwrap_or_default(), freight.now());
+            if self.from < made || !placed.is_subject_to_edits(now) {
+                continue;
+            }
+            let mut saves = freight.plans_since(&placed.site, made).await?;
+            // A booking or a move was allowed by the plan of its time.
+            let is_accepted = made > Height(0) && placed.changed == placed.moment.time;
+            saves.retain(|saved| !is_accepted || Some(made) <= *saved);
+            for (nth, saved) in saves.into_iter().rev().enumerate() {
+                if nth < FORMER_PLANS_MAX && !plans.contains_key(&saved) {
+                    let plan = match freight.former_plan(&placed.site, saved).await {
+                        Err(Error::Client(client::Error::NotHeld)) => None,
+                        plan => Some(plan?),
+                    };
+                    plans.insert(saved, plan);
+                }
+                let says_stranded = plans
+                    .get(&saved)
+                    .and_then(|it| Some(placed.stranding_by(it.as_ref()?.as_ref(), now).is_some()));
+                if says_stranded != Some(placed.notice.is_some()) {
+                    unsure.insert(placed.id);
+                    break;
+                }
+            }
+        }
+        self.facilities.lock().entry(resource.clone()).and_modify(|held| held.is_recalled = true);
+        Ok(unsure)
     }
 
     /// See [`Held::abandoned`].

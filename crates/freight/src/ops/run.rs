@@ -24,7 +24,7 @@ use crate::ops::load::Load;
 use crate::ops::pallets::{lanes_of_run, pallets_of, unsold};
 use crate::ops::room::PagesRead;
 use crate::ops::survey::{counted, header_of, sheets};
-use crate::{Details, Error, Freight};
+use crate::{DetailsText, Error, Freight};
 
 pub const PALLETS_MAX: u16 = 1000;
 
@@ -73,7 +73,7 @@ pub struct Space {
     /// Null, as are the details, unless this broker is the holder or owns the run.
     pub load: Option<String>,
     #[schema(value_type = Option<Object>)]
-    pub details: Option<Details>,
+    pub details: Option<DetailsText>,
     /// Why the pallets will not be carried. The run's owner has taken some back, has oversold the run, or has left the federation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stranded: Option<String>,

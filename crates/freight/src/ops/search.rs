@@ -117,35 +117,39 @@ impl Freight {
 
     /// Searches by load among the appointments that have had a claim in the `pages` from one to another.
     async fn search_pages(&self, search: &Search, pages: [Page; 2]) -> Result<Appointments, Error> {
-        let (snapshot, wanted) = (&self.snapshot().await?, search.load.as_deref().map(fingerprint));
-        // The list is complete at the height of this read. Opening many loads may outlast that snapshot.
+        let (wanted, known) = (search.load.as_deref().map(fingerprint), &self.known().load_fingerprints);
         let any_key = &[keys::seal_to(self.broker_name())];
-        snapshot.rows(any_key).await?;
-        let (height, known) = (header_of(snapshot).height, &self.known().load_fingerprints);
-        let (mut likely, mut unread) = (Vec::new(), Vec::new());
-        for (id, may_be_edited) in self.ids_in(pages, height).await? {
+        let read = |freight: Freight| async move {
+            let snapshot = freight.snapshot().await?;
+            snapshot.rows(any_key).await?;
+            Ok::<_, Error>((self.ids_in(pages, header_of(&snapshot).height).await?, snapshot))
+        };
+        let (mut ids, mut snapshot) = read(self.clone()).await?;
+        // These were booked with other loads.
+        let (mut others, mut unread) = (BTreeSet::new(), Vec::new());
+        for (id, _) in ids.iter().filter(|(_, may_be_edited)| wanted.is_some() && !**may_be_edited) {
             match known.get(&id.tag()) {
-                first if may_be_edited || wanted.is_none() || first == wanted => likely.push(id),
-                None => unread.push(id),
-                Some(_) => {}
+                None => unread.push(*id),
+                first => others.extend((first != wanted).then_some(*id)),
             }
         }
+        let height = header_of(&snapshot).height;
         for some in unread.chunks(OPENED_AT_ONCE) {
             let bookings = Vec::from_iter(some.iter().map(|id| Some((self.broker_id(), *id))));
             for (id, load) in some.iter().zip(self.loads(&bookings, height).await?) {
                 let first = load.map(|load| fingerprint(&load.load));
                 first.into_iter().for_each(|first| known.put(id.tag(), first));
-                likely.extend((first == wanted).then_some(*id));
+                others.extend((first != wanted).then_some(*id));
             }
         }
-        let snapshot = &self.at_least(height).snapshot().await?;
-        snapshot.rows(any_key).await?;
-        let mut found = Vec::from_iter(self.stories(snapshot, &likely).await?.iter().map(Story::newest));
-        found.retain(|it| search.admits(it));
-        Ok(Appointments {
-            height: height.0,
-            ..search.narrow(self.listing(snapshot, found, None, false).await?)
-        })
+        // Opening many loads may outlast a snapshot. The ids and their stories must be of one height.
+        if !unread.is_empty() {
+            (ids, snapshot) = read(self.at_least(height)).await?;
+        }
+        ids.retain(|id, may_be_edited| *may_be_edited || !others.contains(id));
+        let stories = self.stories(&snapshot, &Vec::from_iter(ids.into_keys())).await?;
+        let found = Vec::from_iter(stories.iter().map(Story::newest).filter(|it| search.admits(it)));
+        Ok(search.narrow(self.listing(&snapshot, found, None, false).await?))
     }
 
     /// Each appointment that had had a claim in those pages by `height`, and whether its load may have been edited.

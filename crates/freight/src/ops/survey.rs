@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{KeyRange, Snapshot};
-use futures::future::{try_join_all, try_join3};
+use futures::future::{join_all, try_join_all, try_join3};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use proofs::claims::{Entry, Fact, Kind, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
 use proofs::read::Sieve;
@@ -233,6 +233,13 @@ impl Freight {
             let (pages, cells) =
                 (some.iter().map(|pages| pages[0]), its_cells.iter().flat_map(|old| old.iter()));
             surveys.push(Survey::new(site, header_of(snapshot), pages, &its_rows, cells));
+        }
+        if doors == Doors::All {
+            let sites = Vec::from_iter(
+                surveys.iter().map(|it| self.with_proven_clocks(&it.site, &it.sheets).boxed()),
+            );
+            let sites = join_all(sites).await;
+            surveys.iter_mut().zip(sites).for_each(|(survey, site)| survey.site = site);
         }
         Ok(surveys)
     }

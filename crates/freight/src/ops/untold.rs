@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::model::name::Id;
 use crate::model::notice::Notice;
+use crate::model::site::Published;
 use crate::model::time::Minute;
 use crate::ops::holding::page_of;
 use crate::ops::story::{Placed, Story};
@@ -36,7 +37,12 @@ impl Placed {
         if self.is_owner_gone {
             return self.lacks_owner();
         }
-        let Some(published) = &self.site.published else { return Some(self.lacks_plan()) };
+        self.stranding_by(self.site.published.as_ref(), now)
+    }
+
+    /// The same by any `plan` of the facility's.
+    pub fn stranding_by(&self, plan: Option<&Published>, now: Minute) -> Option<String> {
+        let Some(published) = plan else { return Some(self.lacks_plan()) };
         // The passing of time restores nothing.
         let now = if self.notice.is_some() { now.min(self.span.start.minus(1)) } else { now };
         published.terms().strands_by_own_rules(
@@ -48,15 +54,20 @@ impl Placed {
         )
     }
 
-    /// Whether an edit can still strand this newest revision. Version 1's edits made no revisions.
+    /// Whether a plan can still strand this newest revision.
     pub fn is_subject_to_edits(&self, now: Minute) -> bool {
+        self.state.holds_door() && self.span.end > now
+    }
+
+    /// Whether a note is due. Version 1's edits made no revisions, so feeds tell of those as unsaved.
+    pub fn is_untold(&self, now: Minute) -> bool {
         let is_edited =
             self.site.plan.as_ref().is_some_and(|row| Some(row) != self.site.title.old_plan.as_ref());
-        (is_edited || self.is_owner_gone) && self.state.holds_door() && self.span.end > now
+        (is_edited || self.is_owner_gone) && self.is_outdated(now)
     }
 
     /// Whether this newest revision and the plan in force disagree on whether the appointment is stranded.
-    pub fn is_untold(&self, now: Minute) -> bool {
+    pub fn is_outdated(&self, now: Minute) -> bool {
         self.is_subject_to_edits(now) && self.stranding(now).is_some() != self.notice.is_some()
     }
 

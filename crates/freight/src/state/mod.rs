@@ -4,3 +4,4 @@ pub mod keyring;
 pub mod known;
 pub mod markers;
 pub mod pages;
+pub mod plans;

@@ -36,7 +36,7 @@ pub struct Passed {
 }
 
 fn lapse_in(row: &Row) -> Option<Lapse> {
-    Lapse::of(&Entry::parse(row)?.1)
+    Entry::parse(row).and_then(|(resource, entry)| Lapse::of(&resource, &entry))
 }
 
 impl Freight {

@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use client::{Client, Place};
 use parking_lot::Mutex;
-use proofs::claims::{Entry, Fact, Moment, Page, Position, Tag};
+use proofs::claims::{Entry, Fact, Moment, Page, Position, Resource, Tag};
 use proofs::{BrokerId, Height, Time};
 
 use crate::{Error, Freight};
 
 /// When a claim lapses, unless it is confirmed or ended before.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lapse {
     pub time: Time,
     pub claim: Position,
+    pub resource: Resource,
     pub page: Page,
     pub holder: BrokerId,
     pub tag: Tag,
@@ -43,9 +44,16 @@ impl Freight {
 }
 
 impl Lapse {
-    pub fn of(entry: &Entry) -> Option<Self> {
+    pub fn of(resource: &Resource, entry: &Entry) -> Option<Self> {
         let Fact::Claim { tag, hold: Some(hold), .. } = entry.fact else { return None };
-        Some(Self { time: hold.lapse, claim: entry.position, page: entry.page, holder: entry.holder, tag })
+        Some(Self {
+            time: hold.lapse,
+            claim: entry.position,
+            resource: resource.clone(),
+            page: entry.page,
+            holder: entry.holder,
+            tag,
+        })
     }
 
     pub fn moment(&self) -> Moment {
@@ -68,7 +76,7 @@ impl Lapses {
             return Ok(Vec::new());
         }
         let time = client.block_time(height).await?;
-        Ok(self.0.lock().iter().take_while(|lapse| lapse.time <= time).copied().collect())
+        Ok(self.0.lock().iter().take_while(|lapse| lapse.time <= time).cloned().collect())
     }
 
     /// Forgets those of `time` and earlier.

@@ -1,5 +1,7 @@
-//! The watches that feeds are built on.
+//! What feeds are built on: watches, lapses, former plans and a backlog.
 
+pub mod backlog;
 pub mod facility;
 pub mod follower;
+pub mod former_plans;
 pub mod lapses;

@@ -78,7 +78,9 @@ fn target(parts: &[&str]) -> String {
         .fold("/v1".into(), |path, part| format!("{path}/{}", utf8_percent_encode(part, NON_ALPHANUMERIC)))
 }
 
-fn load_in_words(load: Option<&str>, details: Option<&Details>) -> String {
+fn load_in_words(load: Option<&str>, details: Option<&freight::DetailsText>) -> String {
+    let details = details.map(freight::DetailsText::parse);
+    let details = details.as_ref();
     let details = details
         .filter(|details| !details.is_empty())
         .map(|details| format!(" {}", serde_json::json!(details)));
