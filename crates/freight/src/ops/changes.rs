@@ -13,7 +13,7 @@ use proofs::claims::{Copies, Entry, Fact, Kind, Moment, Page, Position, Resource
 use proofs::row::Row;
 use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
 
 use crate::model::name::Id;
@@ -32,6 +32,8 @@ use crate::{Appointment, ChangeKind, Error, Freight};
 const SUSPECT_PAUSE: Duration = Duration::from_millis(250);
 /// Changes wait this long for an earlier one at a facility that cannot be read, so that a passing fault reorders nothing.
 const ORDER_KEPT_FOR: Duration = Duration::from_secs(45);
+/// Once a step has failed, each facility has this long to be read by itself, whatever the client's patience.
+const APART_TIME_MAX: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_secs(10);
 
@@ -191,8 +193,10 @@ impl Freight {
                 Err(trouble) => trouble,
             };
             sleep(RETRY_PAUSE).await;
-            let apart = Vec::from_iter(causes.values().map(|some| self.effects(feed, some, heights)));
-            let apart = Vec::from_iter(join_all(apart).await.iter().map(Result::is_err));
+            let apart = Vec::from_iter(
+                causes.values().map(|some| timeout(APART_TIME_MAX, self.effects(feed, some, heights))),
+            );
+            let apart = Vec::from_iter(join_all(apart).await.iter().map(|it| !matches!(it, Ok(Ok(_)))));
             if apart.contains(&true) && self.client().latest().await?.height == height || causes.is_empty() {
                 return Err(trouble);
             }
