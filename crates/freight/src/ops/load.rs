@@ -246,7 +246,7 @@ mod tests {
     fn a_fraction_in_the_details_keeps_its_last_digit() {
         for latitude in (1..100).map(|step| 41.0 + 1.0 / f64::from(step)) {
             let text = format!(r#"{{"load": "L", "details": {{"latitude": {latitude}}}}}"#);
-            assert_eq!(Load::parse(text.as_bytes()).unwrap().details["latitude"], latitude);
+            assert_eq!(Load::parse(text.as_bytes()).unwrap().details.parse()["latitude"], latitude);
         }
     }
 }
