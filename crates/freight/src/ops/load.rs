@@ -7,6 +7,7 @@ use proofs::read::ProvenRow;
 use proofs::{BrokerId, Height, Key, PeerKey, Value};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::error::require;
 use crate::holding::{Details, DetailsText};
@@ -105,9 +106,9 @@ impl Load {
         Self::new(reason, None).map(Some)
     }
 
-    /// What a search compares of a load's `name`. Case and the spaces around it do not count.
+    /// What a search compares of a load's `name`. Case, the spaces around it and how an accent is encoded do not count.
     pub fn folded(name: &str) -> String {
-        name.trim().to_lowercase()
+        name.trim().to_lowercase().nfc().collect()
     }
 
     pub fn seal(&self, place: &Key, pairs: &PairKeys, own: &SealingKey, owner: PeerKey) -> Value {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use freight::typed::{on_day_of, with_date};
+use freight::typed::{TypedTime, check_ends, on_day_of, with_date};
 use freight::{
     Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, ChangeKind,
     Details, LoadChanges, MoveRequest, State, TripRequest,
@@ -13,7 +13,7 @@ use freight::{
 use gateway::shapes::Problem;
 use proofs::Time;
 
-use super::{Sealed, batch, listing, listing_on, load_in_words, target, when};
+use super::{Sealed, batch, listing, listing_on, load_in_words, outdated, target, when};
 use crate::cli::kv::{How, HowFresh, HowOnce, Remote};
 
 #[derive(Debug, clap::Subcommand)]
@@ -77,8 +77,8 @@ pub enum Command {
         #[arg(long, required_unless_present = "details")]
         load: Option<String>,
         /// All of the details, as a JSON object
-        #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Details>(text))]
-        details: Option<Details>,
+        #[arg(long, value_name = "JSON", value_parser = outdated::json_flag::<Details>)]
+        details: Option<String>,
         /// Refuse unless its `version`, which `show --json` prints, is still this
         #[arg(long, value_name = "VERSION")]
         replaces: Option<u64>,
@@ -91,7 +91,7 @@ pub enum Command {
         id: String,
         /// A day and a time by the facility's clocks, or an RFC 3339 time
         start: String,
-        /// [default: as long as before]
+        /// [default: as long as its type of load now takes or, with no type, as before]
         #[arg(long)]
         minutes: Option<u32>,
         /// [default: the same if it is free, and else the first that is]
@@ -213,35 +213,35 @@ pub fn run(command: Command) -> ExitCode {
             how,
         } => {
             let (Sealed { load, details }, minutes) = (sealed, minutes.unwrap_or_default());
-            let request = AppointmentRequest {
+            let mut request = AppointmentRequest {
                 facility,
                 start,
                 minutes,
                 load,
                 door,
-                details,
+                details: None,
                 latest_start,
                 hold_seconds,
                 load_type,
             };
-            how.run(|gateway| match weeks.is_some() || dry_run {
-                true => batch::series(gateway, request, weeks, dry_run, &how),
-                false => book(gateway, &request, &how),
+            how.run(|gateway| {
+                request.details = details.map(|text| how.json(&text)).transpose()?;
+                match weeks.is_some() || dry_run {
+                    true => batch::series(gateway, request, weeks, dry_run, &how),
+                    false => book(gateway, &request, &how),
+                }
             })
         }
         Command::Import(import) => import.run(),
         Command::Trip { file, how } => how.run(|gateway| {
-            let read = || anyhow::Ok(serde_json::from_slice::<TripRequest>(&std::fs::read(&file)?)?);
-            how.book(
-                gateway,
-                ("POST", "/v1/trips"),
-                &read().with_context(|| format!("cannot read {}", file.display()))?,
-            )
+            let read = || how.json(&home::read_text(&file)?);
+            trip(gateway, read().with_context(|| format!("cannot read {}", file.display()))?, &how)
         }),
         Command::Confirm { id, how } => {
             how.run(|gateway| how.book(gateway, ("POST", &target(&["appointments", &id, "confirm"])), &()))
         }
         Command::Edit { id, load, details, replaces, how } => how.run(|gateway| {
+            let details = details.map(|text| how.json(&text)).transpose()?;
             how.book(
                 gateway,
                 ("PATCH", &target(&["appointments", &id])),
@@ -309,11 +309,31 @@ fn book(gateway: &Remote, request: &AppointmentRequest, how: &HowOnce) -> Result
     };
     match &request.latest_start {
         Some(typed) => {
-            let typed = on_day_of(&with_date(&request.start, when::today()), typed);
+            let start = with_date(&request.start, when::today());
+            how.unless_once_taken(check_ends(&start, &with_date(typed, when::today())).map_err(Into::into))?;
+            let typed = on_day_of(&start, typed);
             how.at_time(gateway, &typed, facility, |latest| until(Some(latest)))
         }
         None => until(None),
     }
+}
+
+/// A time with no offset is read by its facility's clocks, as it is in a flag.
+fn trip(gateway: &Remote, mut request: TripRequest, how: &HowOnce) -> Result<ExitCode> {
+    let mut has_local_times = false;
+    for AppointmentRequest { facility, start, latest_start, .. } in &mut request.appointments {
+        if let Some(end) = latest_start {
+            check_ends(start, end)?;
+            *end = on_day_of(start, end);
+        }
+        for time in [start].into_iter().chain(latest_start) {
+            if TypedTime::parse(time).is_ok_and(|time| time.needs_zone()) {
+                *time = how.start(when::today(), time, || how.prepare(when::zone_of(gateway, facility)))?;
+                has_local_times = true;
+            }
+        }
+    }
+    how.unless_reworded(has_local_times, how.book(gateway, ("POST", "/v1/trips"), &request))
 }
 
 fn get(gateway: &Remote, id: &str) -> Result<Appointment> {

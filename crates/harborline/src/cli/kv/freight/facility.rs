@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use anyhow::Result;
 use freight::typed::{WEEK, join_names, split_names, with_date};
 use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges, State};
-use operator::remote::Unsettled;
 
 use super::{Over, dock, listing, listing_on, load_in_words, rules, target, when};
 use crate::cli::kv::{HowFresh, HowOnce};
@@ -221,28 +220,4 @@ fn in_words(facility: &Facility) -> String {
     lines.extend(rules::in_words(&facility.rules));
     lines.extend(stranded.iter().map(holding_in_words));
     lines.join("\n")
-}
-
-impl HowOnce {
-    /// For what is `parsed` from flags that an earlier release took.
-    fn unless_once_taken<T>(&self, parsed: Result<T>) -> Result<T> {
-        match parsed {
-            Err(why) if self.request_key.is_some() => Err(Unsettled(format!(
-                "Not confirmed: {why:#}. This run sent nothing, but an earlier release took such text, and may have saved it \
-                 under this request key."
-            ))
-            .into()),
-            parsed => parsed,
-        }
-    }
-
-    /// If an earlier release may have made another request of these flags, a key that is in use is no refusal of them.
-    fn unless_read_otherwise(&self, may_differ: bool, ran: Result<ExitCode>) -> Result<ExitCode> {
-        if !(may_differ && self.is_reuse(&ran)) {
-            return ran;
-        }
-        let words = "Not confirmed: this request key has been used, perhaps by this very command under an earlier release, \
-            which read its doors otherwise. Look at the plan. A new request needs a new key.";
-        Err(Unsettled(words.into()).into())
-    }
 }

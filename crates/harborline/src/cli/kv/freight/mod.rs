@@ -4,6 +4,7 @@ mod appointment;
 mod batch;
 mod dock;
 mod facility;
+mod outdated;
 mod rules;
 mod trailer;
 mod when;
@@ -51,8 +52,8 @@ pub struct Sealed {
     #[arg(long)]
     load: String,
     /// Anything else that the owner should know, as a JSON object. It is sealed too
-    #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Details>(text))]
-    details: Option<Details>,
+    #[arg(long, value_name = "JSON", value_parser = outdated::json_flag::<Details>)]
+    details: Option<String>,
 }
 
 /// What an edit expects to find.
