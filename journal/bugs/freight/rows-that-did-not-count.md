@@ -18,6 +18,6 @@ If a hoard has more claims than the owner has rows, `evict-all` now sweeps the p
 
 **Tests.** `full_pages` in the client's federation tests. `evicting::an_eviction_on_a_day_with_no_room_for_the_owners_rows_sweeps_the_day` replaces a test that expected two claims to remain.
 
-**Cost.** A broker can have 4,096 unconfirmed holds on one day of one facility, not 6,144. A page's last 2,048 rows commit one transaction a block. A forced sweep also evicts the hoarder's marked visits of that day.
+**Cost.** A broker can have 4,096 unconfirmed holds on one day of one facility, not 6,144. A page's last 2,048 rows commit one transaction a block. A forced sweep frees the doors of the hoarder's marked visits of that day. Those that are completed or over keep their record, and the others are told as evicted. A first version evicted completed visits too, which a second reading caught.
 
 **Left for protocol version 3.** Beside an inherited booking no sweep counts, so such a hoard can still outlast the owner's rows. A release of a whole live claim should always count.

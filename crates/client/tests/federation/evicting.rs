@@ -259,8 +259,9 @@ async fn an_eviction_on_a_day_with_no_room_for_the_owners_rows_sweeps_the_day() 
         dock.amend(0, 1, some.to_vec()).await.unwrap();
         dock.pass_the_window().await;
     }
-    assert_eq!(evict_all(dock.desks[0].clone()).await, (6, 0));
-    assert_eq!((dock.state(&visit).await, dock.shown().await.len()), (State::Evicted, 0));
+    assert_eq!(evict_all(dock.desks[0].clone()).await, (5, 0));
+    assert_eq!((dock.state(&visit).await, dock.shown().await.len()), (State::Completed, 0));
+    crate::full_pages::assert_refused(dock.rule(&visit, State::Booked).await, "only a record");
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,6 +96,17 @@ pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a En
     Sheet::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
 }
 
+/// Whether one id's live `claims` hold anything but one stretch of time at one door, in one state. Version 1's are held to their record.
+pub fn are_scattered<'a>(claims: impl IntoIterator<Item = &'a Claim> + Clone) -> bool {
+    let mut areas = Vec::from_iter(claims.clone().into_iter().flat_map(|claim| &claim.live));
+    areas.sort_by_key(|area| area.span.start());
+    let states = BTreeSet::from_iter(claims.clone().into_iter().map(State::of));
+    let is_whole = states.len() == 1
+        && areas.iter().all(|area| area.lanes.len() == 1)
+        && areas.is_sorted_by(|one, next| one.lanes == next.lanes && one.span.end() == next.span.start());
+    !is_whole && claims.into_iter().any(|claim| claim.time.is_some())
+}
+
 /// The parts of `span` before and after `other`.
 pub fn outside(span: claims::Span, other: claims::Span) -> impl Iterator<Item = claims::Span> {
     let before = claims::Span::between(span.start(), other.start().min(span.end()));

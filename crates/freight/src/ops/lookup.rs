@@ -19,7 +19,7 @@ use crate::model::{keys, old_keys};
 use crate::ops::frozen::{Era, Recorded};
 use crate::ops::story::{Claimed, Generation, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
-use crate::ops::swept::{rows_ever, settle_departed};
+use crate::ops::swept::{rows_ever, settle};
 use crate::{Error, Freight, State};
 
 /// A hostile holder can name any number of empty pages, so beyond this many a facility's are read as one range.
@@ -375,10 +375,9 @@ impl Freight {
                 claimed.claims.push(claim);
             }
         }
-        if survey.sheets.iter().any(|sheet| sheet.evicted(holder).is_some())
-            && self.client().is_expelled(holder, &survey.header).await?
-        {
-            claims.values_mut().for_each(|claimed| settle_departed(&mut claimed.claims, resource.owner));
+        if survey.sheets.iter().any(|sheet| sheet.evicted(holder).is_some()) {
+            let has_departed = self.client().is_expelled(holder, &survey.header).await?;
+            claims.values_mut().for_each(|claimed| settle(&mut claimed.claims, resource.owner, has_departed));
         }
         Ok(claims)
     }

@@ -9,9 +9,10 @@ use proofs::claims::{
 };
 use proofs::read::Sieve;
 
-use crate::Error;
+use crate::model::remark::Remark;
 use crate::model::time::Span;
-use crate::ops::holding::{is_eviction_ruling, left_after, mark_of, page_of};
+use crate::ops::holding::{are_scattered, is_eviction_ruling, left_after, mark_of, page_of};
+use crate::{Error, State};
 
 async fn copies(snapshot: &Snapshot, ranges: Vec<KeyRange>) -> Result<Vec<Entry>, Error> {
     let rows = Box::pin(snapshot.scan(&ranges)).await?;
@@ -68,33 +69,52 @@ pub async fn rows_ever(
     Ok(entries)
 }
 
-/// Corrects the `claims` of one appointment whose holder is no longer in the federation. Any broker's booking sweeps all of
-/// that holder's claims from one page. Such a sweep leaves the record of a visit that was marked or over, and ends any other
-/// appointment in all of its pages.
-pub fn settle_departed(claims: &mut [Claim], owner: BrokerId) {
+/// Whether a `sweep` found these claims of one visit completed or over. An owner cannot evict such a visit.
+pub fn was_finished(claims: &[Claim], sweep: &Entry, owner: BrokerId) -> bool {
+    let claims = Vec::from_iter(claims.iter().map(|claim| before(claim, sweep)));
+    let mut areas = claims.iter().flat_map(|claim| &claim.live);
+    claims.iter().all(|claim| claim.hold.is_none() && claim.target < Target::Claim(sweep.position))
+        && !are_scattered(&claims)
+        && (matches!(mark_of(&claims, owner), Some((State::Completed, _)))
+            || areas.all(|area| Span::of_claim(area.span).end.time() <= sweep.time))
+}
+
+/// `claim` as it stood before `sweep`.
+fn before(claim: &Claim, sweep: &Entry) -> Claim {
+    let mut claim = claim.clone();
+    claim.amendments.retain(|entry| entry.position < sweep.position);
+    Claim { live: left_after(&claim, &claim.amendments), state: claims::State::Standing, ..claim }
+}
+
+/// Corrects the `claims` of one appointment after a sweep, which ends all of a holder's claims in one page. A visit that
+/// [was finished](was_finished) keeps its record.
+///
+/// Any broker's booking sweeps a holder that `has_departed` from the federation. Such a sweep has no ruling. It also leaves
+/// the record of any marked visit, and ends every other appointment in all of its pages.
+pub fn settle(claims: &mut [Claim], owner: BrokerId, has_departed: bool) {
     let sweeps = claims.iter().filter_map(Claim::ending).filter(|entry| entry.fact == Fact::Eviction);
-    let Some(sweep) = sweeps.min_by_key(|entry| entry.position).cloned() else { return };
-    let mut amendments = claims.iter().flat_map(|claim| &claim.amendments);
-    if amendments.any(|entry| entry.moment() == sweep.moment() && is_eviction_ruling(entry, owner)) {
-        return;
-    }
-    let was_live = |claim: &&mut Claim| match claim.ending() {
+    let Some(sweep) = &sweeps.min_by_key(|entry| entry.position).cloned() else { return };
+    let is_ruling = |entry: &Entry| entry.moment() == sweep.moment() && is_eviction_ruling(entry, owner);
+    let is_by_booking = has_departed && !claims.iter().flat_map(|claim| &claim.amendments).any(is_ruling);
+    let was_live = |claim: &Claim| match claim.ending() {
         Some(ending) => ending.position >= sweep.position,
         None => claim.hold.is_none_or(|hold| hold.lapse > sweep.time),
     };
-    let mut live = Vec::from_iter(claims.iter_mut().filter(was_live));
-    for claim in &mut live {
-        claim.amendments.retain(|entry| entry.position < sweep.position);
-        (claim.live, claim.state) = (left_after(claim, &claim.amendments), claims::State::Standing);
-    }
-    let is_over = |claim: &&mut Claim| {
-        claim.hold.is_none()
-            && claim.live.iter().all(|area| Span::of_claim(area.span).end.time() <= sweep.time)
-    };
-    if mark_of(&live, owner).is_none() && !live.iter().all(is_over) {
-        for claim in live {
-            claim.amendments.push(Entry { page: page_of(claim), ..sweep.clone() });
-            (claim.live, claim.state) = (Vec::new(), claims::State::Evicted);
+    let stood = Vec::from_iter(claims.iter().filter(|it| was_live(it)).map(|claim| before(claim, sweep)));
+    let is_spared = was_finished(&stood, sweep, owner) || is_by_booking && mark_of(&stood, owner).is_some();
+    for (claim, mut stood) in claims.iter_mut().filter(|it| was_live(it)).zip(stood) {
+        if is_spared {
+            // A later ruling must not make the record look like a booking.
+            let later = claim.amendments.iter().filter(|entry| entry.position > sweep.position);
+            let notes =
+                later.filter(|entry| matches!(entry.fact, Fact::Amendment { edit: Edit::Note(_), .. }));
+            stood.amendments.extend(
+                notes.filter(|it| !matches!(Remark::in_entry(it), Some(Remark::Ruling(..)))).cloned(),
+            );
+            *claim = stood;
+        } else if is_by_booking {
+            stood.amendments.push(Entry { page: page_of(claim), ..sweep.clone() });
+            *claim = Claim { live: Vec::new(), state: claims::State::Evicted, ..stood };
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use client::{Snapshot, Tx};
-use proofs::claims::{Against, Claim, Copies, Entry, Old, Page, Sheet};
+use proofs::claims::{Against, Claim, Copies, Entry, Fact, Old, Page, Sheet};
 use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -20,6 +20,7 @@ use crate::model::time::DAY_MINUTES;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
 use crate::ops::survey::{Doors, Survey};
+use crate::ops::swept::was_finished;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written, key_of_part};
 use crate::{Error, Saved, State};
 
@@ -183,7 +184,12 @@ impl Dock {
             });
             for claim in whole.as_ref().unwrap_or(view).claims().iter().filter(|it| it.holder == holder) {
                 live.extend(claim.is_live().then_some(claim.tag));
-                ended.extend(Claim::ending(claim).is_some_and(is_ours).then_some(claim.tag));
+                let is_spared = |it: &Entry| {
+                    it.fact == Fact::Eviction && was_finished(std::slice::from_ref(claim), it, resource.owner)
+                };
+                ended.extend(
+                    Claim::ending(claim).is_some_and(|it| is_ours(it) && !is_spared(it)).then_some(claim.tag),
+                );
             }
         }
         let remaining = Hoard::new(&survey, holder, self.freight.now()).appointments;

@@ -11,10 +11,9 @@ use proofs::claims::{
     Resource, Tag, Target,
 };
 
-use super::parts::are_scattered;
 use crate::Error;
 use crate::model::time::{Minute, Span};
-use crate::ops::holding::mark_of;
+use crate::ops::holding::{are_scattered, mark_of};
 use crate::ops::room::party_of;
 use crate::ops::survey::Survey;
 use crate::ops::taking::list;

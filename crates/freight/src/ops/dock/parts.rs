@@ -6,19 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use proofs::claims::Claim;
 
 use crate::State;
-use crate::ops::holding::mark_of;
+use crate::ops::holding::{are_scattered, mark_of};
 use crate::ops::story::{Placed, Remarks, Story, version};
-
-/// Whether one id's live `claims` hold anything but one stretch of time at one door, in one state. Version 1's are held to their record.
-pub fn are_scattered<'a>(claims: impl IntoIterator<Item = &'a Claim> + Clone) -> bool {
-    let mut areas = Vec::from_iter(claims.clone().into_iter().flat_map(|claim| &claim.live));
-    areas.sort_by_key(|area| area.span.start());
-    let states = BTreeSet::from_iter(claims.clone().into_iter().map(State::of));
-    let is_whole = states.len() == 1
-        && areas.iter().all(|area| area.lanes.len() == 1)
-        && areas.is_sorted_by(|one, next| one.lanes == next.lanes && one.span.end() == next.span.start());
-    !is_whole && claims.into_iter().any(|claim| claim.time.is_some())
-}
 
 /// The visits that `stories`, which share a survey, stand for. Those of one id come in order of start.
 pub fn visits(stories: &[Story]) -> Vec<Placed> {

@@ -16,7 +16,7 @@ use crate::model::day::parse_day;
 use crate::model::keys;
 use crate::model::remark::{RULED, Remark};
 use crate::ops::amending::or_lapsed;
-use crate::ops::holding::page_of;
+use crate::ops::holding::{are_scattered, page_of};
 use crate::ops::load::Load;
 use crate::ops::story::{Placed, Story};
 use crate::ops::taking::list;
@@ -104,9 +104,7 @@ impl Dock {
         let targets = BTreeSet::from_iter(visit.claims.iter().map(|claim| claim.target));
         let is_other =
             replaces == Some(whole.version) && (&visit.door, visit.span) != (&whole.door, whole.span);
-        if is_other
-            || parts::are_scattered(whole.claims.iter().filter(|claim| targets.contains(&claim.target)))
-        {
+        if is_other || are_scattered(whole.claims.iter().filter(|claim| targets.contains(&claim.target))) {
             return Err(Error::Conflict(format!(
                 "appointment {} also holds other doors or times, so it can only be evicted",
                 whole.id
@@ -148,17 +146,18 @@ impl Dock {
             }
             _ => None,
         };
-        if self.freight.client().is_expelled(placed.holder, &story.survey.header).await? {
-            let was_swept = story.survey.sheets.iter().any(|sheet| {
-                let evicted = sheet.evicted(placed.holder).map(Target::Claim);
-                placed
-                    .claims
-                    .iter()
-                    .any(|claim| page_of(claim) == sheet.page() && Some(claim.target) < evicted)
-            });
-            if was_swept || edit == Some(Edit::Confirm) {
-                return refuse("has no door, since its holder is no longer in the federation");
-            }
+        let was_swept = story.survey.sheets.iter().any(|sheet| {
+            let evicted = sheet.evicted(placed.holder).map(Target::Claim);
+            placed.claims.iter().any(|claim| page_of(claim) == sheet.page() && Some(claim.target) < evicted)
+        });
+        if (was_swept || edit == Some(Edit::Confirm))
+            && self.freight.client().is_expelled(placed.holder, &story.survey.header).await?
+        {
+            return refuse("has no door, since its holder is no longer in the federation");
+        } else if was_swept {
+            return refuse(
+                "is only a record, since all of its holder's claims of that day have been evicted",
+            );
         }
         let reason = self.seal_reason(tx, ask, placed.holder, reason).await?;
         let ruling = placed.note(Remark::ruling(state, reason.as_ref()));
