@@ -1,5 +1,7 @@
 //! What people type means the same over HTTP and on the command line. The parsers' own tests have the other spellings.
 
+mod misread;
+
 use std::fs;
 
 use serde_json::{Value, json};

@@ -1,0 +1,103 @@
+//! Input that release 9647447a misread is now read as it was meant, or refused. What was saved by the misreading is still found.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, Peer, has, run};
+
+const BOOK: &str = "POST /v1/appointments";
+
+fn with_facility() -> Federation {
+    let federation = Federation::start("--peers 2");
+    federation.out(
+        "facility put F --time-zone UTC --doors 1,2,R1 --hours daily=00:00-24:00 --door-type reefer=R1 \
+         --load-type frozen=60@reefer",
+    );
+    federation
+}
+
+fn wish(start: &str, load: &str) -> Value {
+    json!({"facility": "F", "start": format!("2100-01-04 {start}"), "minutes": 60, "load": load})
+}
+
+fn keyed(peer: &Peer, key: &str, request: &str, body: impl ToString) -> (u16, Value) {
+    peer.ask(request, &[("idempotency-key", key)], &body.to_string())
+}
+
+#[test]
+fn a_name_that_differs_from_anothers_only_in_spacing_is_not_made() {
+    let federation = with_facility();
+    let plan = json!({"name": "x", "time_zone": "UTC", "slot_minutes": 60, "doors": ["1"], "hours": {}});
+    for (path, body) in [("facilities/NAME", plan), ("trailers/NAME/2100-01-04", json!({"pallets": 4}))] {
+        let put = |name| format!("PUT /v1/{}", path.replace("NAME", name));
+        federation.peers[0].expect(200, &put("DC%204"), body.clone());
+        federation.peers[1].refuses(
+            409,
+            &put("dc4"),
+            body.clone(),
+            "only in spacing from DC 4, which b0 owns",
+        );
+        federation.peers[1].expect(200, &put("DC-4"), body);
+    }
+}
+
+#[test]
+fn no_flag_and_no_part_of_one_is_dropped() {
+    let federation = with_facility();
+    let mut put =
+        federation.command("facility put F --json --door-type reefer=1 --door-type reefer=r1 --doors");
+    let plan = run(put.arg(r#"1,"Bay 1, North",R1"#)).json(0);
+    has(&plan, json!({"doors": ["1", "Bay 1, North", "R1"], "door_types": {"reefer": ["1", "R1"]}}));
+    let book = "appointment book F 2100-01-04T1:00 --minutes 60 --load L1";
+    for (words, cause) in [
+        ("facility put F --load-type dry=60 --load-type dry=90", "gives dry twice"),
+        ("facility put F --load-type dry=60 --load-type none", "both `none` and dry"),
+        (&format!(r#"{book} --details {{"po":1,"po":2}}"#), "`po` is given twice"),
+        (&format!("{book} --latest-start 3pm"), "Add AM or PM"),
+    ] {
+        federation.run(words).says(1, cause);
+        federation.run(&format!("{words} --request-key k")).says(4, cause);
+    }
+}
+
+#[test]
+fn a_body_that_would_be_ignored_or_rounded_is_refused_unless_its_key_has_an_answer() {
+    let federation = with_facility();
+    let peer = &federation.peers[0];
+    let weighing = |tons: &str| {
+        wish("08:00Z", "L1").to_string().replace('}', &format!(r#", "details": {{"t": {tons}}}}}"#))
+    };
+    let (status, answer) = keyed(peer, "book", BOOK, weighing("0.50000000000000000001"));
+    assert!(status == 400 && answer.to_string().contains("too many digits"), "{answer}");
+    let booked = keyed(peer, "book", BOOK, weighing("0.5")).1;
+    has(&keyed(peer, "book", BOOK, weighing("0.50000000000000000001")).1, json!({"repeat": true}));
+
+    let cancel = format!("DELETE /v1/appointments/{}", booked["appointment"]["id"].as_str().unwrap());
+    peer.refuses(400, &cancel, json!({"replaces": 1}), "takes no body");
+    assert_eq!(keyed(peer, "cancel", &cancel, json!({"replaces": 1})).0, 400);
+    has(&keyed(peer, "cancel", &cancel, json!({})).1, json!({"result": "done"}));
+    has(&keyed(peer, "cancel", &cancel, json!({"replaces": 1})).1, json!({"result": "done", "repeat": true}));
+}
+
+#[test]
+fn a_plan_that_was_saved_by_a_misreading_keeps_its_answer() {
+    let federation = with_facility();
+    let put = |key: &str, door: &str, hours: &str| {
+        let plan = json!({"name": "x", "time_zone": "UTC", "slot_minutes": 60, "doors": [door], "hours": {"mon": [hours]}});
+        keyed(&federation.peers[0], key, "PUT /v1/facilities/G", plan)
+    };
+    let first = put("old", "\"1 thru 2\"", "01:00-17:00");
+    assert_eq!([first.0, put("edit", "9", "8-16").0, put("unclear", "9", "1-5pm").0], [200, 200, 422]);
+    assert_eq!(put("old", "1 thru 2", "1-5pm"), first);
+    has(&put("new", "1 thru 2", "8-16").1, json!({"doors": ["1", "2"]}));
+}
+
+#[test]
+fn a_trips_file_and_a_request_key_are_taken_as_people_save_and_type_them() {
+    let federation = with_facility();
+    let trip = json!({"appointments": [wish("08:00", "CAFE\u{301}")]});
+    fs::write(federation.path("trip.json"), format!("\u{feff}{trip}")).unwrap();
+    federation.run("appointment trip trip.json --request-key Müller-7").says(0, "2100-01-04T08:00");
+    federation.run("appointment list --load café").says(0, "1 in all");
+}
