@@ -92,8 +92,12 @@ impl Clock {
         shorter.map_or(Ok(()), |other| Err(either_half(typed, other)))
     }
 
-    /// Refuses a range that follows one that ended at `earlier` only if it is in the afternoon, as in `8-12,1-5`.
-    pub fn check_range_after(self, end: Self, earlier: Self) -> Result<(), String> {
+    /// Refuses a range that follows an earlier one only if it is in the afternoon, as in `8-12,1-5`.
+    pub fn check_range_after(self, end: Self, [began, earlier]: [Self; 2]) -> Result<(), String> {
+        // A morning that meets the earlier range at noon is the first half of one stretch.
+        if [end.minutes, began.minutes] == [HALF_DAY_MINUTES; 2] {
+            return Ok(());
+        }
         match self.in_other_half(earlier).zip(end.in_other_half(self)) {
             Some(other) if self.minutes < earlier.minutes && earlier.minutes <= other.0 => {
                 Err(either_half((self.minutes, end.minutes), other))

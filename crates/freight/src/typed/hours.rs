@@ -28,7 +28,7 @@ impl Hours {
             let mut earlier = None;
             for [opens, closes] in shifts(&text)? {
                 let follows = |earlier| opens.check_range_after(closes, earlier);
-                let follows = earlier.replace(closes).map_or(Ok(()), follows);
+                let follows = earlier.replace([opens, closes]).map_or(Ok(()), follows);
                 opens.check_range(closes).and(follows).map_err(|why| refusal(&text, why))?;
             }
         }

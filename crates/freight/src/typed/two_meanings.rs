@@ -20,6 +20,7 @@ fn stored(field: &str, typed: Value) -> String {
 fn a_range_that_may_lack_an_am_or_a_pm_is_refused_with_both_readings() {
     let hours = |text: &str| stored("hours", json!({"mon": [text]}));
     assert!(hours("7-11,1-5pm").contains("Add AM or PM"));
+    assert_eq!(hours("noon-2pm,8-12"), hours("08:00-14:00"));
     assert!(hours("1-5pm").contains("from 01:00 to 17:00 or from 13:00 to 17:00"));
     for text in "10:30-11 PM|6pm-11|6pm-12|10-6am|12-5am|4-midnight|8-12,1-5|8am-noon and 1:30-5".split('|') {
         assert!(hours(text).contains("Add AM or PM"), "{text}: {}", hours(text));
