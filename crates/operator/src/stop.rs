@@ -3,11 +3,13 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use home::lock;
 use system::process::{Signal, signal};
 use system::service::RESTART_GAP_S;
 
+/// During an upgrade, a service may start an earlier release, which runs on until it is signalled.
+const TRIES_MAX: usize = 3;
 const LOOK_GAP: Duration = Duration::from_millis(20);
 /// How long a peer may take to finish its open calls and stop before it is killed, which costs it only a slower start.
 const GRACE: Duration = Duration::from_secs(10);
@@ -18,17 +20,22 @@ const RESTART_TIME_MAX: Duration = Duration::from_secs(2 * RESTART_GAP_S + 1);
 /// killed, and none does after a success. So a peer that starts while this runs exits at once, with success.
 pub async fn stop_peer(dir: &Path) -> Result<()> {
     let _stopping = lock::begin_stopping(dir)?;
-    stop_strays(vec![dir]).await;
-    ensure!(
-        !lock::stays_locked(dir),
-        "the peer in {} is still running. If another user or a container runs it, stop it as that user or in that container",
-        dir.display()
-    );
-    let deadline = Instant::now() + RESTART_TIME_MAX;
-    while lock::may_have_failed(dir) && Instant::now() < deadline {
-        tokio::time::sleep(LOOK_GAP).await;
+    for _ in 0..TRIES_MAX {
+        stop_strays(vec![dir]).await;
+        ensure!(
+            !lock::stays_locked(dir),
+            "the peer in {} is still running. If another user or a container runs it, stop it as that user or in that container",
+            dir.display()
+        );
+        let deadline = Instant::now() + RESTART_TIME_MAX;
+        while lock::may_have_failed(dir) && Instant::now() < deadline {
+            tokio::time::sleep(LOOK_GAP).await;
+        }
+        if lock::lock_holder(dir).is_none() {
+            return Ok(());
+        }
     }
-    Ok(())
+    bail!("something keeps starting the peer in {}: stop its service", dir.display())
 }
 
 /// Stops the peers that still run from `dirs`, as they do after whatever started them was killed.

@@ -5,7 +5,7 @@ use std::io;
 use crate::os::process::StopRequests;
 /// How many files this process may have open, if there is a limit.
 pub use crate::os::process::files_max;
-/// Whether the process with an id has a file open. Only Linux tells, and elsewhere the answer is yes.
+/// Whether the process with an id has a file open. Only Linux tells, and not always. Otherwise the answer is yes.
 pub use crate::os::process::has_open;
 /// Makes another process's writes past an offset in any file fail, or with `None` succeed again. Only Linux can.
 pub use crate::os::process::limit_file_size;

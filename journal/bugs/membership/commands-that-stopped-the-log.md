@@ -27,6 +27,10 @@ For those, `--trust-federation` takes the operator's word, as an invitation does
 **Wrong guesses.** The seats' own bound adds two seats for each absent broker. Applied to voters that are merely silent, it would refuse every change once 34 of 3,000 small brokers were away, so the bound is capped at six standard deviations.
 To leave every sleeper out of a recovery's first draw would block a firm whose only survivor was restored from a backup.
 
-**What is left.** Two changes that race, or a command of 9647447a, can still stop the log. In protocol version 3, `carry_out` should end a resolution as failed if the line had a quorum before it and has none after,
+**A test of the fix** found two holes. A replaced voter leaves no `vacated` mark, so `stop` let it go before the draw. Any change to one of its broker's voters in this epoch now counts.
+And one dead voter beside a live one that took no calls seemed to leave no quorum to lose. Since the log has just moved, a change that then gives any silent broker more seats is refused.
+The tests are `a_replaced_voter_stays_until_the_pool_that_may_have_it_is_drawn` and `a_live_voter_that_takes_no_calls_does_not_turn_the_check_off`.
+
+**What is left.** A replacement whose new peer is not started stalls a small federation until it is. `enrol` only says so, since the documented order is to enrol first. Two changes that race, or a command of 9647447a, can still stop the log. In protocol version 3, `carry_out` should end a resolution as failed if the line had a quorum before it and has none after,
 and `check_log_outlives` should count `Leaving` as gone. Only a call can show that a present voter has died, so the command's check stays.
 A library client whose header file is from before a change of brokers still refuses a recovery, since it holds no table.

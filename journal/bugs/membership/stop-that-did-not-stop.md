@@ -15,3 +15,6 @@ If the id is still there, `stop` stays for five seconds, or until a restarted pe
 **The cost.** `stop` of a peer that crashed, or of an earlier release's, takes five seconds.
 
 **Turned down.** A file that marks the folder as stopped: systemd's restart and an operator's start are the same command, so nothing could tell when to clear it. The lock also works on a full disk.
+
+**A test of the fix** found that a service of 9647447a brought its peer back during the wait, unnoticed. `stop` now looks again, and signals that peer too: `stop_also_ends_a_peer_that_comes_back_while_it_waits`.
+It also found that Linux hides the open files of a process with another group, so that `stop` sent no signal. Where it cannot see them, `stop` goes by the lock file, as on other systems. That case needs root, and has no test here.

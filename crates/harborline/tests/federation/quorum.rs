@@ -150,3 +150,44 @@ fn stop_signals_no_other_process_that_has_the_id_of_a_peer_in_a_container() {
     assert!(!has_ended);
     stopped.says(1, "is still running");
 }
+
+#[test]
+fn a_replaced_voter_stays_until_the_pool_that_may_have_it_is_drawn() {
+    let federation = Federation::start("--peers 3 --shards 1 --epoch-blocks 80");
+    let (asked, _new) = (&federation.peers[1], federation.join("new", ""));
+    federation.out("voter p0 --standby");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card =
+        federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir newer --name newer"));
+    assert!(asked.height() < 80, "the setting up missed its epoch");
+    reach(asked, 81);
+    federation.out(&format!("enrol {card} --replacing new --retire"));
+    federation.run("stop --dir new").says(1, "its votes in");
+}
+
+#[test]
+fn a_live_voter_that_takes_no_calls_does_not_turn_the_check_off() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+    let (home, port) =
+        (home::Home::at(federation.path("p2")), operator::ports::Claims::for_later(1).unwrap());
+    federation.out("stop --dir p2");
+    let hidden = home::Settings { listen: format!("127.0.0.1:{}", port[0]), ..home.settings().unwrap() };
+    home.set_up(&hidden, &home.secrets().unwrap()).unwrap();
+    let _hidden = federation.serving("peer --progress --dir p2");
+    reach(&federation.peers[0], federation.peers[0].height() + 10);
+    federation.peers[3].kill();
+    federation.run("resolution propose --stake b3=2").says(1, "Those seats are of b2, b3.");
+}
+
+/// `flock` stands in for a peer of an earlier release, which takes no notice of `stop` until it is signalled.
+#[cfg(target_os = "linux")]
+#[test]
+fn stop_also_ends_a_peer_that_comes_back_while_it_waits() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    federation.peers[0].kill();
+    let script = "sleep 2; exec 9<>p0/lock; flock 9; printf %-10s $$ >&9; exec sleep 100";
+    let _back = Running::start(Command::new("sh").args(["-c", script]).current_dir(federation.path("")));
+    federation.out("stop --dir p0");
+    assert_eq!(home::lock_holder(&federation.path("p0")), None);
+}

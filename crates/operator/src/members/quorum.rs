@@ -31,7 +31,8 @@ impl Root {
     }
 }
 
-/// Refuses `changes` if the log has a quorum without them, and could lack one with them.
+/// Refuses `changes` if the log has a quorum without them, and could lack one with them. `client` must just have
+/// seen the log move.
 pub async fn check(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Result<()> {
     let found = lost_quorum(client, changes).await;
     let found = found.context("cannot tell whether the log could go on afterwards. --force goes ahead")?;
@@ -66,21 +67,22 @@ async fn lost_quorum(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Res
     let before = roll.fetch(client, brokers.brokers().map(|(id, _)| id)).await?;
     let after = before.after(changes, height);
     let (before, after) = (before.line(), after.line());
-    let judge = |roll: &Roll| {
-        let [before, after] = [&before, &after].map(|line| EmptySeats::of(line, |it| roll.empty_share(it)));
-        after.loses_quorum_of(&before).then_some(after)
-    };
+    let count = |roll: &Roll| [&before, &after].map(|line| EmptySeats::of(line, |it| roll.empty_share(it)));
     // The registry's word comes first: to a machine that can call no one, no quorum would seem to exist.
-    if let Some(empty) = judge(&roll) {
-        return Ok(Some(empty));
+    let [absent_before, absent_after] = count(&roll);
+    if absent_after.loses_quorum_of(&absent_before) {
+        return Ok(Some(absent_after));
     }
     roll.call(client, &[&before, &after]).await;
-    Ok(judge(&roll))
+    let [before, after] = count(&roll);
+    // The log has just moved. If the calls deny that, some of the silent are alive, and there is no telling which.
+    let is_unclear = absent_before.mean() <= SPARE_SEATS && before.mean().min(after.most()) > SPARE_SEATS;
+    Ok((after.loses_quorum_of(&before) || is_unclear && after.adds_to(&before)).then_some(after))
 }
 
 /// Whether the next pool, which is not drawn yet, could lack a quorum without the voters that `broker` has given up.
 /// That pool is drawn from the registry as the last epoch left it, which no member shows any more. So each broker that
-/// has given up a voter since is taken to have all of its seats there.
+/// may have given up a voter since is taken to have all of its seats there.
 pub(super) async fn next_draw_needs_former_voters(client: &Client, broker: BrokerId) -> Result<bool> {
     let tip = client.latest().await?;
     let frozen_at = client.genesis().federation().settings.closing(tip.epoch.previous());
@@ -89,16 +91,26 @@ pub(super) async fn next_draw_needs_former_voters(client: &Client, broker: Broke
     }
     let mut roll = Roll::default();
     roll.fetch(client, [broker]).await?;
-    match roll.brokers[&broker].account(broker).filter(|own| own.has_vacated_since(frozen_at)) {
-        None => return Ok(false),
-        Some(own) if own.is_amended_since(frozen_at) => return Ok(true),
-        Some(_) => {}
+    let own = &roll.brokers[&broker];
+    let Some(account) = own.account(broker) else { return Ok(false) };
+    // A voter whose keys were replaced leaves no trace but the date of its entry.
+    let may_have_replaced =
+        own.peers_of(broker).any(|(_, it)| it.peer.voter.is_some() && it.changed > frozen_at);
+    match account.has_vacated_since(frozen_at) {
+        true if account.is_amended_since(frozen_at) => return Ok(true),
+        false if !may_have_replaced => return Ok(false),
+        _ => {}
     }
     let brokers = client.known_registry(Topic::Brokers).await?;
     let forecast = roll.fetch(client, brokers.brokers().map(|(id, _)| id)).await?;
     let line = forecast.line();
     roll.call(client, &[&line]).await;
-    let has_vacated = |id| roll.brokers[&id].account(id).is_some_and(|it| it.has_vacated_since(frozen_at));
+    let has_vacated = |id| {
+        id == broker
+            || roll.brokers[&id]
+                .account(id)
+                .is_some_and(|it| it.has_vacated_since(frozen_at) || it.is_amended_since(frozen_at))
+    };
     let with_former_voters =
         |share| EmptySeats::of(&line, |it| if has_vacated(it.broker) { share } else { roll.empty_share(it) });
     Ok(with_former_voters(1.0).loses_quorum_of(&with_former_voters(0.0)))
@@ -173,6 +185,10 @@ impl EmptySeats {
         let variance: f64 = self.0.values().map(|seats| seats.min(1.0)).sum();
         let surely: f64 = self.0.values().map(|seats| seats.ceil() + 1.0).sum();
         surely.min(self.mean() + DEVIATIONS * variance.sqrt())
+    }
+
+    fn adds_to(&self, before: &Self) -> bool {
+        self.0.iter().any(|(broker, seats)| before.0.get(broker).is_none_or(|had| had < seats))
     }
 
     fn loses_quorum_of(&self, before: &Self) -> bool {

@@ -170,12 +170,15 @@ fn may_have_part(block_store: &dyn BlockStore, settings: Settings, key: &PeerKey
 /// Each reason why the peer that had `key` must stay, in words.
 async fn reasons_to_stay(
     client: &Client,
-    (broker, key): (BrokerId, &PeerKey),
+    (former_broker, key): (Option<BrokerId>, &PeerKey),
     has_pieces: bool,
     shards: &[u16],
 ) -> Result<Vec<String>> {
     // This comes first, so that a pool which is drawn meanwhile is seen below.
-    let undrawn = next_draw_needs_former_voters(client, broker).await?;
+    let undrawn = match former_broker {
+        Some(broker) => next_draw_needs_former_voters(client, broker).await?,
+        None => false,
+    };
     let undrawn =
         undrawn.then(|| "the log may need its votes in the next epoch, whose seats are not drawn yet".into());
     let (settings, seat) =
@@ -234,10 +237,10 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     }
     let standing = if is_proved { "is revoked" } else { "may have been revoked" };
     let has_pieces = status.archive.bytes > 0 || !home.retired_before(client.genesis()).is_empty();
-    let reasons =
-        reasons_to_stay(&client, (BrokerId(home.settings()?.broker), &key), has_pieces, &status.shards).await;
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
     let was_enrolled = status.archive.bytes > 0 || enrolment.is_some();
+    let former_broker = was_enrolled.then_some(BrokerId(home.settings()?.broker));
+    let reasons = reasons_to_stay(&client, (former_broker, &key), has_pieces, &status.shards).await;
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {
         return Ok(());
     }

@@ -52,7 +52,11 @@ pub fn signal(id: u32, signal: Signal) -> io::Result<()> {
 pub fn has_open(id: u32, path: &Path) -> bool {
     use std::os::unix::fs::MetadataExt;
     let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
-    let mut open = std::fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+    let mut open = match std::fs::read_dir(format!("/proc/{id}/fd")) {
+        Ok(open) if std::fs::read_link(format!("/proc/{id}/exe")).is_ok() => open.flatten(),
+        // Linux hides the files of a process of another group. This is also so of one that has just ended.
+        _ => return true,
+    };
     identity(path).is_some_and(|wanted| open.any(|file| identity(&file.path()) == Some(wanted)))
 }
 

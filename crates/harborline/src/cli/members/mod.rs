@@ -243,6 +243,11 @@ pub async fn run(command: Command) -> Result<()> {
                             root.check_log_outlives(SeatChange::Unseat(id)).await?;
                         }
                     }
+                    if card.voter.is_some() {
+                        warn!(
+                            "Start {name} now, if it is not running: it takes over {old}'s seats, and the log may wait for it"
+                        );
+                    }
                     may_write = own.peer(id).is_some_and(|peer| peer.may_write);
                     Some(BrokerOp::Rotate(id, card))
                 }
