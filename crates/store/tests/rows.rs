@@ -295,6 +295,7 @@ fn a_damaged_file_opens_with_all_of_its_rows_or_with_none() {
         if matches!(file.marked(SHARD), Ok(Some(_))) {
             assert_eq!(Tree::over(&*file.rows(SHARD).unwrap()).unwrap().root(), root);
         } else {
+            assert!(matches!(file.marked(SHARD), Ok(None) | Err(BadRows::Damaged)));
             thrown_away += 1;
             assert_eq!(import(&[&file], SHARD, in_order(rows(0))).unwrap(), root);
         }

@@ -477,20 +477,46 @@ fn a_peer_that_is_restored_from_just_after_it_retired_is_not_told_that_it_never_
     federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new").says(1, "only 0 seats");
 }
 
-/// The sound WAL has dropped the votes of the rounds that the damaged headers showed to be over.
-#[test]
-fn a_peer_whose_headers_are_damaged_does_not_begin_the_log_again_on_the_word_of_its_journal() {
+fn stopped_long_after_a_booking() -> (Federation, Peer) {
     let mut federation = Federation::start("--peers 1 --shards 1 --epoch-blocks 8");
     let peer = federation.peers[0].clone();
     has(&peer.book(SLOT, "load L1"), json!({"result": "booked"}));
     // By then the WAL has been replaced in a later epoch.
     while peer.put(json!({"dock/busy/key": "work"}))["height"].as_u64().unwrap() <= 140 {}
     federation.stop(Signal::TERM);
-    // These lines say where the headers are. Any that was left at the WAL's floor would lead to the tip.
-    let mut index = fs::read(peer.data.join("blocks-0.index")).unwrap();
-    index.fill(0);
-    fs::write(peer.data.join("blocks-0.index"), index).unwrap();
+    (federation, peer)
+}
 
+/// Zeroes up to so many `bytes` of the lines that say where the headers are.
+fn damage_headers(peer: &Peer, bytes: usize) {
+    let mut index = fs::read(peer.data.join("blocks-0.index")).unwrap();
+    index.iter_mut().take(bytes).for_each(|byte| *byte = 0);
+    fs::write(peer.data.join("blocks-0.index"), index).unwrap();
+}
+
+#[test]
+fn a_peer_whose_first_headers_are_damaged_goes_on_from_the_end_of_its_log() {
+    let (_federation, peer) = stopped_long_after_a_booking();
+    damage_headers(&peer, 128);
+    let _running = peer.restart();
+    let height = eventually("it has a block", || peer.is_up().then(|| peer.height()).filter(|it| *it > 0));
+    assert!(height > 140, "the log has begun again");
+    peer.wait_until_serving();
+    let written = peer.put(json!({"dock/busy/key": "more"}));
+    has(&peer.read(SLOT, &written), json!({"value": "load L1"}));
+}
+
+/// The sound WAL has dropped the votes of the rounds that the damaged headers showed to be over.
+#[test]
+fn a_peer_whose_headers_are_damaged_does_not_begin_the_log_again_on_the_word_of_its_journal() {
+    let (_federation, peer) = stopped_long_after_a_booking();
+    // Until the WAL is next replaced, it has copies of the newest headers, which lead to the tip.
+    let files = store::Directory(peer.data.clone());
+    let id = store::Store::federation_of(&files).unwrap().unwrap();
+    let (mut store, records) = store::Store::open(std::sync::Arc::new(files), id).unwrap();
+    store.apply(protocol::runtime::Disk::Replace(records)).unwrap();
+    drop(store);
+    damage_headers(&peer, usize::MAX);
     let _running = peer.restart();
     let status = eventually("it abstains, or makes a block", || {
         let status = peer.is_up().then(|| peer.get("/v1/status"))?;
