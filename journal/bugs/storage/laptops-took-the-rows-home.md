@@ -24,5 +24,5 @@
 The next protocol version should give a broker's first place in a shard, and its places in vaults, to its regular voters. It should also let a keeper go only once every epoch from the snapshot to its successor's report is safe. Until then:
 
 - Old histories and receipts may be out of reach while the laptops are off.
-- An office outside the pool has no whole registry, and so frees its shards as before. A shard that no office has any more comes back to one only when the log appoints it while a keeper is on.
+- An office outside the pool has no whole registry, so it [frees nothing](restarted-office-freed-its-shards.md), but neither does it learn of more shards to keep current. A shard that no office has any more comes back to one only when the log appoints it while a keeper is on.
 - If laptops vanish without a word, a gateway whose own peer lacks the shard waits until their presence lapses, and health learns of it no sooner.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use protocol::keeper::Disk;
 use serde_json::{Value, json};
+use store::rows::RowFile;
 
 use crate::harness::{Federation, Peer, eventually, has};
 
@@ -42,6 +44,44 @@ fn offices_go_on_serving_the_shards_that_laptops_displace_them_from() {
     drop(laptops);
     let written = write_all(office, "by night");
     keys().for_each(|key| has(&office.read(&key, &written), json!({"value": "by night"})));
+}
+
+/// Read from a copy of its file, since a peer that runs has that locked.
+fn shards_on_disk(federation: &Federation, name: &str) -> BTreeSet<u16> {
+    let copy = federation.path("rows-copy");
+    std::fs::copy(federation.path(name).join("data/rows"), &copy).unwrap();
+    RowFile::open(copy).unwrap().shards().unwrap().iter().map(|shard| shard.0).collect()
+}
+
+#[test]
+fn outside_the_pool_a_laptop_frees_shards_and_an_office_that_was_away_does_not() {
+    let federation = Federation::start("--peers 4 --shards 64 --keepers 1 --epoch-blocks 10 --keys 2000");
+    let (office, other) = (&federation.peers[0], &federation.peers[1]);
+    let pass = |blocks: u64| {
+        let end = other.height() + blocks;
+        eventually("the log has moved on", || {
+            write_all(other, "load");
+            (other.height() >= end).then_some(())
+        })
+    };
+    let code = federation.out("invite --laptops 4 --broker b0");
+    let join = |name| federation.serving(&format!("join {code} --dir {name} --name {name}"));
+    let _ann = join("ann");
+    pass(30);
+    let (anns, _others) = (shards_on_disk(&federation, "ann"), ["bob", "cat", "dan"].map(join));
+    eventually("the first laptop has freed a shard that another took, and the archive has them all", || {
+        pass(1);
+        let has_freed = !anns.is_subset(&shards_on_disk(&federation, "ann"));
+        (has_freed && other.get("/v1/status")["archive"]["snapshots"] == 64).then_some(())
+    });
+    pass(30);
+
+    office.kill();
+    pass(40);
+    let _office = office.restart();
+    pass(40);
+    let kept = ["p0", "p1", "p2", "p3"].into_iter().flat_map(|name| shards_on_disk(&federation, name));
+    assert_eq!(BTreeSet::from_iter(kept), (0..64).collect(), "only laptops have some shards");
 }
 
 #[test]

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::registry::{EpochSet, Health, Presence, Rebuildable, Registry, RegistryProof, Topic};
-use proofs::{Contact, Hash, Height, PeerId, PeerKey, Shard, Shards};
+use proofs::version::Protocol;
+use proofs::{BrokerId, Contact, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::Context;
 use crate::keeper;
@@ -46,9 +47,12 @@ pub struct Place {
     is_whole: bool,
     /// The shards that this peer should not give up though they are not its own, as the last whole registry had them.
     precarious: Vec<(Shard, Vec<Contact>)>,
+    /// The last assignment, with leave to free other shards. It waits for this broker's account to show a standby voter.
+    if_standby: Option<(BrokerId, keeper::Input)>,
     /// Who fed us last, with which block, and when it said that the place had last changed.
     feeder: Option<(PeerKey, Height, Height)>,
     feeds: BTreeSet<(Height, PeerKey)>,
+    wanted: Option<Topic>,
     asked: Option<PeerKey>,
     /// An answer that waits for its header.
     offered: Option<(Height, RegistryProof)>,
@@ -123,21 +127,33 @@ impl Place {
             }
             return;
         }
-        let (tip, topic) = (cx.chain.tip().height, Topic::Place(cx.me.key));
+        let tip = cx.chain.tip().height;
         if let Some((height, registry_proof)) = self.offered.take_if(|(height, _)| *height <= tip)
             && let Some(header) = cx.chain.header(height).filter(|_| tip.since(height) <= STALE_BLOCKS)
+            && let Some(topic) = self.wanted
             && let Ok(registry) = registry_proof.check(&header, topic)
         {
-            self.read(cx, &registry, height, false);
+            match topic {
+                Topic::Account(_) => self.read_account(cx, &registry),
+                _ => self.read(cx, &registry, height, false),
+            };
         }
         let feeder = self.feeder(cx);
         let is_current = match self.feeder.filter(|_| feeder.is_some()) {
             Some((.., changed)) => changed <= self.as_of,
             None => tip.since(self.as_of) <= UNFED_BLOCKS,
         };
-        if self.enrolled.is_some() && is_current && (self.is_fresh || fresh.is_none_or(|fresh| tip < fresh)) {
+        let has_place =
+            self.enrolled.is_some() && is_current && (self.is_fresh || fresh.is_none_or(|fresh| tip < fresh));
+        let account = self.if_standby.as_ref().map(|(broker, _)| Topic::Account(*broker));
+        let wanted = if has_place { account } else { Some(Topic::Place(cx.me.key)) };
+        if std::mem::replace(&mut self.wanted, wanted) != wanted {
             self.tries = 0;
-        } else if !cx.chain.is_joining && (self.tries == 0 || cx.is_time(self.ask_at)) {
+        }
+        if let Some(topic) = wanted
+            && !cx.chain.is_joining
+            && (self.tries == 0 || cx.is_time(self.ask_at))
+        {
             self.asked = feeder.filter(|_| self.tries == 0).or(Some(cx.some_member().key));
             self.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN * (1 + self.tries / 8).min(25));
             self.tries += 1;
@@ -156,6 +172,11 @@ impl Place {
         let contacts =
             state.registry.keepers_changed_from(since.map_or(Height(0), |(height, _)| height.next()));
         contacts.for_each(|contact| cx.out.push(Effect::Learn(contact)));
+    }
+
+    fn read_account(&mut self, cx: &mut Context, registry: &Registry) -> Option<()> {
+        let (broker, assigned) = self.if_standby.take()?;
+        registry.is_standby(broker, self.enrolled.as_ref()?.id).then(|| cx.out.push(Effect::Keeper(assigned)))
     }
 
     fn read(&mut self, cx: &mut Context, registry: &Registry, height: Height, is_whole: bool) -> Option<()> {
@@ -193,17 +214,21 @@ impl Place {
                 self.precarious = precarious(registry, id, cx.federation().settings.shards);
             }
             self.precarious.retain(|(shard, _)| !entry.shards.contains(shard));
-            // A member that has restarted frees nothing until it has the state again, and knows which shards are precarious.
-            let may_free = is_whole || !cx.chain.is_member(&cx.me.key);
-            let rebuildable = if may_free { registry.rebuildable().clone() } else { Rebuildable::default() };
-            let precarious = self.precarious.clone();
-            cx.out.push(Effect::Keeper(keeper::Input::Assigned {
+            let assigned = |rebuildable| keeper::Input::Assigned {
                 me: id,
-                shards,
-                precarious,
+                shards: shards.clone(),
+                precarious: self.precarious.clone(),
                 is_current,
                 rebuildable,
-            }));
+            };
+            // Only the whole registry tells a regular voter which shards are precarious, so without that it frees none.
+            // A proof of place does not say which kind of voter this is.
+            let may_free = is_whole || peer.voter.is_none();
+            let freeing = || assigned(registry.rebuildable().clone());
+            cx.out.push(Effect::Keeper(if may_free { freeing() } else { assigned(Rebuildable::default()) }));
+            // Version 1 has no standby voters, and its release cannot be asked for an account.
+            let may_be_standby = cx.chain.tip().protocol > Protocol::V1;
+            self.if_standby = (is_current && !may_free && may_be_standby).then(|| (peer.broker, freeing()));
         }
         Some(())
     }
