@@ -61,10 +61,21 @@ fn read<T: BorshDeserialize>(path: &Path) -> Result<T> {
 }
 
 pub fn salvage(home: &Home) -> Result<Salvage> {
+    salvage_with(home, Unreadable::Refuse)
+}
+
+/// What to do if the disk gives an error. A recovery gives up whatever no salvage lists, and the error may pass.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unreadable {
+    Refuse,
+    Skip,
+}
+
+pub fn salvage_with(home: &Home, unreadable: Unreadable) -> Result<Salvage> {
     let (file, secrets) = (home.salvage()?, home.secrets()?);
     if !file.try_exists()? {
         let genesis = home.genesis(&secrets.key())?;
-        let salvage = gather(home, &genesis)?;
+        let salvage = gather(home, &genesis, unreadable)?;
         let retired = home.retired()?;
         if !retired.try_exists()? {
             // Any other folder may be a backup from before a recovery that is over.
@@ -79,9 +90,19 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
     check_salvage(read(&file)?, &file, &home::read_front(home.dir())?)
 }
 
-fn gather(home: &Home, genesis: &Genesis) -> Result<Salvage> {
+fn gather(home: &Home, genesis: &Genesis, unreadable: Unreadable) -> Result<Salvage> {
     let secret = SecretKey::from_seed(home.secrets()?.identity);
-    Ok(peer::salvage(&home.data(), &home.retired_before(genesis), genesis, &secret)?)
+    let (salvage, unread) = peer::salvage(&home.data(), &home.retired_before(genesis), genesis, &secret)?;
+    ensure!(
+        unread.is_empty() || unreadable == Unreadable::Skip,
+        "no salvage was made, since the disk gave an error on reading:\n  {}\nTry again. If the error stays, \
+         `harborline recover salvage --skip-unreadable` salvages the rest",
+        unread.join("\n  ")
+    );
+    for what in unread {
+        warn!("the salvage leaves out {what}, which cannot be read");
+    }
+    Ok(salvage)
 }
 
 fn check_salvage(salvage: Salvage, file: &Path, old: &Genesis) -> Result<Salvage> {
@@ -281,7 +302,7 @@ pub fn accept(
     home.check_secrets(&secrets, &old)?;
     let own = match home.salvage()?.try_exists()? {
         true => salvage(home)?,
-        false => gather(home, &home.genesis(&secrets.key())?)?,
+        false => gather(home, &home.genesis(&secrets.key())?, Unreadable::Refuse)?,
     };
     let refused = "nothing changed: that genesis cannot be accepted";
     check_succeeds(genesis, &old, &own, vouched).context(refused)?;

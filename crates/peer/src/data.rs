@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use links::CannotListen;
-use proofs::tree::BadRows;
 use proofs::{CertifiedHeader, FederationId, Genesis, PeerKey, SecretKey};
 use protocol::recovery::{LastBlocks, Salvage};
 use protocol::runtime::Disk;
 use protocol::storage::{AbstainReason, BlockStoreItem, Record};
 use protocol::{Stored, keeper};
+use store::rows::RowFile;
 use store::{CannotOpen, Directory, Files, Store};
 
 /// A peer that stopped for want of room waits for this much, or it would only stop again.
@@ -74,27 +74,33 @@ pub fn rows_file(data: &Path) -> PathBuf {
     data.join("rows")
 }
 
-/// Reads what a stopped peer holds of the end of the log.
+/// Reads what a stopped peer holds of the end of the log, and names all that is left out because the disk gave an error.
 pub fn salvage(
     data: &Path,
     retired: &[Retired],
     genesis: &Genesis,
     secret: &SecretKey,
-) -> Result<Salvage, CannotStart> {
+) -> Result<(Salvage, Vec<String>), CannotStart> {
     let data = Data::lock(data)?;
-    let (store, wal) = data.store_of(genesis.id(), secret.peer_key())?;
+    let opened =
+        Store::open_to_salvage(data.files(), genesis.id()).map_err(|error| unusable(&data.path, error))?;
+    let (store, wal) = data.claim(opened, secret.peer_key())?;
     store.set_retired(open_retired(retired));
-    let (stored, rows) = (Stored::new(genesis, store.block_store()), data.rows()?);
-    let mut shards = genesis.federation().settings.shards.all();
-    let has_unread_rows = shards.any(|shard| rows.marked(shard).err() == Some(BadRows::Unreadable));
-    let salvage = Salvage::gather(genesis, secret, &stored, wal, &*rows);
-    // A recovery gives up whatever no salvage lists.
-    if has_unread_rows || stored.block_store.check_reads().is_err() {
-        let why =
-            "the disk gave an error when it was read, so a salvage could leave something out. Try again";
-        return Err(unusable(&data.path, io::Error::other(why)));
+    let (stored, file, mut unread) =
+        (Stored::new(genesis, store.block_store()), rows_file(&data.path), Vec::new());
+    let rows: Box<dyn keeper::Disk> = match RowFile::open(&file) {
+        Ok(rows) => Box::new(rows),
+        Err(error) => {
+            unread.push(format!("all of {} ({error})", file.display()));
+            Box::new(keeper::MemoryDisk::default())
+        }
+    };
+    let (salvage, shards) = Salvage::gather_readable(genesis, secret, &stored, wal, &*rows);
+    unread.extend(shards.iter().map(|shard| format!("shard {} in {}", shard.0, file.display())));
+    if stored.block_store.check_reads().is_err() {
+        unread.push(format!("some of the blocks in {}", data.path.display()));
     }
-    Ok(salvage)
+    Ok((salvage, unread))
 }
 
 /// Like [`found`], for a federation that is recovered from another. Unless the peer surely `has_never_voted` in it, the
@@ -154,15 +160,20 @@ impl Data {
         federation: FederationId,
         key: PeerKey,
     ) -> Result<(Store, Vec<Record>), CannotStart> {
-        let (mut store, mut wal) = self.store(federation)?;
+        self.claim(self.store(federation)?, key)
+    }
+
+    fn claim(
+        &self,
+        (mut store, mut wal): (Store, Vec<Record>),
+        key: PeerKey,
+    ) -> Result<(Store, Vec<Record>), CannotStart> {
         wal.extend(store.claim(key).map_err(|error| unusable(&self.path, error))?);
         Ok((store, wal))
     }
 
     pub fn rows(&self) -> Result<Arc<dyn keeper::Disk>, CannotStart> {
-        Ok(Arc::new(
-            store::rows::RowFile::open(rows_file(&self.path)).map_err(|error| unusable(&self.path, error))?,
-        ))
+        Ok(Arc::new(RowFile::open(rows_file(&self.path)).map_err(|error| unusable(&self.path, error))?))
     }
 
     pub fn check_room(&self) -> Result<(), CannotStart> {

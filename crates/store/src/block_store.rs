@@ -185,7 +185,7 @@ pub struct Writer {
 
 impl Writer {
     /// Puts back those of `copies` that a crash took, and makes all that is there durable. The WAL says that the headers
-    /// once reached `floor`. Fails if any read does, since a header that cannot be read would pass for the log's end.
+    /// once reached `floor`. A header that cannot be read passes for the log's end, so see [`BlockStore::check_reads`].
     pub fn open(
         files: Arc<dyn Files>,
         federation: FederationId,
@@ -239,7 +239,6 @@ impl Writer {
         // A checkpoint sync that was cut short may have left a range that leads to no header.
         let mut tips = ranges("blocks-").into_iter().rev().map(tip_by);
         let tip = tips.find(|tip| reader.header(*tip).is_some()).unwrap_or(Height(0));
-        reader.check_reads()?;
         reader.tip.store(tip.0, Ordering::Release);
         writer.sync()?;
         Ok(writer)

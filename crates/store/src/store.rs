@@ -81,8 +81,18 @@ impl Store {
     }
 
     /// Returns the WAL's records too: none if it was missing or damaged. If the note gives reason to doubt them,
-    /// the last one says so.
+    /// the last one says so. Fails if any read does.
     pub fn open(files: Arc<dyn Files>, federation: FederationId) -> Result<(Self, Vec<Record>), CannotOpen> {
+        let (store, records) = Self::open_to_salvage(files, federation)?;
+        store.block_store().check_reads()?;
+        Ok((store, records))
+    }
+
+    /// The same, but a header that cannot be read counts as damaged, so the tip may be too low.
+    pub fn open_to_salvage(
+        files: Arc<dyn Files>,
+        federation: FederationId,
+    ) -> Result<(Self, Vec<Record>), CannotOpen> {
         let (mut wal, entries) = Wal::open(files.clone(), federation, |entry| codec::decode(entry).ok())?;
         let (mut records, mut copies, mut stamps) = (Vec::new(), Vec::new(), Vec::new());
         let (mut generation, mut owner) = (0, None);
@@ -156,7 +166,9 @@ impl Store {
 
     /// Opens the block store of a store that has given its salvage, and so has all that its WAL had copies of.
     pub fn open_retired(files: Arc<dyn Files>, genesis: &Genesis) -> io::Result<Stored> {
-        Ok(Stored::new(genesis, block_store::Writer::open(files, genesis.id(), &[], Height(0))?.reader))
+        let reader = block_store::Writer::open(files, genesis.id(), &[], Height(0))?.reader;
+        reader.check_reads()?;
+        Ok(Stored::new(genesis, reader))
     }
 
     pub fn block_store(&self) -> Arc<dyn BlockStore> {

@@ -14,12 +14,12 @@
 | a merge that met damage | the shard | the shard is checked again when the keeper reopens it |
 | turning from fellows to the archive | all that was stored, on the snapshot's first chunk | that is set aside |
 | a second damaged journal | the first `journal.damaged` | each gets a name of its own |
-| a salvage | whatever could not be read, which a recovery then wrote off | the salvage is refused |
+| a salvage | whatever could not be read, which a recovery then wrote off | the salvage is [refused, unless told to skip that](bad-sector-refused-a-salvage.md) |
 
-**The fix.** `BadRows` tells `Damaged` from `Unreadable`. A copy that is set aside (`keeper/aside.rs`) moves to the shard's number with its top bit set, so the file's format is unchanged and release 9647447a still opens it. The copy is deleted once the shard is served, and is tried again if nothing can be fetched.
+**The fix.** `BadRows` tells `Damaged` from `Unreadable`. A copy that is set aside (`keeper/aside.rs`) moves to the shard's number with its top bit set [once rows come to replace it](set-aside-copy-was-overlooked.md), so the file's format is unchanged and release 9647447a still opens it. The copy is deleted once the shard is served, and is tried again if nothing can be fetched.
 A row's past heights lie outside its leaf's hash, so a keeper never noticed damage there. It now checks them before it gives a history or a chunk.
 
-**Tests.** `protocol/tests/keeper/last_copy.rs`, `store/tests/last_copy.rs`, and `damage_to_the_heights_of_a_rows_past_is_noticed_by_its_keeper`. The salvage's refusal and the turn to the archive have no test of their own.
+**Tests.** `protocol/tests/keeper/last_copy.rs`, `store/tests/last_copy.rs`, and `damage_to_the_heights_of_a_rows_past_is_noticed_by_its_keeper`. The turn to the archive has no test of its own.
 
 **The cost.** A shard takes twice its room while it is fetched again. A bad sector delays that fetch by 30 s. Giving a chunk hashes its rows' pasts once more.
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use home::Home;
-use operator::recover::{Drops, draft, salvage};
+use operator::recover::{Drops, Unreadable, draft, salvage_with};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -14,6 +14,9 @@ pub enum Command {
         /// The peer's folder
         #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
         dir: PathBuf,
+        /// Leave out what the disk cannot read, which a salvage without this flag names
+        #[arg(long)]
+        skip_unreadable: bool,
     },
     /// Make the new genesis file. Each broker that will sign runs this with the same salvages and flags
     #[command(
@@ -35,10 +38,11 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Salvage { dir } => {
+        Command::Salvage { dir, skip_unreadable } => {
+            let unreadable = if skip_unreadable { Unreadable::Skip } else { Unreadable::Refuse };
             let home = Home::at(dir);
             home::lock(home.dir())?;
-            let (file, height) = (home.salvage()?, salvage(&home)?.tip.header.height);
+            let (file, height) = (home.salvage()?, salvage_with(&home, unreadable)?.tip.header.height);
             say!("This peer has retired at height {height}. Send {} to the other brokers.", file.display());
         }
         Command::Draft { salvages, drops, dir, out } => {

@@ -33,6 +33,7 @@ mod refilling;
 mod request_keys;
 mod revocations;
 mod roll;
+mod salvaging;
 mod secrets;
 mod sheets;
 mod staleness;

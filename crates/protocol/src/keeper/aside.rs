@@ -2,6 +2,8 @@
 //!
 //! The copy is set aside under another number, and the shard is filled again beside it. It is deleted only once the
 //! keeper serves the shard, or frees it. If nothing can be fetched it is tried again, since the fault may have passed.
+//!
+//! It keeps its own number until the first proved rows come to take its place, since older releases look for no other.
 
 use std::time::Duration;
 
@@ -21,6 +23,11 @@ pub fn number_for(shard: Shard) -> Shard {
     Shard(shard.0 | ASIDE_BIT)
 }
 
+/// Every number under which a disk may have a copy of `shard`.
+pub fn numbers_of(shard: Shard) -> [Shard; 2] {
+    [shard, number_for(shard)]
+}
+
 /// The shard whose rows are stored under `number`.
 pub fn shard_of(number: Shard) -> Shard {
     Shard(number.0 & !ASIDE_BIT)
@@ -29,6 +36,8 @@ pub fn shard_of(number: Shard) -> Shard {
 #[derive(Default)]
 pub struct Aside {
     pub exists: bool,
+    /// Whether it is still under the shard's own number, so that the next save must move it.
+    pub is_in_place: bool,
     /// The height that the search for a sound copy has not got past, and since when.
     stuck: Option<(Height, Tick)>,
     tries: u32,

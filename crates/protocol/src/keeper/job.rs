@@ -48,6 +48,7 @@ pub enum Finding {
     Opened {
         marked: Option<(Mark, Vec<Run>)>,
         has_aside: bool,
+        is_in_place: bool,
     },
     /// The disk now starts at this height.
     Saved(Height),
@@ -76,13 +77,15 @@ pub enum Errand {
         save: Box<Save>,
         replay: Vec<Run>,
         load: bool,
+        /// Whether what is stored must first be moved [`aside`].
+        moves_aside: bool,
     },
 }
 
 /// The rows that differ once `runs` are applied to the stored ones. Those that a copy has yet to reach are left
 /// alone: they may lack earlier writes, and will arrive with these.
-fn replayed(disk: &dyn Disk, save: &Save, runs: &[Run]) -> Result<Packed, BadRows> {
-    let (rows, mut writes) = (disk.rows(save.shard)?, tree::writes(runs));
+fn replayed(disk: &dyn Disk, number: Shard, save: &Save, runs: &[Run]) -> Result<Packed, BadRows> {
+    let (rows, mut writes) = (disk.rows(number)?, tree::writes(runs));
     if let Some(copied) = save.mark.copied.as_ref().map(|(_, key)| Path::of(key)) {
         writes.retain(|(path, _)| *path <= &copied[..]);
     }
@@ -112,11 +115,14 @@ fn prepare(
 ) -> After {
     let aside = aside::number_for(shard);
     match errand {
+        Errand::Open(Opening::Afresh) if !stored.contains(&aside) => {
+            let has_aside = stored.contains(&shard);
+            After::Report(Ok(Finding::Opened { marked: None, has_aside, is_in_place: has_aside }))
+        }
         Errand::Open(opening) => {
             changes.extend(match opening {
                 Opening::AsStored => None,
-                Opening::Afresh if stored.contains(&aside) => Some(Change::Clear(shard)),
-                Opening::Afresh => Some(Change::Move { from: shard, to: aside }),
+                Opening::Afresh => Some(Change::Clear(shard)),
                 Opening::Aside => Some(Change::Move { from: aside, to: shard }),
             });
             After::Open
@@ -125,12 +131,14 @@ fn prepare(
             changes.push(Change::Clear(aside));
             After::Nothing
         }
-        Errand::Save { mut save, replay, load } => {
-            match replayed(disk, &save, &replay) {
+        Errand::Save { mut save, replay, load, moves_aside } => {
+            // Before the move, it is the other number that has no rows.
+            match replayed(disk, if moves_aside { aside } else { shard }, &save, &replay) {
                 Ok(replayed) => save.rows.push(Arc::new(replayed)),
                 Err(fault) => return After::Report(Err(fault)),
             }
             let start = save.mark.start();
+            changes.extend(moves_aside.then_some(Change::Move { from: shard, to: aside }));
             changes.push(Change::Save(save));
             if load { After::Load(start) } else { After::Report(Ok(Finding::Saved(start.height))) }
         }
@@ -167,7 +175,7 @@ impl Job {
             drop(changes);
             let open = |shard| {
                 let has_aside = disk.shards()?.contains(&aside::number_for(shard));
-                Ok(Finding::Opened { marked: disk.marked(shard)?, has_aside })
+                Ok(Finding::Opened { marked: disk.marked(shard)?, has_aside, is_in_place: false })
             };
             let load = |shard, link| Ok(Finding::Loaded(link, Tree::over(&*disk.rows(shard)?)?));
             let finish = |(spell, after): (Spell, _)| match after {

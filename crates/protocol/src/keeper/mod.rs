@@ -27,6 +27,7 @@ use proofs::table::{EntryProof, Table};
 use proofs::tree::BadRows;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 
+pub use self::aside::numbers_of;
 pub(crate) use self::context::{CARRIER_CREWS, FEED_BLOCKS, FETCHED_BLOCKS, REMINDER_GAP, crew_of};
 use self::context::{Context, FEED_PATIENCE, Request};
 pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save};

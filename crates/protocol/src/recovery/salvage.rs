@@ -9,6 +9,7 @@ use proofs::identity::Signature;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::registry::LAST_BLOCKS_MAX;
+use proofs::tree::BadRows;
 use proofs::{
     CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
 };
@@ -51,6 +52,17 @@ impl Salvage {
         wal: Vec<Record>,
         rows: &dyn keeper::Disk,
     ) -> Self {
+        Self::gather_readable(genesis, secret, stored, wal, rows).0
+    }
+
+    /// Also gives the shards of which a copy could not be read.
+    pub fn gather_readable(
+        genesis: &Genesis,
+        secret: &SecretKey,
+        stored: &Stored,
+        wal: Vec<Record>,
+        rows: &dyn keeper::Disk,
+    ) -> (Self, BTreeSet<Shard>) {
         let floor = Record::floor_of(&wal);
         let (tip, settings) = (stored.tip(floor), stored.federation.settings);
         // A draft can check no certificate of an epoch that its headers do not reach, and would take that one for unbegun.
@@ -58,7 +70,14 @@ impl Salvage {
         let is_beyond = |record: &Record| matches!(record, Record::Vote(vote) if vote.epoch > epoch);
         let has_every_vote =
             AbstainReason::of(&wal).is_none() && tip.height >= floor && !wal.iter().any(is_beyond);
-        let held = |shard| Some((shard, rows.marked(shard).ok()??.0.whole_through()?));
+        let mut unread = BTreeSet::new();
+        let held = |shard| {
+            let copies = keeper::numbers_of(shard).map(|number| rows.marked(number));
+            if copies.iter().any(|copy| matches!(copy, Err(BadRows::Unreadable))) {
+                unread.insert(shard);
+            }
+            Some((shard, copies.into_iter().filter_map(|copy| copy.ok()??.0.whole_through()).max()?))
+        };
         let (mut state, mut steps, mut certificates) = (State::genesis(genesis), BTreeMap::new(), Vec::new());
         for record in wal {
             match record {
@@ -123,7 +142,7 @@ impl Salvage {
             shards: settings.shards.all().filter_map(held).collect(),
             inventory: Inventory::of(stored),
         };
-        Self { signature: secret.sign(&unsigned.digest(genesis.id())), ..unsigned }
+        (Self { signature: secret.sign(&unsigned.digest(genesis.id())), ..unsigned }, unread)
     }
 
     /// The last certified state that its peer holds. Only that peer may trust this.

@@ -54,6 +54,21 @@ fn a_shard_is_served_again_after_a_fault_under_all_of_its_keepers_has_passed() {
     }
 }
 
+/// Older releases look for a copy under no other number.
+#[test]
+fn a_copy_keeps_its_number_while_nothing_comes_to_replace_it() {
+    for fault in [BadRows::Unreadable, BadRows::Damaged] {
+        let mut world = imported();
+        (0..2).for_each(|index| fail(&mut world, index, Some(fault)));
+        for _ in 0..40 {
+            world.traffic(10);
+            assert_eq!(world.machines[0].disk.shards(), Ok(vec![Shard(0), Shard(1)]));
+        }
+        fail(&mut world, 1, None);
+        world.traffic_until_serving(1);
+    }
+}
+
 #[test]
 fn a_brief_read_error_costs_no_copy() {
     let mut world = imported();

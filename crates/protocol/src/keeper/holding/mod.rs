@@ -200,8 +200,8 @@ impl Holding {
 
     pub fn found(&mut self, finding: Finding, context: &mut Context) -> Result<(), BadRows> {
         match (finding, &mut self.stage) {
-            (Finding::Opened { marked, has_aside }, _) => {
-                self.aside.exists = has_aside;
+            (Finding::Opened { marked, has_aside, is_in_place }, _) => {
+                (self.aside.exists, self.aside.is_in_place) = (has_aside, is_in_place);
                 let blank = if self.began_empty { Mark::genesis() } else { Mark::default() };
                 let (mark, runs) = marked.unwrap_or((blank, Vec::new()));
                 self.chain.resume(mark.start(), &runs, mark.head, mark.through);
@@ -304,6 +304,7 @@ impl Holding {
                     save: self.save(chunks, self.mark.start()),
                     replay: Vec::new(),
                     load: false,
+                    moves_aside: std::mem::take(&mut self.aside.is_in_place),
                 })
             }
             Stage::Filling { .. } => self.replay(is_flush),
@@ -328,7 +329,12 @@ impl Holding {
                 if let Some((link, unsaved)) = unsaved {
                     (self.mark.whole, self.mark.newest, rows) = (Some(link), link.height, unsaved);
                 }
-                Some(Errand::Save { save: self.save(rows, oldest), replay: Vec::new(), load: false })
+                Some(Errand::Save {
+                    save: self.save(rows, oldest),
+                    replay: Vec::new(),
+                    load: false,
+                    moves_aside: false,
+                })
             }
             _ => None,
         }
@@ -359,7 +365,7 @@ impl Holding {
         self.mark.newest = self.mark.newest.max(end.height);
         let save = self.save(Vec::new(), self.mark.start());
         self.chain.forget(end.height.min(self.chain.through().minus(2 * HEIGHTS_SERVED)), SPARE_ROWS);
-        Some(Errand::Save { save, replay, load })
+        Some(Errand::Save { save, replay, load, moves_aside: std::mem::take(&mut self.aside.is_in_place) })
     }
 
     /// The disk is to keep the runs after `oldest`, and all that it would have to replay.
