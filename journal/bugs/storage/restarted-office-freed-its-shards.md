@@ -13,3 +13,4 @@
 **The cost.** A voter outside the pool asks for its broker's account each time its place changes. A regular voter that is seldom drawn keeps the shards that it has handed on until it next has a seat.
 
 **Wrong guess.** That a proof of place shows whether a voter is a standby one. It has no account, so every laptop would have passed for an office, and never freed a shard.
+The test at first killed the office, and passed without the fix. It fails without the fix once the office is stopped cleanly, and so says that it is going.

@@ -76,7 +76,8 @@ fn outside_the_pool_a_laptop_frees_shards_and_an_office_that_was_away_does_not()
     });
     pass(30);
 
-    office.kill();
+    // It says that it is going, so its laptops get its seats.
+    federation.out("stop --dir p0");
     pass(40);
     let _office = office.restart();
     pass(40);
