@@ -255,8 +255,7 @@ class ChangeFeed:
         self._place = place
         if revisions is None:
             raise TimeoutError(f"no change was heard of in {timeout} s")
-        revisions.unread = found.get("unread", [])
-    return revisions
+        return revisions
 
     def __iter__(self) -> Self:
         return self
@@ -604,4 +603,5 @@ def _revisions(answer: str) -> Revisions:
     found = json.loads(answer)
     revisions = Revisions(_make(Revision, each) for each in found["changes"])
     revisions.stranded_spaces = [_make(StrandedSpace, each) for each in found.get("stranded_spaces", ())]
+    revisions.unread = found.get("unread", [])
     return revisions
