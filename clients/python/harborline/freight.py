@@ -9,6 +9,7 @@ from typing import Any, Literal, Self, TypeVar
 
 from . import _core
 from .answers import Dated, Listed, dated
+from .errors import NotSaved, Undecided
 
 T = TypeVar("T")
 Time = datetime | str
@@ -396,13 +397,20 @@ class Freight:
         """Books each of `rows`, which may be the text of a CSV file, in so many weeks running.
 
         Run again, it books only what is missing. `progress` is told how many bookings have ended, and of how many.
+        If it cannot go on after that, it raises `Undecided`.
         """
         source = {"csv" if isinstance(rows, str) else "appointments": rows}
         limit = 500 if progress and not dry_run else None
         ended: list[BatchRow] = []
         while True:
             request = _json(**source, weeks=weeks, dry_run=dry_run, offset=len(ended), limit=limit)
-            batch = json.loads(self._core.book_batch(request, request_key))
+            try:
+                batch = json.loads(self._core.book_batch(request, request_key))
+            except NotSaved as trouble:
+                if not ended:
+                    raise
+                words = f"Not confirmed: the batch stopped after {len(ended)} bookings, which may be saved."
+                raise Undecided(f"{words} Run it again to book only what is missing.", None) from trouble
             ended += (_make(BatchRow, each) for each in batch["rows"])
             if progress:
                 progress(len(ended), batch["total"])

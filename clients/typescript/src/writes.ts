@@ -49,7 +49,8 @@ async function attempt(request: Request, deadline: AbortSignal, { fetch, silence
 
 /** Sends a write under one request key until its outcome is known. */
 export async function settle(request: Request, options: WriteOptions): Promise<Response> {
-  const requestKey = request.headers.get(KEY) ?? crypto.randomUUID();
+  // Under a key that starts so, the gateway still looks for an appointment that an earlier call has booked.
+  const requestKey = request.headers.get(KEY) ?? `harborline-generated:${crypto.randomUUID()}`;
   request.headers.set(KEY, requestKey);
   const deadline = new Timeout(options.writeTimeoutMs, request.signal);
   try {

@@ -1,5 +1,4 @@
-//! The one classification of errors. HTTP statuses, results, exit codes, exceptions and metrics all follow from a [`Kind`], so
-//! no layer reads a message.
+//! The one classification of errors. HTTP statuses, a row's result and Python's exceptions all follow from a [`Kind`].
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -18,13 +17,8 @@ pub enum Kind {
     Denied,
     /// What it names is another broker's, or is not for this caller.
     Forbidden,
-    /// The token is missing, wrong or revoked.
-    Unauthorized,
-    /// The token's scope does not cover it.
-    OutOfScope,
     /// It cannot be read, or is over a limit.
     Malformed,
-    TooLarge,
     /// A transaction's own body refused it.
     Declined,
     /// It names a time, a door or a value that is not allowed.
@@ -67,10 +61,9 @@ impl Kind {
     pub fn ending(self) -> Ending {
         match self {
             Self::Unknown => Ending::Unknown,
-            Self::Denied | Self::Forbidden | Self::Unauthorized | Self::OutOfScope => Ending::Denied,
+            Self::Denied | Self::Forbidden => Ending::Denied,
             Self::Taken
             | Self::Malformed
-            | Self::TooLarge
             | Self::Declined
             | Self::Invalid
             | Self::NotFound

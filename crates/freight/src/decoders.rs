@@ -108,7 +108,13 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
 pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
     let Some(schedule) = schedule_of(plan) else { return false };
     let batch = from_slice::<BatchRequest>(bytes).unwrap_or_default();
-    let rows = read_sheet(&String::from_utf8_lossy(bytes)).into_iter().flatten().flat_map(|row| row.request);
+    let rows = read_sheet(&String::from_utf8_lossy(bytes)).into_iter().flatten().flat_map(|row| row.typed);
+    let rows = rows
+        .flat_map(|row| {
+            row.order(batch.weeks.unwrap_or(0).min(WEEKS_MAX), &schedule.zone)
+                .map(|it| (it.canonical(), row.digest()))
+        })
+        .count();
     let stops = from_slice::<TripRequest>(bytes).into_iter().flat_map(|trip| trip.appointments);
     let is_order = |mut request: AppointmentRequest| {
         for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
@@ -118,8 +124,8 @@ pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
         let parse = |may_be_repeat| Order::parse(&request, &mut Parsing { may_be_repeat, refusal: None });
         [false, true].map(|may_be_repeat| parse(may_be_repeat).map(|order| order.canonical()))[0].is_ok()
     };
-    let requests = batch.appointments.iter().cloned().chain(rows).chain(stops).chain(from_slice(bytes));
-    requests.fold(false, |found, request| found | is_order(request))
+    let requests = batch.appointments.iter().cloned().chain(stops).chain(from_slice(bytes));
+    requests.fold(rows > 0, |found, request| found | is_order(request))
         | from_slice::<LoadChanges>(bytes).is_ok()
         | from_slice::<EvictionRequest>(bytes).is_ok()
         | from_slice(bytes).is_ok_and(|ruling: Ruling| Load::of_reason(ruling.reason.as_deref()).is_ok())

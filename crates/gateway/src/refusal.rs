@@ -4,7 +4,7 @@ use axum::extract::Extension;
 use axum::http::StatusCode;
 use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
-use client::Ending;
+use client::Kind;
 use proofs::BadKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -21,6 +21,24 @@ pub struct Problem {
 pub struct Refusal(pub StatusCode, pub String);
 
 impl Refusal {
+    /// An error of the client's or of freight's.
+    pub fn of(kind: Kind, why: impl ToString) -> Self {
+        let status = match kind {
+            Kind::Unknown => StatusCode::GATEWAY_TIMEOUT,
+            Kind::Denied | Kind::Forbidden => StatusCode::FORBIDDEN,
+            Kind::Malformed | Kind::Declined => StatusCode::BAD_REQUEST,
+            Kind::Invalid => StatusCode::UNPROCESSABLE_ENTITY,
+            Kind::NotFound => StatusCode::NOT_FOUND,
+            Kind::Taken | Kind::KeyReused | Kind::Mismatch | Kind::Refused | Kind::WouldStrand => {
+                StatusCode::CONFLICT
+            }
+            Kind::Contended | Kind::Unavailable | Kind::Lied | Kind::Diverged | Kind::Outdated => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+        };
+        Self(status, why.to_string())
+    }
+
     pub fn revoked() -> Self {
         Self(StatusCode::UNAUTHORIZED, "this token has been revoked: ask for a new one".into())
     }
@@ -53,16 +71,7 @@ impl From<BadKey> for Refusal {
 
 impl From<client::Error> for Refusal {
     fn from(error: client::Error) -> Self {
-        use client::Error::{KeyReused, NotACounter, TooNew};
-        match error.ending() {
-            _ if matches!(error, KeyReused { .. } | NotACounter { .. } | TooNew { .. }) => {
-                Self(StatusCode::CONFLICT, error.to_string())
-            }
-            Ending::Invalid => Self::bad(error),
-            Ending::Denied => Self(StatusCode::FORBIDDEN, error.to_string()),
-            Ending::Unknown => Self(StatusCode::GATEWAY_TIMEOUT, error.to_string()),
-            Ending::Failed => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
-        }
+        Self::of(error.kind(), error)
     }
 }
 

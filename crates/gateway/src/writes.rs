@@ -119,7 +119,10 @@ pub async fn book(
         }
         _ => Vec::new(),
     };
-    let tell = |booked, answer: Answer| match (booked, holders.first()) {
+    let tell = |booked, answer: Answer| match (
+        booked,
+        holders.iter().min_by_key(|row| row.writer != Some(gateway.broker_name(gateway.broker))),
+    ) {
         (Booked::Choice(choice), _) => {
             let words = format!("Booked {}", body.any_of[choice].join(" and "));
             Answer { choice: Some(choice), ..answer.says(Ending::Booked, words) }
@@ -315,6 +318,13 @@ fn check_writable<'a>(by: &Grant, keys: impl IntoIterator<Item = &'a Key>) -> Re
         if freight::lists_pages(key) {
             return Err(Refusal::bad(format!(
                 "nothing changed: {key} is where an appointment's moves are kept. Choose another key"
+            )));
+        }
+        if key.namespace().starts_with('@')
+            && key.as_str()[key.namespace().len()..].starts_with("/.freight/bars/")
+        {
+            return Err(Refusal::bad(format!(
+                "nothing changed: {key} is where requests to bar a broker are kept. Use /v1/barred"
             )));
         }
         if home::peer_rows::has(key) {

@@ -28,6 +28,7 @@ mod rubbish;
 mod spares;
 mod staleness;
 mod tickets;
+mod twins;
 mod untold;
 mod views;
 mod watches;

@@ -1,32 +1,35 @@
 //! Many appointments at once: the rows of a spreadsheet, or a weekly series. Each is a booking of its own, with its own result.
 
+mod key;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::OnceLock;
 
-use client::{Ending, Tx};
+use client::{Ending, Kind, Tx};
 use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
-use jiff::ToSpan;
 use jiff::tz::TimeZone;
 use proofs::claims::Label;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::key::{BatchKey, Zones};
 use crate::error::require;
-use crate::model::name::Name;
-use crate::model::time::Minute;
-use crate::ops::batch_row::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_overload};
+use crate::json::json;
+use crate::model::zone;
+pub(crate) use crate::ops::batch_row::weeks_later;
+use crate::ops::batch_row::{
+    AT_ONCE, BOOKINGS_MAX, Outcome, Row, Typed, ask_of_row, key_of_row, outwait_overload,
+};
+use crate::ops::booking::twin::introduce;
 use crate::ops::booking::{Booking, Order, Source};
 use crate::ops::doors::Placing;
 use crate::ops::limited::Limited;
-use crate::ops::load::LOAD_BYTES_MAX;
-use crate::ops::sheet::{SheetRow, read_sheet};
+use crate::ops::sheet::read_sheet;
 use crate::ops::site::no_facility;
 use crate::ops::write::{Ask, Written, key_of_part};
-use crate::typed::{TypedTime, on_day_of};
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
-const BOOKINGS_MAX: usize = 10_000;
 pub(crate) const WEEKS_MAX: u32 = 260;
 
 /// What is to be booked. It has `appointments` or `csv`.
@@ -102,22 +105,33 @@ impl std::fmt::Display for RowResult {
     }
 }
 
+/// A row, and one of its weeks, from 1.
+type Origin<'a> = (&'a Row, u32);
+
 impl BatchRequest {
-    fn rows(&self) -> Result<Vec<SheetRow>, Error> {
+    /// In the order that `offset` counts by. That follows from the rows alone, so every call agrees on it.
+    fn rows(&self, weeks: u32) -> Result<Vec<Row>, Error> {
         require!(self.csv.is_some() == self.appointments.is_empty(), "give either appointments or csv");
-        let listed = (1..).zip(&self.appointments).map(|(number, it)| SheetRow {
-            number,
-            load: it.load.clone(),
-            request: Ok(it.clone()),
+        require!((1..=WEEKS_MAX).contains(&weeks), "a series has 1 to {WEEKS_MAX} weeks");
+        let listed =
+            (1..).zip(&self.appointments).map(|(number, it)| Row::new(number, &it.load, Ok(it.clone())));
+        let mut rows =
+            self.csv.as_deref().map_or_else(|| Ok(listed.take(BOOKINGS_MAX + 1).collect()), read_sheet)?;
+        require!(
+            rows.len() * weeks as usize <= BOOKINGS_MAX,
+            "a batch has at most {BOOKINGS_MAX} bookings: split it"
+        );
+        rows.sort_by_cached_key(|row| {
+            Some(row.typed.as_ref().ok()?.order(0, &TimeZone::UTC).ok()?.wanted.freedom())
         });
-        self.csv.as_deref().map_or_else(|| Ok(listed.collect()), read_sheet)
+        Ok(rows)
     }
 }
 
 impl BatchRow {
-    fn new((row, week): (&SheetRow, u32), outcome: Outcome) -> Self {
-        // Every week of a series repeats the load, so one that is too long to book is cut.
-        let (row, load) = (row.number, row.load.chars().take(LOAD_BYTES_MAX).collect());
+    fn new((row, week): Origin, outcome: Outcome) -> Self {
+        let (row, load) = (row.number, row.load.clone());
+        let outcome = outcome.map(|mut it| Saved { value: it.current.take().unwrap_or(it.value), ..it });
         let message = outcome.as_ref().err().map(Error::to_string).unwrap_or_default();
         let result = match &outcome {
             Ok(Saved { value: now, .. }) if !now.state.holds_door() => {
@@ -134,31 +148,24 @@ impl BatchRow {
             Ok(Saved { is_repeat: true, .. }) => RowResult::Already,
             Ok(Saved { height: None, .. }) => RowResult::Free,
             Ok(_) => RowResult::Booked,
-            Err(Error::Taken(_)) => RowResult::Taken,
-            Err(Error::Client(why)) if why.ending() == Ending::Unknown => RowResult::Unknown,
-            Err(Error::Client(why)) if why.ending() == Ending::Denied => RowResult::Denied,
-            Err(Error::Client(why)) if why.ending() == Ending::Failed => RowResult::Failed,
-            Err(_) => RowResult::Invalid,
+            Err(why) if why.kind() == Kind::Taken => RowResult::Taken,
+            Err(why) => match why.kind().ending() {
+                Ending::Unknown => RowResult::Unknown,
+                Ending::Denied => RowResult::Denied,
+                Ending::Failed => RowResult::Failed,
+                Ending::Invalid => RowResult::Invalid,
+            },
         };
         Self { row, week, load, result, message, appointment: outcome.ok().map(|it| it.value) }
     }
-}
-
-/// `typed`, so many `weeks` later by the clocks of `zone`.
-pub(crate) fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<String, Error> {
-    let first = TypedTime::parse(typed)?.in_zone(zone)?;
-    if weeks == 0 {
-        return Ok(first);
-    }
-    let later = Minute::parse(&first)?.wall_clock(zone).saturating_add(i64::from(weeks).weeks());
-    TypedTime::parse(&later.to_string())?.in_zone(zone)
 }
 
 impl Freight {
     /// Books each row.
     ///
     /// Running it again books only what is missing: a row whose appointment still stands is left alone,
-    /// even if that has been moved or edited. Under one `request_key`, each row keeps its first result, a refusal included.
+    /// even if that has been moved or edited. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
+    /// each row keeps its first result, a refusal included, and other rows are refused.
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let request_key = request_key.filter(|_| !batch.dry_run);
         key_of_part(request_key, 0)?;
@@ -167,19 +174,32 @@ impl Freight {
                 && batch.offset <= BOOKINGS_MAX,
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
-        let sheet = batch.rows()?;
-        let (mut orders, limited) = Box::pin(self.orders(batch, &sheet, request_key)).await?;
-        // A row that any door will do for must not take the one door that another names.
-        orders.sort_by_key(|(_, order)| order.as_ref().ok().map(|it| it.wanted.freedom()));
+        let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
+        let sheet = batch.rows(weeks)?;
+        let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
+        if let Some(key) = key {
+            key.bind(&sheet).boxed().await?;
+        }
+        let (mut orders, limited) =
+            self.orders(&sheet, weeks, key).boxed().await.map_err(|it| it.under_key(request_key))?;
+        let source = if batch.dry_run { Source::DryRun } else { Source::Batch };
+        orders.iter_mut().flat_map(|(_, order)| order).for_each(|order| order.source = source);
+        introduce(orders.iter_mut().flat_map(|(_, order)| order));
+
         let (total, mut rows, mut valid) = (orders.len(), Vec::new(), Vec::new());
-        for (origin, order) in orders.into_iter().skip(batch.offset).take(batch.limit.unwrap_or(total)) {
+        orders.truncate(batch.offset + batch.limit.unwrap_or(total));
+        let asked =
+            BTreeSet::from_iter(orders.iter().skip(batch.offset).map(|((row, week), _)| (row.number, *week)));
+        // Nothing of a dry run is in the log, so the bookings before its offset are foreseen again.
+        for (origin, order) in orders.into_iter().skip(if batch.dry_run { 0 } else { batch.offset }) {
             match order {
                 Ok(order) => valid.push((origin, order)),
                 Err(why) => rows.push(BatchRow::new(origin, Err(why))),
             }
         }
-        let (recent, mut planned, mut left) = (&self.at_tip(), Vec::new(), &valid[..]);
-        let gives_up_at = OnceLock::new();
+        // A row that any door will do for must not take the one door that another names.
+        valid.sort_by_key(|(_, order)| order.wanted.freedom());
+        let (recent, mut planned, mut left) = (&self.at_tip(), BTreeMap::<_, Vec<_>>::new(), &valid[..]);
         while let Some((_, first)) = left.first() {
             let (wave, later) =
                 left.split_at(left.partition_point(|(_, it)| it.wanted.freedom() == first.wanted.freedom()));
@@ -204,12 +224,13 @@ impl Freight {
             for ((origin, order), mut outcome) in wave.iter().zip(outcomes) {
                 // What is free by itself may be wanted by an earlier row.
                 if batch.dry_run && outcome.as_ref().is_ok_and(|it| !it.is_repeat) {
-                    outcome = recent.foresee(order, &mut planned).await;
+                    outcome = recent.foresee(order, planned.entry(order.facility.label()).or_default()).await;
                 }
                 rows.push(BatchRow::new(*origin, outcome));
             }
             left = later;
         }
+        rows.retain(|it| asked.contains(&(it.row, it.week)));
         rows.sort_by_key(|it| (it.row, it.week));
         Ok(Batch { total, rows })
     }
@@ -217,47 +238,50 @@ impl Freight {
     /// Each row in each week, and the facilities that have a daily limit.
     async fn orders<'a>(
         &self,
-        batch: &BatchRequest,
-        rows: &'a [SheetRow],
-        request_key: Option<&str>,
-    ) -> Result<(Vec<((&'a SheetRow, u32), Result<Order, Error>)>, BTreeSet<Label>), Error> {
-        let weeks = batch.weeks.unwrap_or(1);
-        require!((1..=WEEKS_MAX).contains(&weeks), "a series has 1 to {WEEKS_MAX} weeks");
-        require!(
-            rows.len() * weeks as usize <= BOOKINGS_MAX,
-            "a batch has at most {BOOKINGS_MAX} bookings: split it"
-        );
-
-        let names =
-            rows.iter().filter_map(|row| Name::new("facility", &row.request.as_ref().ok()?.facility).ok());
-        let names = Vec::from_iter(BTreeMap::from_iter(names.map(|name| (name.label(), name))).into_values());
-        let mut limited = BTreeSet::new();
-        let read_zones = async {
-            let (snapshot, mut zones) = (&self.snapshot().await?, BTreeMap::new());
-            let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
-            for site in self.sites(snapshot, &titles).await? {
-                let published = self.published(&site).await;
-                if published.as_ref().is_ok_and(|it| it.schedule.plan.limit_per_day.is_some()) {
-                    limited.insert(site.id().label());
-                }
-                zones.insert(site.id().label(), published.map(|it| it.schedule.zone.clone()));
-            }
-            Ok(zones)
-        };
-        let zones = read_zones.await.map_err(|trouble: Error| trouble.under_key(request_key))?;
+        rows: &'a [Row],
+        weeks: u32,
+        key: Option<BatchKey<'_>>,
+    ) -> Result<(Vec<(Origin<'a>, Result<Order, Error>)>, BTreeSet<Label>), Error> {
+        let needs_zone = |row: &Typed| weeks > 1 || row.needs_zone();
+        let mut facilities = BTreeMap::new();
+        for row in rows.iter().flat_map(|row| &row.typed) {
+            let unread = || (&row.facility, Zones::Err(no_facility(&row.facility)), Vec::new());
+            facilities
+                .entry(row.facility.label())
+                .or_insert_with(unread)
+                .2
+                .extend(needs_zone(row).then_some(row));
+        }
+        let (snapshot, mut limited) = (&self.snapshot().await?, BTreeSet::new());
+        let names = Vec::from_iter(facilities.values().map(|(name, ..)| (*name).clone()));
+        let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
+        for site in self.sites(snapshot, &titles).await? {
+            let zones = self.published(&site).await.map(|it| {
+                limited.extend(it.schedule.plan.limit_per_day.map(|_| site.id().label()));
+                [it.earlier_clocks.time_zones(), vec![it.schedule.plan.time_zone.clone()]].concat()
+            });
+            facilities.entry(site.id().label()).and_modify(|facility| facility.1 = zones);
+        }
+        let mut reads = Vec::new();
+        for (label, (name, zones, local)) in facilities.iter().filter(|(_, (.., local))| !local.is_empty()) {
+            let zone = match key {
+                Some(key) => key.zone(name, zones, local).boxed(),
+                None => ready(zones.clone().and_then(|names| zone::named(&names[names.len() - 1]))).boxed(),
+            };
+            reads.push(async move { (label.clone(), zone.await) }.boxed());
+        }
+        let zones: BTreeMap<_, _> = stream::iter(reads).buffer_unordered(AT_ONCE).collect().await;
 
         let (mut orders, mut seen) = (Vec::new(), HashMap::new());
-        let mut order = |SheetRow { number, request, .. }: &SheetRow, week| {
-            let mut request = request.clone()?;
-            let facility = Name::new("facility", &request.facility)?;
-            let zone = &zones.get(&facility.label()).ok_or_else(|| no_facility(&facility))?.clone()?;
-            request.latest_start = request.latest_start.map(|end| on_day_of(&request.start, &end));
-            for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
-                *time = weeks_later(time, week, zone)?;
-            }
-            let mut order = Order::parse(&request, &mut self.parsing(None))?;
-            order.source = if batch.dry_run { Source::DryRun } else { Source::Batch };
-            let first = *seen.entry(Ask::of(None, &order.canonical())?.parsed).or_insert(*number);
+        let mut order = |Row { number, typed, .. }: &Row, week| {
+            let typed = typed.as_ref().map_err(Error::clone)?;
+            let zone =
+                if needs_zone(typed) { zones[&typed.facility.label()].clone()? } else { TimeZone::UTC };
+            let order = typed.order(week, &zone)?;
+            let Order { facility, wanted, hold_seconds, .. } = &order;
+            let place =
+                json(&(facility.folded(), wanted.canonical(), wanted.latest.since_epoch(), hold_seconds));
+            let first = *seen.entry((place, typed.load_digest)).or_insert(*number);
             require!(first == *number, "row {first} asks for the very same appointment");
             Ok(order)
         };
@@ -272,9 +296,10 @@ impl Freight {
         self.book_order(&ask_of_row(order, key.as_deref())?, order).await
     }
 
-    /// Decides `order` as a booking does, after those that are `planned`, and sends nothing.
+    /// Decides `order` as a booking does, after those that are `planned`, and sends nothing. It seals no load, so a refusal waits for
+    /// no further proof of freshness.
     async fn foresee(&self, order: &Order, planned: &mut Vec<Placing>) -> Outcome {
-        let (ask, earlier) = (&Ask::of(None, &order.canonical())?.sealing(), &*planned);
+        let (ask, earlier) = (&Ask::of(None, &order.canonical())?, &*planned);
         let body = |tx: Tx| async move { self.decide_booking(&tx, ask, order, earlier).await }.boxed();
         match self.rehearse(ask, body).boxed().await? {
             Written::Now(Booking::Found(found), _) => Ok(*found),

@@ -1,22 +1,129 @@
-//! One row of a batch, whether it is booked alone or with others: its request key, and its patience in an overload.
+//! One row of a batch, whether it is booked alone or with others: what it asks for, its request key, and its patience in an overload.
 
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use client::Error::{Overloaded, Unsettled};
 use futures::future::BoxFuture;
+use jiff::ToSpan;
+use jiff::tz::TimeZone;
+use proofs::Hash;
 use tokio::time::{Instant, sleep};
 
+use crate::error::require;
+use crate::model::name::Name;
+use crate::model::time::Minute;
 use crate::ops::booking::Order;
+use crate::ops::load::{LOAD_BYTES_MAX, Load};
+use crate::ops::outdated::Parsing;
 use crate::ops::write::Ask;
-use crate::{Appointment, Error, Saved};
+use crate::typed::{TypedTime, on_day_of};
+use crate::{Appointment, AppointmentRequest, Error, Saved};
 
+pub(super) const BOOKINGS_MAX: usize = 10_000;
+/// A row's names and times are read again for each week.
+const CELL_BYTES_MAX: usize = 1024;
 pub(super) const AT_ONCE: usize = 256;
 /// How long after a batch's first refusal for overload its rows are still tried again. A burst's limit is lifted well within this.
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What booking an order came to. In a dry run, one that is free has no height.
 pub(super) type Outcome = Result<Saved<Appointment>, Error>;
+
+/// One row that is not blank.
+pub struct Row {
+    /// From 1, or as a spreadsheet counts them.
+    pub number: usize,
+    /// Known even if the row makes no request.
+    pub load: String,
+    pub typed: Result<Typed, Error>,
+}
+
+/// What a row asks for, as far as that can be told without reading the log.
+pub struct Typed {
+    pub facility: Name,
+    /// Its times are as they were typed, and its details are in `load`.
+    request: AppointmentRequest,
+    load: Load,
+    /// The same for rows with the very same load and details.
+    pub load_digest: Hash,
+}
+
+/// `typed`, so many `weeks` later by the clocks of `zone`.
+pub(crate) fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<String, Error> {
+    let first = TypedTime::parse(typed)?.in_zone(zone)?;
+    if weeks == 0 {
+        return Ok(first);
+    }
+    let later = Minute::parse(&first)?.wall_clock(zone).saturating_add(i64::from(weeks).weeks());
+    TypedTime::parse(&later.to_string())?.in_zone(zone)
+}
+
+impl Row {
+    pub fn new(number: usize, load: &str, request: Result<AppointmentRequest, Error>) -> Self {
+        // Every week of a series repeats the load, so one that is too long to book is cut.
+        Self {
+            number,
+            load: load.chars().take(LOAD_BYTES_MAX).collect(),
+            typed: request.and_then(Typed::new),
+        }
+    }
+}
+
+impl Typed {
+    fn new(mut request: AppointmentRequest) -> Result<Self, Error> {
+        let facility = Name::new("facility", &request.facility)?;
+        let AppointmentRequest { start, latest_start, door, load_type, .. } = &request;
+        let cells = [&request.facility, start].into_iter().chain(latest_start).chain(door).chain(load_type);
+        require!(
+            cells.map(String::len).max() <= Some(CELL_BYTES_MAX),
+            "a name or a time has over {CELL_BYTES_MAX} bytes"
+        );
+        let load = Load::new(&request.load, request.details.take().as_ref())?
+            .of_type(request.load_type.as_deref())?;
+        request.latest_start = request.latest_start.map(|end| on_day_of(&request.start, &end));
+        Ok(Self {
+            facility,
+            request,
+            load_digest: Hash::of("load of a row", &Ask::of(None, &load)?.parsed),
+            load,
+        })
+    }
+
+    pub fn times(&self) -> impl Iterator<Item = &String> {
+        [&self.request.start].into_iter().chain(&self.request.latest_start)
+    }
+
+    pub fn needs_zone(&self) -> bool {
+        self.times().any(|time| TypedTime::parse(time).is_ok_and(|time| time.needs_zone()))
+    }
+
+    /// The booking that it makes so many `weeks` later, by the clocks of `zone`.
+    pub fn order(&self, weeks: u32, zone: &TimeZone) -> Result<Order, Error> {
+        let mut request = self.request.clone();
+        for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
+            *time = weeks_later(time, weeks, zone)?;
+        }
+        Order::carrying(self.load.clone(), &request, &mut Parsing { may_be_repeat: false, refusal: None })
+    }
+
+    /// The same for every spelling of its names and times. Markers keep a digest of this, so it must not change.
+    pub fn digest(&self) -> Hash {
+        let AppointmentRequest { minutes, door, hold_seconds, .. } = &self.request;
+        let time = |text: &String| {
+            let read = TypedTime::parse(text)
+                .and_then(|time| Ok((time.needs_zone(), time.in_zone(&TimeZone::UTC)?)));
+            read.unwrap_or_else(|_| (true, text.clone()))
+        };
+        let door =
+            door.as_ref().map(|door| Name::new("door", door).map_or(door.clone(), |it| it.folded().into()));
+        let times = Vec::from_iter(self.times().map(time));
+        Hash::of(
+            "row as typed",
+            &(self.facility.folded(), times, minutes, door, hold_seconds, self.load_digest),
+        )
+    }
+}
 
 /// Runs `row` again whenever it is refused for overload, until `gives_up_at`, which the batch's first refusal sets. Refusals come
 /// at once, so a moment's overload would otherwise fail all the rows that are left.
@@ -41,7 +148,7 @@ pub(super) async fn outwait_overload<'a, T>(
 pub(super) fn key_of_row(order: &Order, batch_key: Option<&str>) -> Result<Option<String>, Error> {
     let (parsed, batch_key) =
         (ask_of_row(order, None)?.parsed, batch_key.map(client::RequestKey::parse).transpose()?);
-    Ok(batch_key.map(|key| proofs::Hash::of("row of a batch", &(key.as_str(), parsed)).to_string()))
+    Ok(batch_key.map(|key| Hash::of("row of a batch", &(key.as_str(), parsed)).to_string()))
 }
 
 pub(super) fn ask_of_row<'a>(order: &Order, row_key: Option<&'a str>) -> Result<Ask<'a>, Error> {

@@ -1,6 +1,9 @@
 //! Booking an appointment. It is one take, and one record with the sealed load.
 
+pub mod twin;
+
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use client::Tx;
 use futures::FutureExt;
@@ -11,6 +14,7 @@ use proofs::{Hash, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::twin::{Siblings, likeness};
 use crate::error::require;
 use crate::model::booked::Booked;
 use crate::model::keys;
@@ -22,7 +26,7 @@ use crate::ops::repeat::{self, PLACED};
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision, Written};
-use crate::{Appointment, Details, Error, Freight, Saved, SealingKey, State};
+use crate::{Appointment, Details, Error, Freight, Saved, SealingKey};
 
 /// How many of a request's ids are looked up before it takes a random one.
 const IDS_TRIED_MAX: usize = 8;
@@ -69,18 +73,20 @@ impl AppointmentRequest {
 }
 
 /// A request that has been parsed.
+#[derive(Clone)]
 pub struct Order {
     pub facility: Name,
     pub wanted: Wanted,
     pub load: Load,
-    hold_seconds: Option<u32>,
+    pub hold_seconds: Option<u32>,
     pub source: Source,
+    pub siblings: Option<Siblings>,
+    likeness: OnceLock<Hash>,
 }
 
-/// For a row of a batch, the appointment that the same row once made counts as identical even if that has
-/// been moved or edited.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Source {
+    /// A single booking, or a stop of a trip.
     Alone,
     Batch,
     /// A batch that has proved freshness once, and sends nothing.
@@ -89,9 +95,14 @@ pub enum Source {
 
 impl Order {
     pub fn parse(request: &AppointmentRequest, parsing: &mut Parsing) -> Result<Self, Error> {
+        let load = parsing.load(&request.load, request.details.as_ref())?;
+        Self::carrying(load.of_type(request.load_type.as_deref())?, request, parsing)
+    }
+
+    /// The same, for a request whose `load` has been parsed.
+    pub fn carrying(load: Load, request: &AppointmentRequest, parsing: &mut Parsing) -> Result<Self, Error> {
         let AppointmentRequest { start, minutes, door, latest_start, hold_seconds, load_type, .. } = request;
         let facility = Name::new("facility", &request.facility)?;
-        let load = parsing.load(&request.load, request.details.as_ref())?.of_type(load_type.as_deref())?;
         let minutes = Some(*minutes).filter(|minutes| *minutes > 0 || load_type.is_none());
         let wanted = Wanted::parse(parsing, start, minutes, door.as_deref())?
             .for_load(&load, latest_start.as_deref())?;
@@ -99,7 +110,12 @@ impl Order {
             hold_seconds.is_none_or(|seconds| (1..=HOLD_SECONDS_MAX).contains(&seconds)),
             "hold_seconds is from 1 to {HOLD_SECONDS_MAX}"
         );
-        Ok(Self { facility, wanted, load, hold_seconds: *hold_seconds, source: Source::Alone })
+        let (hold_seconds, likeness) = (*hold_seconds, OnceLock::new());
+        Ok(Self { facility, wanted, load, hold_seconds, source: Source::Alone, siblings: None, likeness })
+    }
+
+    pub fn likeness(&self) -> Hash {
+        *self.likeness.get_or_init(|| likeness(&self.load))
     }
 
     /// The same for every spelling. Markers keep its digest, so what a request leaves out adds nothing.
@@ -115,24 +131,22 @@ impl Order {
 
 pub enum Booking {
     New(Box<Placing>),
-    /// A request with no key has found the very appointment that it asks for.
+    /// The request has found its twin.
     Found(Box<Saved<Appointment>>),
 }
 
-/// The ids that `ask` may give its appointment, in order. Identical requests with no key have the same, so of two that
+/// The ids that `ask` may give an appointment that no key names, in order. Identical requests have the same, so of two that
 /// race, the later conflicts and then finds the earlier.
-fn ids<'a>(ask: &'a Ask, secret: &'a SealingKey) -> impl Iterator<Item = Id> + 'a {
-    (0u32..).map(|nth| match ask.naming_key() {
-        Some(request_key) => secret.id_for(request_key),
-        None => Id::of(Hash::of("unnamed booking id", &(secret.seed(), &ask.parsed, nth))),
-    })
+pub fn unnamed_ids<'a>(ask: &'a Ask, secret: &'a SealingKey) -> impl Iterator<Item = Id> + 'a {
+    (0u32..).map(|nth| Id::of(Hash::of("unnamed booking id", &(secret.seed(), &ask.parsed, nth))))
 }
 
 impl Freight {
     /// Books the door that is asked for, or else the first that is free. Fails with [`Error::Taken`] if none is.
     ///
     /// With a `request_key` the request takes effect once, however often and through whichever peer it is made. Without
-    /// one, an identical appointment that still stands is returned as a repeat.
+    /// one, an identical appointment that still stands is returned as a repeat. If that has been moved or stranded, the request
+    /// is refused.
     pub async fn book(
         &self,
         request: &AppointmentRequest,
@@ -158,8 +172,10 @@ impl Freight {
                 placing.saved(receipt.as_deref(), 0, Some(load.clone()))
             }
             Written::Now(Booking::Found(found), _) => Ok(*found),
-            // A row's marker has only an id, since the row may have found an appointment and made none.
-            Written::Earlier(stored, marker) if order.source == Source::Batch => {
+            // A request that looks for its twin may have made no appointment, so its marker may have only an id.
+            Written::Earlier(stored, marker)
+                if order.source == Source::Batch || stored.starts_with(b"\"") =>
+            {
                 let id: String = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;
                 let found = Box::pin(self.at_tip().at_least(marker.height).appointment(&id)).await;
                 Ok(Saved::earlier(found.map_err(|trouble| ask.unverified(trouble))?, marker.height))
@@ -187,21 +203,15 @@ impl Freight {
         self.check_clock(tx, order)?;
         let likely_id = self
             .likely_key()
-            .filter(|_| order.source != Source::DryRun)
-            .and_then(|key| ids(ask, &key).next());
+            .filter(|_| order.source != Source::DryRun && ask.naming_key().is_none())
+            .and_then(|key| unnamed_ids(ask, &key).next());
         let secret = self.prepare_record(tx, ask, &title, likely_id);
         let (secret, mut survey) =
             try_join(secret, self.survey(snapshot, facility, wanted.span(), Doors::Named)).await?;
-        let mut id = ids(ask, &secret).next().expect("there is no last id");
 
-        if ask.naming_key().is_none() {
+        if ask.looks_for_twins() || order.source != Source::Alone {
             survey = self.widened(tx, survey, wanted.window()).await?;
-            let made = BTreeSet::from_iter(ids(ask, &secret).take(if order.source == Source::Alone {
-                0
-            } else {
-                IDS_TRIED_MAX
-            }));
-            if let Some(found) = Box::pin(self.identical(tx, &survey, order, &made)).await? {
+            if let Some(found) = Box::pin(self.twin(tx, &survey, order)).await? {
                 if order.source != Source::DryRun {
                     tx.require_fresh()?;
                 }
@@ -212,8 +222,12 @@ impl Freight {
                 let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, false)).await?;
                 return Ok(Decision::storing(Booking::New(placing.into()), &()));
             }
-            id = self.unused_id(tx, &survey, ask, &secret).await?;
-        } else if self.had_booked(&survey.views, wanted.span()) {
+        }
+        let id = match ask.naming_key() {
+            Some(request_key) => secret.id_for(request_key),
+            None => self.unused_id(tx, &survey, (ask, &secret), planned).await?,
+        };
+        if ask.naming_key().is_some() && self.had_booked(&survey.views, wanted.span()) {
             let is_alike = |claim: &Claim| {
                 wanted
                     .span()
@@ -223,7 +237,7 @@ impl Freight {
             Box::pin(self.check_not_booked_by_version_1(ask, &survey.views, &is_alike, load)).await?;
         }
         // An identical appointment may have been booked, or moved here, since the read.
-        let may_have_twin = ask.key.is_none() && !tx.is_fresh();
+        let may_have_twin = ask.looks_for_twins() && !tx.is_fresh();
         let placing = self.place(tx, survey, (id, order), planned, may_have_twin).await?;
         tx.claim(placing.claims.clone());
         let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;
@@ -278,56 +292,18 @@ impl Freight {
         Placing::new(id, candidates, claims, hold, 0)
     }
 
-    /// This broker's standing appointment with the very time, load and details that are wanted, and any door named. One whose
-    /// id is among those that the request has `made` need only still stand.
-    async fn identical(
+    /// An id that none of the `planned` has. The transaction depends on the id's record, so no id is used twice.
+    pub(crate) async fn unused_id(
         &self,
         tx: &Tx,
         survey: &Survey,
-        Order { wanted, load, hold_seconds, .. }: &Order,
-        made: &BTreeSet<Id>,
-    ) -> Result<Option<Saved<Appointment>>, Error> {
-        let own = survey.stretches().into_iter().filter(|each| each.holder == self.broker_id());
-        let alike = own.filter(|each| each.state.holds_door() && wanted.is_met_by(&each.door, each.span));
-        let ever = survey.views.iter().flat_map(|view| view.claims()).map(|claim| Id::of_tag(claim.tag));
-        // Most repeats of a row end at the first list, which is short.
-        let lists =
-            [Vec::from_iter(ever.filter(|id| made.contains(id))), alike.filter_map(|each| each.id).collect()];
-        for ids in &lists {
-            if ids.is_empty() {
-                continue;
-            }
-            // An appointment may go on into a page that the survey lacks, or have been edited there.
-            let found = self.stories(&tx.snapshot(), ids).await?.iter().map(|story| story.newest()).collect();
-            for (placed, its_load) in self.open_all(found, survey.header.height).await? {
-                let is_same = its_load.as_ref() == Some(load)
-                    && wanted.is_met_by(&placed.door, placed.span)
-                    && (placed.state != State::Held || hold_seconds.is_some());
-                if placed.state.holds_door() && (is_same || made.contains(&placed.id)) {
-                    let height = self.height_of(placed.moment).or(placed.old.as_ref().map(|old| old.written));
-                    return Ok(Some(Saved::earlier(
-                        placed.check(its_load, self.now()),
-                        height.unwrap_or_default(),
-                    )));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// The transaction depends on the id's record, so no id is used twice.
-    async fn unused_id(
-        &self,
-        tx: &Tx,
-        survey: &Survey,
-        ask: &Ask<'_>,
-        secret: &SealingKey,
+        (ask, secret): (&Ask<'_>, &SealingKey),
+        planned: &[Placing],
     ) -> Result<Id, Error> {
-        let claims = survey.views.iter().flat_map(|view| view.claims());
-        let used =
-            BTreeSet::from_iter(claims.filter(|it| it.holder == self.broker_id()).map(|claim| claim.tag));
+        let traces = self.traces(tx, survey).await?;
+        let used = BTreeSet::from_iter(traces.iter().map(|it| it.id).chain(planned.iter().map(|it| it.id)));
         let unseen =
-            Vec::from_iter(ids(ask, secret).filter(|id| !used.contains(&id.tag())).take(IDS_TRIED_MAX));
+            Vec::from_iter(unnamed_ids(ask, secret).filter(|id| !used.contains(id)).take(IDS_TRIED_MAX));
         for id in unseen {
             if !tx.was_written(&keys::record(self.broker_name(), id)).await? {
                 return Ok(id);

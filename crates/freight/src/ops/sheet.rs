@@ -1,32 +1,41 @@
 //! From a spreadsheet of appointments to requests.
 
+use std::collections::HashMap;
+
 use csv::StringRecord;
 
 use crate::error::{quoted, require};
+use crate::ops::batch_row::{BOOKINGS_MAX, Row};
+use crate::ops::booking::twin::folded_column;
 use crate::typed::Table;
 use crate::{AppointmentRequest, Details, Error};
 
 const COLUMNS: [&str; 9] =
     ["facility", "start", "load", "day", "minutes", "door", "load_type", "latest_start", "hold_seconds"];
 
-/// One row that is not blank.
-pub struct SheetRow {
-    /// As a spreadsheet counts them.
-    pub number: usize,
-    /// Known even if the row makes no request.
-    pub load: String,
-    /// Its times are as they were typed.
-    pub request: Result<AppointmentRequest, Error>,
-}
+/// Every row's details repeat the names of its columns.
+const COLUMN_BYTES_MAX: usize = 1024;
 
 /// Every named column that is not a field of a request goes into the details.
-pub fn read_sheet(text: &str) -> Result<Vec<SheetRow>, Error> {
+pub fn read_sheet(text: &str) -> Result<Vec<Row>, Error> {
     let is_booking = |cells: &[&str]| !cells.contains(&"") && cells[1].contains(':');
-    let table = Table::read(text.trim_start_matches('\u{feff}'), &COLUMNS[..3], &is_booking)
+    let table = Table::read(text.trim_start_matches('\u{feff}'), &COLUMNS[..3], &is_booking, BOOKINGS_MAX)
         .map_err(Error::Invalid)?;
     let mut details = Vec::from_iter(table.header.iter().enumerate().filter(|(_, name)| !name.is_empty()));
-    for (_, name) in &details {
-        table.column(&name.replace(' ', "_")).map_err(Error::Invalid)?;
+    let mut named = HashMap::new();
+    for (at, name) in &details {
+        require!(
+            name.len() <= COLUMN_BYTES_MAX,
+            "the name of column {} has over {COLUMN_BYTES_MAX} bytes: shorten it",
+            at + 1
+        );
+        if let Some(first) = named.insert(folded_column(name), at + 1) {
+            let name = name.replace(' ', "_");
+            return Err(Error::Invalid(format!(
+                "columns {first} and {} are both named `{name}`: rename one",
+                at + 1
+            )));
+        }
     }
     let columns = COLUMNS.map(|name| table.column(name).ok().flatten());
     details.retain(|(at, _)| !columns.contains(&Some(*at)));
@@ -55,10 +64,7 @@ pub fn read_sheet(text: &str) -> Result<Vec<SheetRow>, Error> {
             load_type,
         })
     };
-    let load = |record: &StringRecord| columns[2].and_then(|at| record.get(at)).unwrap_or_default().into();
-    Ok(table
-        .rows
-        .iter()
-        .map(|(number, record)| SheetRow { number: *number, load: load(record), request: request(record) })
-        .collect())
+    let load =
+        |record: &StringRecord| columns[2].and_then(|at| record.get(at)).unwrap_or_default().to_owned();
+    Ok(table.rows.iter().map(|(number, record)| Row::new(*number, &load(record), request(record))).collect())
 }

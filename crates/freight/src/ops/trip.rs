@@ -1,5 +1,7 @@
 //! Several appointments and trailer space, in one transaction that has a take and a record for each.
 
+use std::collections::BTreeSet;
+
 use client::Tx;
 use futures::future::{try_join, try_join_all};
 use proofs::Height;
@@ -10,6 +12,7 @@ use utoipa::ToSchema;
 use crate::error::require;
 use crate::model::name::Id;
 use crate::ops::booking::Order;
+use crate::ops::booking::twin::{introduce, likeness};
 use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::repeat::Placement;
@@ -18,7 +21,7 @@ use crate::ops::site::no_facility;
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::joined;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
-use crate::{Appointment, AppointmentRequest, Details, Error, Freight, Saved, Space, Taken};
+use crate::{Appointment, AppointmentRequest, Details, Error, Freight, Saved, SealingKey, Space, Taken};
 
 /// What is to be booked together, all or nothing. That is ten bookings at most.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -62,8 +65,12 @@ struct Legs {
 /// What a request key's marker keeps: the ids of the appointments, in order, and of the space.
 type Stored = (Vec<String>, Option<String>);
 
-/// Each appointment in the order that was asked for, with the number of its take, and the id of the space.
-type Decided = (Vec<(usize, Placing)>, Option<Id>);
+enum Decided {
+    /// Each appointment in the order that was asked for, with the number of its take, and the id of the space.
+    New(Vec<(usize, Placing)>, Option<Id>),
+    /// All of the trip stands already.
+    Found(Box<Saved<Trip>>),
+}
 
 /// Says which of a trip's appointments a refusal is about.
 fn about(index: usize) -> impl Fn(Error) -> Error {
@@ -80,6 +87,8 @@ fn about(index: usize) -> impl Fn(Error) -> Error {
 
 impl Freight {
     /// Books all of a trip, or nothing. Fails with [`Error::Taken`] if any part of it is not free.
+    ///
+    /// Without a `request_key`, an identical trip that stands is returned as a repeat, and one that stands in part is refused.
     pub async fn book_trip(
         &self,
         TripRequest { appointments, space }: &TripRequest,
@@ -90,7 +99,8 @@ impl Freight {
             "a trip has at least one appointment, and at most {TAKES_MAX} bookings with its trailer space"
         );
         let parse = |(index, request)| Order::parse(request, &mut self.parsing(None)).map_err(about(index));
-        let orders = appointments.iter().enumerate().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let mut orders = appointments.iter().enumerate().map(parse).collect::<Result<Vec<_>, _>>()?;
+        introduce(&mut orders);
         let pallets = |TripSpace { trailer, day, pallets, load, details }: &TripSpace| {
             require!(*pallets > 0, "book at least one pallet");
             let load = Load::new(load.as_ref().unwrap_or(&appointments[0].load), details.as_ref())?;
@@ -103,7 +113,8 @@ impl Freight {
 
         let body = |tx: Tx| Box::pin(async move { self.decide_trip(&tx, ask, legs).await });
         match self.write(ask, &BY_CLAIMS, body).await? {
-            Written::Now((placings, space), receipt) => {
+            Written::Now(Decided::Found(trip), _) => Ok(*trip),
+            Written::Now(Decided::New(placings, space), receipt) => {
                 let saved = |((nth, placing), order): (&(usize, Placing), &Order)| {
                     Ok(placing.saved(receipt.as_deref(), *nth, Some(order.load.clone()))?.value)
                 };
@@ -122,12 +133,36 @@ impl Freight {
     }
 
     async fn decide_trip(&self, tx: &Tx, ask: &Ask<'_>, legs: &Legs) -> Result<Decision<Decided>, Error> {
-        let reads = Vec::from_iter(legs.orders.iter().map(|order| self.read_leg(tx, ask, order)));
-        let mut read = Vec::from_iter(try_join_all(reads).await?.into_iter().enumerate());
+        if ask.looks_for_twins() {
+            tx.require_fresh()?;
+        }
+        let drawn = Vec::from_iter(legs.orders.iter().map(|_| Id::random()));
+        let reads = Vec::from_iter(
+            legs.orders.iter().zip(&drawn).map(|(order, id)| self.read_leg(tx, ask, order, *id)),
+        );
+        let read = try_join_all(reads).await?;
+        if ask.looks_for_twins()
+            && let Some(trip) = Box::pin(self.twin_trip(tx, legs, &read)).await?
+        {
+            let Trip { appointments, space } = &trip.value;
+            let stored: Stored = (
+                appointments.iter().map(|it| it.id.clone()).collect(),
+                space.as_ref().and_then(|it| it.id.clone()),
+            );
+            return Ok(Decision::storing(Decided::Found(trip.into()), &stored));
+        }
+        let mut read = Vec::from_iter(read.into_iter().enumerate());
         read.sort_by_key(|(index, _)| legs.orders[*index].wanted.freedom());
         let (mut indexes, mut planned) = (Vec::new(), Vec::new());
-        for (index, (id, survey)) in read {
+        for (index, (secret, survey)) in read {
             let (order, title) = (&legs.orders[index], survey.site.title.clone());
+            let id = match ask.looks_for_twins() {
+                true => {
+                    self.unused_id(tx, &survey, (&Ask::of(None, &order.canonical())?, &secret), &planned)
+                        .await?
+                }
+                false => drawn[index],
+            };
             let placing = self.place(tx, survey, (id, order), &planned, false).await.map_err(about(index))?;
             self.record(tx, ask, id, &order.load, (&title, &placing.claims)).await?;
             indexes.push(index);
@@ -144,16 +179,77 @@ impl Freight {
         placings.sort_by_key(|(nth, _)| indexes[*nth]);
         let stored: Stored =
             (placings.iter().map(|(_, it)| it.id.to_string()).collect(), space.map(|id| id.to_string()));
-        Ok(Decision::storing((placings, space), &stored))
+        Ok(Decision::storing(Decided::New(placings, space), &stored))
     }
 
-    /// Draws an id for `order`, and fetches all that deciding it reads.
-    async fn read_leg(&self, tx: &Tx, ask: &Ask<'_>, order: &Order) -> Result<(Id, Survey), Error> {
-        let (snapshot, facility, id) = (&tx.snapshot(), &order.facility, Id::random());
+    /// The standing trip that `legs` describe. If only a part stands, to book them would give that part a second door.
+    async fn twin_trip(
+        &self,
+        tx: &Tx,
+        legs: &Legs,
+        read: &[(SealingKey, Survey)],
+    ) -> Result<Option<Saved<Trip>>, Error> {
+        let mut twins = Vec::new();
+        for (index, (order, (_, survey))) in legs.orders.iter().zip(read).enumerate() {
+            twins.push(self.twin(tx, survey, order).await.map_err(about(index))?);
+        }
+        let Some((index, first)) =
+            twins.iter().enumerate().find_map(|(index, twin)| Some((index, twin.clone()?)))
+        else {
+            return Ok(None);
+        };
+        let space = match &legs.pallets {
+            Some(pallets) => self.twin_space(tx, pallets).await?,
+            None => None,
+        };
+        let placed = twins.into_iter().collect::<Option<Vec<_>>>();
+        let Some(placed) = placed.filter(|_| space.is_some() == legs.pallets.is_some()) else {
+            return Err(about(index)(Error::Conflict(format!(
+                "this load already has appointment {}, though not all of the trip stands. Book the rest without that one, or \
+                 send the trip under a request key",
+                first.value.id
+            ))));
+        };
+        let height = first.height.unwrap_or_default();
+        Ok(Some(together(placed, space.map(|space| Saved::earlier(space, height)), height)))
+    }
+
+    /// This broker's booking of just so many pallets for that load.
+    async fn twin_space(
+        &self,
+        tx: &Tx,
+        (which, pallets, load): &(Which, u16, Load),
+    ) -> Result<Option<Space>, Error> {
+        let Some(survey) = self.run_survey(&tx.snapshot(), which).await? else { return Ok(None) };
+        if self.why_stranded(&which.trailer, which.page, survey.title.resource.owner).await?.is_some() {
+            return Ok(None);
+        }
+        let own = survey.view.live().filter(|claim| claim.holder == self.broker_id());
+        let bookings = Vec::from_iter(own.map(|claim| Some((claim.holder, Id::in_tag(claim.tag)?))));
+        let (loads, wanted) = (self.loads(&bookings, survey.header.height).await?, likeness(load));
+        let alike =
+            bookings.into_iter().zip(loads).filter(|(_, its)| its.as_ref().map(likeness) == Some(wanted));
+        let found = alike.filter_map(|(booking, _)| booking).find(|(holder, id)| {
+            let its = survey.view.live().filter(|claim| (claim.holder, claim.tag) == (*holder, id.tag()));
+            BTreeSet::from_iter(its.flat_map(|claim| &claim.live).flat_map(|area| area.lanes.iter())).len()
+                == usize::from(*pallets)
+        });
+        Ok(found.map(|(_, id)| self.own_space(id, *pallets, load)))
+    }
+
+    /// Fetches all that deciding `order` reads, if its appointment is to be `id`.
+    async fn read_leg(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        order: &Order,
+        id: Id,
+    ) -> Result<(SealingKey, Survey), Error> {
+        let (snapshot, facility) = (&tx.snapshot(), &order.facility);
         let title = self.title(snapshot, facility, None).await?.ok_or_else(|| no_facility(facility))?;
         self.check_clock(tx, order)?;
         let survey = self.survey(snapshot, facility, order.wanted.span(), Doors::Named);
-        Ok((id, try_join(self.prepare_record(tx, ask, &title, Some(id)), survey).await?.1))
+        try_join(self.prepare_record(tx, ask, &title, Some(id)), survey).await
     }
 
     async fn trip_earlier(
@@ -177,18 +273,23 @@ impl Freight {
             ),
             None => None,
         };
-        let has_changed =
-            placed.iter().any(|it| it.current.is_some()) || space.iter().any(|it| it.current.is_some());
-        let current = has_changed.then(|| Trip {
-            appointments: placed.iter().map(as_now).collect(),
-            space: space.as_ref().map(as_now),
-        });
-        let first = Trip {
-            appointments: placed.into_iter().map(|it| it.value).collect(),
-            space: space.map(|it| it.value),
-        };
-        Ok(Saved { current, ..Saved::earlier(first, height) })
+        Ok(together(placed, space, height))
     }
+}
+
+/// The answer to a repeated trip, from the answers about its parts.
+fn together(placed: Vec<Saved<Appointment>>, space: Option<Saved<Space>>, height: Height) -> Saved<Trip> {
+    let has_changed =
+        placed.iter().any(|it| it.current.is_some()) || space.iter().any(|it| it.current.is_some());
+    let current = has_changed.then(|| Trip {
+        appointments: placed.iter().map(as_now).collect(),
+        space: space.as_ref().map(as_now),
+    });
+    let first = Trip {
+        appointments: placed.into_iter().map(|it| it.value).collect(),
+        space: space.map(|it| it.value),
+    };
+    Saved { current, ..Saved::earlier(first, height) }
 }
 
 fn as_now<T: Clone>(saved: &Saved<T>) -> T {

@@ -17,6 +17,9 @@ use crate::{Error, Freight};
 const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
     Finish the upgrade by running `harborline upgrade ready` for each peer, and then send the same request again";
 
+/// How a request key starts that no caller chose.
+const GENERATED: &str = "harborline-generated:";
+
 /// For a result that the caller holds to the claims itself.
 pub const BY_CLAIMS: Evidence<Vec<u8>> =
     Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| Some(true) };
@@ -124,6 +127,12 @@ impl<'a> Ask<'a> {
     /// The key whose hash is the id of the request's one booking.
     pub fn naming_key(&self) -> Option<&RequestKey<'a>> {
         self.key.as_ref().filter(|_| !self.books_several)
+    }
+
+    /// Whether it may repeat a request that had no key, or another key. A key that a library has made up covers only that
+    /// library's own retries.
+    pub fn looks_for_twins(&self) -> bool {
+        self.key().is_none_or(|key| key.starts_with(GENERATED))
     }
 
     pub fn key(&self) -> Option<&str> {

@@ -44,8 +44,8 @@ fn in_words(names: &[&str]) -> String {
 }
 
 impl Table {
-    /// The header is the first line that names all of the `required` columns.
-    pub fn read(text: &str, required: &[&str], is_row: RowTest) -> Result<Self, String> {
+    /// The header is the first line that names all of the `required` columns. Reading stops with a refusal past `rows_max`.
+    pub fn read(text: &str, required: &[&str], is_row: RowTest, rows_max: usize) -> Result<Self, String> {
         let found @ Header { separator, .. } = Header::find(text, required)?;
         let (title, table) = (&text[..found.offset], tidy_quotes(text, &found)?);
         let mut records = records(&table, separator).map(|record| record.map_err(|why| why.to_string()));
@@ -96,6 +96,9 @@ impl Table {
             record.trim();
             if !record.iter().all(str::is_empty) {
                 rows.push((number, record));
+            }
+            if rows.len() > rows_max {
+                return Err(format!("a batch has at most {rows_max} bookings: split it"));
             }
         }
         header.trim();

@@ -9,8 +9,7 @@ mod trailers;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::http::{HeaderMap, StatusCode};
-use client::Ending as Kind;
+use axum::http::HeaderMap;
 use freight::{Appointment, ChangeKind, Error, Freight, Replaces, Saved, Secret, Space, State};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -157,14 +156,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
-        let status = match &error {
-            Error::Client(error) => return error.clone().into(),
-            Error::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Error::NotFound(_) => StatusCode::NOT_FOUND,
-            Error::NotOwner { .. } => StatusCode::FORBIDDEN,
-            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) => StatusCode::CONFLICT,
-        };
-        Self(status, error.to_string())
+        Self::of(error.kind(), error)
     }
 }
 
@@ -254,9 +246,12 @@ impl FreightAnswer {
             Error::Client(client::Error::Undecided { ticket }) => {
                 Self { ticket: Some(ticket.to_string()), ..says(Ending::Unknown) }
             }
-            Error::Client(why) if why.ending() == Kind::Unknown => says(Ending::Unknown),
-            Error::Client(why) if why.ending() == Kind::Denied => says(Ending::Denied),
-            Error::Client(why) if why.ending() == Kind::Failed => says(Ending::Failed),
+            Error::Client(why) => match why.ending() {
+                client::Ending::Unknown => says(Ending::Unknown),
+                client::Ending::Denied => says(Ending::Denied),
+                client::Ending::Failed => says(Ending::Failed),
+                client::Ending::Invalid => return Err(error.into()),
+            },
             _ => return Err(error.into()),
         }))
     }

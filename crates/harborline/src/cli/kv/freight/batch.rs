@@ -5,7 +5,7 @@ use std::io::stdout;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use freight::typed::with_date;
+use freight::typed::{is_relative, with_date};
 use freight::{Appointment, AppointmentRequest, Batch, BatchRequest, BatchRow, RowResult};
 use operator::remote::Unsettled;
 
@@ -44,14 +44,12 @@ pub fn series(
     dry_run: bool,
     how: &HowOnce,
 ) -> Result<ExitCode> {
+    let may_differ = [&request.start].into_iter().chain(&request.latest_start).any(|time| is_relative(time));
     for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
         *time = with_date(time, when::today());
     }
-    send(
-        gateway,
-        BatchRequest { appointments: vec![request], weeks, dry_run, ..BatchRequest::default() },
-        how,
-    )
+    let batch = BatchRequest { appointments: vec![request], weeks, dry_run, ..BatchRequest::default() };
+    how.unless_reworded(may_differ, send(gateway, batch, how))
 }
 
 fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<ExitCode> {

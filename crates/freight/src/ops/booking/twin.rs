@@ -1,0 +1,349 @@
+//! Knowing a request again when no request key does: which standing appointment, if any, it has booked already.
+//!
+//! A single booking, a row of a batch and a stop of a trip all follow one rule. An appointment is a request's *twin* if it has a
+//! door, and is or was first booked as the request describes. Only the claims and the loads say so, so the answer outlasts moves,
+//! edits, new sealing keys and changes of the facility's clocks. The parts of one request are matched to twins one to one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use client::Tx;
+use proofs::Hash;
+use proofs::claims::{Copies, Entry, Fact};
+
+use crate::model::name::Id;
+use crate::model::site::Published;
+use crate::model::time::{Minute, Span};
+use crate::model::zone;
+use crate::ops::booking::{Order, Source, unnamed_ids};
+use crate::ops::load::Load;
+use crate::ops::lookup::unsieved;
+use crate::ops::story::Placed;
+use crate::ops::survey::{Doors, Survey};
+use crate::ops::write::Ask;
+use crate::{Appointment, Error, Freight, Saved, State};
+
+/// How many of a part's ids are compared with a twin that several parts fit.
+const IDS_COMPARED_MAX: usize = 64;
+
+/// The parts of one request that name the same facility and load, and which of them one order is.
+pub type Siblings = (Arc<[Order]>, usize);
+
+/// Some time that one of this broker's appointments has, or has had.
+pub struct Trace {
+    pub id: Id,
+    span: Span,
+}
+
+/// An appointment at one revision.
+struct Revision {
+    placed: Placed,
+    load: Option<Load>,
+    likeness: Option<Hash>,
+    /// Its time. If the facility's clocks have changed since, also those that may now have the local time that its holder was told.
+    spans: Vec<Span>,
+}
+
+/// An appointment that has a door.
+struct Standing {
+    first: Revision,
+    newest: Revision,
+}
+
+/// The same for loads that differ only in the spelling of their names, or of the names of their details.
+pub fn likeness(load: &Load) -> Hash {
+    let mut details = serde_json::json!(load.details);
+    details.sort_all_objects();
+    let details = details.as_object().into_iter().flatten();
+    let details = BTreeSet::from_iter(details.map(|(name, value)| (folded_column(name), value.to_string())));
+    Hash::of("likeness", &(Load::folded(&load.load), Vec::from_iter(details), &load.load_type))
+}
+
+/// Tells each of `orders`, which are the parts of one request, which others could have the same twin.
+pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for order in orders {
+        groups.entry((order.facility.label(), Load::folded(&order.load.load))).or_default().push(order);
+    }
+    for group in groups.into_values().filter(|group| group.len() > 1) {
+        let all = Arc::<[Order]>::from_iter(group.iter().map(|order| Order::clone(order)));
+        group.into_iter().enumerate().for_each(|(nth, order)| order.siblings = Some((all.clone(), nth)));
+    }
+}
+
+/// Case does not count in the name of a column, and a space may stand for `_`.
+pub fn folded_column(name: &str) -> String {
+    name.trim().replace(' ', "_").to_lowercase()
+}
+
+fn is_load_of(order: &Order, load: Option<&Load>) -> bool {
+    load.is_some_and(|load| Load::folded(&load.load) == Load::folded(&order.load.load))
+}
+
+/// How many minutes later `at` is by a facility's present time zone than by each of its earlier ones.
+fn shifts(plan: &Published, at: Minute) -> Vec<i64> {
+    let offset = |zone: &_| i64::from(zone::offset_minutes(zone, at));
+    let earlier = plan.earlier_clocks.time_zones().into_iter().flat_map(|name| zone::named(&name));
+    earlier.map(|zone| offset(&plan.schedule.zone) - offset(&zone)).collect()
+}
+
+fn shifted(Span { start, end }: Span, minutes: i64) -> Span {
+    let (shift, by) = (if minutes < 0 { Minute::minus } else { Minute::plus }, minutes.unsigned_abs() as u32);
+    Span { start: shift(start, by), end: shift(end, by) }
+}
+
+impl Revision {
+    fn new((placed, load): (Placed, Option<Load>)) -> Self {
+        let Placed { site, span, changed, .. } = &placed;
+        let moved = site
+            .published
+            .iter()
+            .filter(|it| it.earlier_clocks.shift(&it.schedule, span.start, *changed).is_some());
+        let spans = moved
+            .flat_map(|it| shifts(it, span.start))
+            .chain([0])
+            .map(|later| shifted(*span, -later))
+            .collect();
+        Self { likeness: load.as_ref().map(likeness), spans, placed, load }
+    }
+
+    fn is_placed_for(&self, order: &Order) -> bool {
+        self.spans.iter().any(|span| order.wanted.is_met_by(&self.placed.door, *span))
+    }
+
+    fn carries(&self, order: &Order) -> bool {
+        self.likeness == Some(order.likeness())
+    }
+
+    fn names_load_of(&self, order: &Order) -> bool {
+        is_load_of(order, self.load.as_ref())
+    }
+}
+
+impl Standing {
+    fn is_twin_of(&self, order: &Order, now: Minute) -> bool {
+        let Self { first, newest } = self;
+        // A sheet is run again to fill its gaps. Whoever asks anew for one load that has missed its time wants another door.
+        let is_spent = || {
+            newest.placed.state == State::NoShow || newest.placed.span.end <= now && now < order.wanted.latest
+        };
+        newest.names_load_of(order)
+            && (first.carries(order) || newest.carries(order))
+            && (first.is_placed_for(order) || newest.is_placed_for(order))
+            && (newest.placed.state != State::Held || order.hold_seconds.is_some())
+            && !(order.source == Source::Alone && is_spent())
+    }
+
+    /// Whether the load of `order` has this door at some of the time that it asks for, or has handed it to another load.
+    fn is_in_way_of(&self, order: &Order) -> bool {
+        self.first.carries(order) && self.first.is_placed_for(order)
+            || self.newest.names_load_of(order)
+                && self.newest.spans.iter().any(|it| it.overlaps(order.wanted.window()))
+    }
+
+    fn as_now(&self, now: Minute) -> Appointment {
+        self.newest.placed.check(self.newest.load.clone(), now)
+    }
+
+    /// Why a truck cannot be sent to it.
+    fn flaw(&self, now: Minute) -> Option<String> {
+        let placed = &self.newest.placed;
+        let no_show = (placed.state == State::NoShow).then(|| "was a no-show".into());
+        no_show.or_else(|| placed.check(None, now).stranded.map(|why| format!("is stranded: {why}")))
+    }
+
+    /// How it differs from `order`. A refusal may be stored in the clear, so this quotes nothing of the load.
+    fn difference(&self, order: &Order) -> &'static str {
+        match (self.newest.carries(order), self.newest.is_placed_for(order)) {
+            _ if !self.newest.names_load_of(order) => "has since been given to another load",
+            (false, true) => "has other details, or another type of load",
+            (false, false) => "has other details, and another start, length or door",
+            (true, false) => "has another start, length or door",
+            (true, true) => "is only held",
+        }
+    }
+
+    fn refusal(&self, why: &str, now: Minute) -> Error {
+        let Appointment { id, door, start, minutes, .. } = self.as_now(now);
+        Error::Conflict(format!(
+            "this load already has appointment {id} at door {door}, {start} for {minutes} minutes, which {why}. Change or \
+             cancel that one, or book this by itself under a request key"
+        ))
+    }
+}
+
+/// Gives `part` one of its `twins`, moving other parts to others of theirs if it must. `owners` has each twin's part.
+fn augment(
+    part: usize,
+    twins: &BTreeMap<usize, Vec<usize>>,
+    owners: &mut BTreeMap<usize, usize>,
+    tried: &mut BTreeSet<usize>,
+) -> bool {
+    let free = twins[&part].iter().find(|twin| !owners.contains_key(twin));
+    let found = free.or_else(|| {
+        twins[&part].iter().find(|twin| tried.insert(**twin) && augment(owners[twin], twins, owners, tried))
+    });
+    found.map(|twin| owners.insert(*twin, part)).is_some()
+}
+
+impl Freight {
+    /// The twin of `order`, if it has one. It is refused if that twin is of no use. So is a row whose load has a door then that
+    /// is no row's twin.
+    pub(crate) async fn twin(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        order: &Order,
+    ) -> Result<Option<Saved<Appointment>>, Error> {
+        let (parts, own) =
+            order.siblings.as_ref().map_or((std::slice::from_ref(order), 0), |(all, own)| (all, *own));
+        let (mut standing, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
+        // A rival for one twin may have another elsewhere, so each rival's own time is searched too.
+        let (mut rivals, mut unsearched, mut searched) = (BTreeSet::from([own]), vec![own], BTreeSet::new());
+        while let Some(part) = unsearched.pop().map(|nth| &parts[nth]) {
+            if !searched.insert((part.wanted.window().start, part.wanted.latest)) {
+                continue;
+            }
+            for found in self.standing_near(tx, survey, part, &mut seen).await? {
+                unsearched.extend(
+                    (0..parts.len()).filter(|nth| found.is_twin_of(&parts[*nth], now) && rivals.insert(*nth)),
+                );
+                standing.push(found);
+            }
+        }
+        standing.sort_by_cached_key(|it| {
+            (it.flaw(now).is_some(), it.newest.placed.sequence > 0, it.newest.placed.id)
+        });
+
+        let (mut twins, mut owners) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (twin, it) in standing.iter().enumerate() {
+            let fitting =
+                Vec::from_iter(rivals.iter().copied().filter(|nth| it.is_twin_of(&parts[*nth], now)));
+            // Parts are decided at different moments, so one must not take what another has just booked.
+            let made = |nth: &usize| fitting.len() > 1 && self.has_made(&parts[*nth], &it.first);
+            let makers = Vec::from_iter(fitting.iter().copied().filter(made));
+            for part in if makers.is_empty() { fitting } else { makers } {
+                twins.entry(part).or_default().push(twin);
+            }
+        }
+        for part in twins.keys() {
+            augment(*part, &twins, &mut owners, &mut BTreeSet::new());
+        }
+
+        let owned_by = |part| {
+            standing.iter().enumerate().filter({
+                let owners = &owners;
+                move |(twin, _)| owners.get(twin).copied() == part
+            })
+        };
+        let Some((_, twin)) = owned_by(Some(own)).next() else {
+            let in_way =
+                owned_by(None).find(|(_, it)| order.source != Source::Alone && it.is_in_way_of(order));
+            return in_way.map_or(Ok(None), |(_, it)| Err(it.refusal(it.difference(order), now)));
+        };
+        // A row is answered with its appointment as it is now. Any other "booked" would be taken to mean the time that was asked for.
+        let has_moved = order.source == Source::Alone && !twin.newest.is_placed_for(order);
+        if let Some(flaw) =
+            twin.flaw(now).or_else(|| has_moved.then(|| "was moved there from this time or door".into()))
+        {
+            return Err(twin.refusal(&flaw, now));
+        }
+        let saved = |value, Placed { moment, old, .. }: &Placed| {
+            Saved::earlier(
+                value,
+                self.height_of(*moment).or(old.as_ref().map(|old| old.written)).unwrap_or_default(),
+            )
+        };
+        let Standing { first, newest } = twin;
+        Ok(Some(
+            match newest.carries(order) && order.wanted.is_met_by(&newest.placed.door, newest.placed.span) {
+                true => saved(twin.as_now(now), &newest.placed),
+                false => Saved {
+                    current: Some(twin.as_now(now)),
+                    ..saved(first.placed.show(first.load.clone()), &first.placed)
+                },
+            },
+        ))
+    }
+
+    /// Whether the id of the appointment shows that `order` booked it. Under other clocks, the same instant was another row's.
+    fn has_made(&self, order: &Order, Revision { placed, spans, .. }: &Revision) -> bool {
+        let (Ok(ask), keyring) = (Ask::of(None, &order.canonical()), self.keyring()) else { return false };
+        let mut ids =
+            keyring.keys().iter().rev().flat_map(|key| unnamed_ids(&ask, key).take(IDS_COMPARED_MAX));
+        spans.len() == 1 && ids.any(|id| id == placed.id)
+    }
+
+    /// All that this broker has claimed in the pages of `survey`.
+    pub(crate) async fn traces(&self, tx: &Tx, survey: &Survey) -> Result<Vec<Trace>, Error> {
+        let (own, mut traces) = (self.broker_id(), Vec::new());
+        for claim in survey.views.iter().flat_map(|view| view.claims()).filter(|claim| claim.holder == own) {
+            let trace = |span| Some(Trace { id: Id::in_tag(claim.tag)?, span: Span::of_claim(span) });
+            traces.extend(claim.live.iter().chain([&claim.area]).filter_map(|area| trace(area.span)));
+        }
+        // A page is read without the rows that a bulk eviction has swept, but the holder's copies have them.
+        for sheet in survey.sheets.iter().filter(|sheet| sheet.evicted(own).is_some()) {
+            let [signed, _] = Copies(own).at(survey.site.resource(), sheet.page());
+            let rows = Box::pin(tx.snapshot().scan(&[unsieved(signed)])).await?.remove(0);
+            for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
+                if let Fact::Claim { tag, area, .. } = entry.fact {
+                    traces.extend(Id::in_tag(tag).map(|id| Trace { id, span: Span::of_claim(area.span) }));
+                }
+            }
+        }
+        Ok(traces)
+    }
+
+    /// This broker's standing appointments that have, or have had, the load of `order` at about its time. Those that have been
+    /// `seen` are left out.
+    async fn standing_near(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        order: &Order,
+        seen: &mut BTreeSet<Id>,
+    ) -> Result<Vec<Standing>, Error> {
+        let (snapshot, window) = (&tx.snapshot(), order.wanted.window());
+        let shifts = survey.site.published.iter().flat_map(|it| shifts(it, window.start));
+        let shifts = BTreeSet::from_iter(shifts.chain([0]));
+        let widen = |all: Span, by: &i64| {
+            let Span { start, end } = shifted(window, *by);
+            Span { start: all.start.min(start), end: all.end.max(end) }
+        };
+        let reach = shifts.iter().fold(window, widen);
+        let traces = match reach.pages() {
+            [first, last] if first.through(last).all(|page| survey.page(page).is_some()) => {
+                self.traces(tx, survey).await?
+            }
+            _ => {
+                self.traces(tx, &Box::pin(self.survey(snapshot, &order.facility, reach, Doors::Named)).await?)
+                    .await?
+            }
+        };
+        let is_near = |span: Span| match order.source {
+            Source::Alone => (window.start..=order.wanted.latest).contains(&span.start),
+            Source::Batch | Source::DryRun => span.overlaps(window),
+        };
+        let near = traces.iter().filter(|it| shifts.iter().any(|by| is_near(shifted(it.span, -by))));
+        let ids = Vec::from_iter(near.map(|it| it.id).filter(|id| seen.insert(*id)));
+
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut revisions = Vec::new();
+        for story in self.stories(snapshot, &ids).await? {
+            let newest = story.newest();
+            if newest.state.holds_door() {
+                revisions.extend([story.revision(0), newest]);
+            }
+        }
+        let (mut opened, mut standing) =
+            (self.open_all(revisions, survey.header.height).await?.into_iter(), Vec::new());
+        while let Some((first, newest)) = opened.next().zip(opened.next()) {
+            if [&first, &newest].iter().any(|(_, load)| is_load_of(order, load.as_ref())) {
+                standing.push(Standing { first: Revision::new(first), newest: Revision::new(newest) });
+            }
+        }
+        Ok(standing)
+    }
+}
