@@ -55,14 +55,17 @@ impl Dock {
             "an owner can make an appointment booked, arrived, completed, no_show or evicted"
         );
         let (id, reason) = (self.parse_id(id)?, &Load::of_reason(reason.as_deref())?);
-        let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref().map(Load::folded));
+        let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref());
         let verb = replaces.map_or(Replaces::Any, Replaces::Version).qualify("rule");
-        let ask = Ask::of(request_key, &(verb, self.id.folded(), id.to_string(), state, reason, &holder))?;
+        let ask = Ask::of(
+            request_key,
+            &(verb, self.id.folded(), id.to_string(), state, reason, holder.map(Load::folded)),
+        )?;
         let ask = &if reason.is_some() { ask.sealing() } else { ask };
 
         // A rival can fill more pages than a transaction has time to search.
         let snapshot = &self.freight.snapshot().await.map_err(|trouble| trouble.under_key(ask.key()))?;
-        let sighted = &match self.locate(snapshot, id, holder.as_deref(), day).await {
+        let sighted = &match self.locate(snapshot, id, holder, day).await {
             Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(ask.key())),
             located => located,
         };

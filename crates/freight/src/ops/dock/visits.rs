@@ -165,6 +165,10 @@ impl Dock {
         holder: Option<&str>,
         day: Option<Date>,
     ) -> Result<Sighted, Error> {
+        let holder = match holder {
+            Some(name) => Some(Box::pin(self.freight.broker_named(name)).await?),
+            None => None,
+        };
         let recent = self.freight.now().minus(2 * DAY_MINUTES).page();
         for pages in
             day.map_or(vec![[recent, Page::LAST], [Page::FIRST, recent]], |day| vec![pages_of([day; 2])])
@@ -173,10 +177,9 @@ impl Dock {
             sightings.retain(|it| it.id == id);
             let (mut found, mut names) = (Sighted::new(), Vec::new());
             for (whose, pages) in by_appointment(sightings) {
-                let name = self.freight.name_of(whose.0).await?;
-                if holder.is_none_or(|holder| holder.trim().eq_ignore_ascii_case(&name)) {
+                if holder.is_none_or(|holder| holder == whose.0) {
                     found.insert(whose, pages);
-                    names.push(name);
+                    names.push(self.freight.name_of(whose.0).await?);
                 }
             }
             match &names[..] {
