@@ -2,6 +2,7 @@
 
 import pickle
 from datetime import date, datetime, timezone
+from zoneinfo import ZoneInfo
 
 import harborline
 import pytest
@@ -149,3 +150,12 @@ def test_an_owner_marks_evicts_bars_and_reports(brokers, dock):
     owner.unbar("b1")
     assert [(each.broker, each.arrived, each.evictions) for each in gate.report(DAY, DAY)] == [("b1", 1, 1)]
     assert gate.report_csv(DAY, DAY).splitlines()[1] == "b1,2,1,0,0,0,0,1,,"
+
+
+def test_a_time_that_its_zone_skips_is_refused(brokers):
+    acme = brokers[0].freight
+    acme.put_facility("NIGHT", time_zone="America/Chicago", doors=["A"], hours={"sun": ["00:00", "24:00"]})
+    for fold in (0, 1):
+        start = datetime(2100, 3, 14, 2, 30, tzinfo=ZoneInfo("America/Chicago"), fold=fold)
+        with pytest.raises(harborline.Invalid, match="clocks skip"):
+            acme.book("NIGHT", start, 30, "L1")

@@ -567,8 +567,19 @@ def _search(day: Day | None, load: str | None, state: State | None, cancelled: b
     return _json(day=None if day is None else str(day), load=load, state=state, cancelled=cancelled)
 
 
+def _is_skipped(time: datetime) -> bool:
+    """Whether its zone's clocks skip `time`. PEP 495 gives such a time the offset from before the change, unless `fold` is 1."""
+    before, after = time.replace(fold=0).utcoffset(), time.replace(fold=1).utcoffset()
+    return before is not None and after is not None and before < after
+
+
 def _json(**request: object) -> str:
     def plain(value: object) -> object:
+        if isinstance(value, datetime) and _is_skipped(value):
+            if not (zone := getattr(value.tzinfo, "key", None)):
+                raise ValueError(f"the clocks of its time zone skip {value:%Y-%m-%d %H:%M}")
+            # With its zone the time contradicts itself, which is refused unless a request key has saved it already.
+            return f"{value.isoformat()}[{zone}]"
         if isinstance(value, date):
             return value.isoformat()
         if isinstance(value, Mapping):

@@ -88,7 +88,7 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     _ = (
         from_slice::<crate::TripRequest>(bytes),
         from_slice::<crate::BatchRequest>(bytes),
-        read_sheet(&text),
+        read_sheet(&text, crate::typed::Reading::Present),
     );
     _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
     _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));
@@ -108,7 +108,10 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
 pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
     let Some(schedule) = schedule_of(plan) else { return false };
     let batch = from_slice::<BatchRequest>(bytes).unwrap_or_default();
-    let rows = read_sheet(&String::from_utf8_lossy(bytes)).into_iter().flatten().flat_map(|row| row.typed);
+    let rows = read_sheet(&String::from_utf8_lossy(bytes), crate::typed::Reading::Present)
+        .into_iter()
+        .flatten()
+        .flat_map(|row| row.typed);
     let rows = rows
         .flat_map(|row| {
             row.order(batch.weeks.unwrap_or(0).min(WEEKS_MAX), &schedule.zone)

@@ -59,9 +59,7 @@ pub fn refuse_unless_repeat<'a>(
         let freight = gateway.freight_since(Since { min_height: None }).await;
         let freight = freight.map_err(|Refusal(_, why)| client::Error::unsettled(why))?;
         let is_repeat = match json::parse_lossy::<BatchRequest>(body) {
-            Ok((batch, _)) if !batch.appointments.is_empty() => {
-                return Err(client::Error::unsettled(refusal.1).into());
-            }
+            Ok((batch, _)) if !batch.appointments.is_empty() => freight.has_begun(&batch, key).await?,
             _ => freight.has_used(key).await?,
         };
         if is_repeat { Ok(()) } else { Err(refusal) }

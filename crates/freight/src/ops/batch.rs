@@ -1,5 +1,6 @@
 //! Many appointments at once: the rows of a spreadsheet, or a weekly series. Each is a booking of its own, with its own result.
 
+mod former;
 mod key;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -28,6 +29,7 @@ use crate::ops::limited::Limited;
 use crate::ops::sheet::read_sheet;
 use crate::ops::site::no_facility;
 use crate::ops::write::{Ask, Written, key_of_part};
+use crate::typed::Reading;
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
 pub(crate) const WEEKS_MAX: u32 = 260;
@@ -109,21 +111,20 @@ impl std::fmt::Display for RowResult {
 type Origin<'a> = (&'a Row, u32);
 
 impl BatchRequest {
-    /// In the order that `offset` counts by. That follows from the rows alone, so every call agrees on it.
-    fn rows(&self, weeks: u32) -> Result<Vec<Row>, Error> {
+    fn rows(&self, weeks: u32, reading: Reading) -> Result<Vec<Row>, Error> {
         require!(self.csv.is_some() == self.appointments.is_empty(), "give either appointments or csv");
         require!((1..=WEEKS_MAX).contains(&weeks), "a series has 1 to {WEEKS_MAX} weeks");
-        let listed =
-            (1..).zip(&self.appointments).map(|(number, it)| Row::new(number, &it.load, Ok(it.clone())));
-        let mut rows =
-            self.csv.as_deref().map_or_else(|| Ok(listed.take(BOOKINGS_MAX + 1).collect()), read_sheet)?;
+        let listed = (1..)
+            .zip(&self.appointments)
+            .map(|(number, it)| Row::new(number, &it.load, Ok(it.clone()), reading));
+        let rows = self
+            .csv
+            .as_deref()
+            .map_or_else(|| Ok(listed.take(BOOKINGS_MAX + 1).collect()), |csv| read_sheet(csv, reading))?;
         require!(
             rows.len() * weeks as usize <= BOOKINGS_MAX,
             "a batch has at most {BOOKINGS_MAX} bookings: split it"
         );
-        rows.sort_by_cached_key(|row| {
-            Some(row.typed.as_ref().ok()?.order(0, &TimeZone::UTC).ok()?.wanted.freedom())
-        });
         Ok(rows)
     }
 }
@@ -175,7 +176,11 @@ impl Freight {
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
-        let sheet = batch.rows(weeks)?;
+        let mut sheet = self.rows_of(batch, weeks, request_key).boxed().await?;
+        // `offset` counts by this order. It follows from the rows alone, so every call agrees on it.
+        sheet.sort_by_cached_key(|row| {
+            Some(row.typed.as_ref().ok()?.order(0, &TimeZone::UTC).ok()?.wanted.freedom())
+        });
         let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
         if let Some(key) = key {
             key.bind(&sheet).boxed().await?;

@@ -17,7 +17,7 @@ use crate::ops::booking::Order;
 use crate::ops::load::{LOAD_BYTES_MAX, Load};
 use crate::ops::outdated::Parsing;
 use crate::ops::write::Ask;
-use crate::typed::{TypedTime, on_day_of};
+use crate::typed::{Reading, TypedTime, check_ends, on_day_of};
 use crate::{Appointment, AppointmentRequest, Error, Saved};
 
 pub(super) const BOOKINGS_MAX: usize = 10_000;
@@ -60,18 +60,23 @@ pub(crate) fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<St
 }
 
 impl Row {
-    pub fn new(number: usize, load: &str, request: Result<AppointmentRequest, Error>) -> Self {
+    pub fn new(
+        number: usize,
+        load: &str,
+        request: Result<AppointmentRequest, Error>,
+        reading: Reading,
+    ) -> Self {
         // Every week of a series repeats the load, so one that is too long to book is cut.
         Self {
             number,
             load: load.chars().take(LOAD_BYTES_MAX).collect(),
-            typed: request.and_then(Typed::new),
+            typed: request.and_then(|request| Typed::new(request, reading)),
         }
     }
 }
 
 impl Typed {
-    fn new(mut request: AppointmentRequest) -> Result<Self, Error> {
+    fn new(mut request: AppointmentRequest, reading: Reading) -> Result<Self, Error> {
         let facility = Name::new("facility", &request.facility)?;
         let AppointmentRequest { start, latest_start, door, load_type, .. } = &request;
         let cells = [&request.facility, start].into_iter().chain(latest_start).chain(door).chain(load_type);
@@ -81,6 +86,9 @@ impl Typed {
         );
         let load = Load::new(&request.load, request.details.take().as_ref())?
             .of_type(request.load_type.as_deref())?;
+        if let Some(end) = request.latest_start.as_ref().filter(|_| reading == Reading::Present) {
+            check_ends(&request.start, end)?;
+        }
         request.latest_start = request.latest_start.map(|end| on_day_of(&request.start, &end));
         Ok(Self {
             facility,

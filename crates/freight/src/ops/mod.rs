@@ -6,7 +6,7 @@ pub mod amending;
 pub mod appointment;
 pub mod bars;
 pub mod batch;
-mod batch_row;
+pub mod batch_row;
 pub mod board;
 pub mod booking;
 pub mod breaches;

@@ -98,7 +98,8 @@ impl Freight {
             !appointments.is_empty() && appointments.len() + space.iter().len() <= TAKES_MAX,
             "a trip has at least one appointment, and at most {TAKES_MAX} bookings with its trailer space"
         );
-        let parse = |(index, request)| Order::parse(request, &mut self.parsing(None)).map_err(about(index));
+        let mut parsing = self.parsing(request_key);
+        let parse = |(index, request)| Order::parse(request, &mut parsing).map_err(about(index));
         let mut orders = appointments.iter().enumerate().map(parse).collect::<Result<Vec<_>, _>>()?;
         introduce(&mut orders);
         let pallets = |TripSpace { trailer, day, pallets, load, details }: &TripSpace| {
@@ -109,7 +110,7 @@ impl Freight {
         let legs = &Legs { orders, pallets: space.as_ref().map(pallets).transpose()? };
         let run = legs.pallets.as_ref().map(|(which, pallets, load)| (which.canonical(), pallets, load));
         let parsed = ("book trip", Vec::from_iter(legs.orders.iter().map(Order::canonical)), run);
-        let ask = &Ask::of(request_key, &parsed)?.booking_several();
+        let ask = &Ask::of(request_key, &parsed)?.after(parsing).booking_several();
 
         let body = |tx: Tx| Box::pin(async move { self.decide_trip(&tx, ask, legs).await });
         match self.write(ask, &BY_CLAIMS, body).await? {

@@ -1,6 +1,6 @@
 //! A day with a time of day, and perhaps an offset from UTC.
 
-use jiff::civil::DateTime;
+use jiff::civil::{Date, DateTime};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 
@@ -86,6 +86,10 @@ impl<'a> TypedTime<'a> {
 
     fn minute(&self, instant: Timestamp) -> Result<Minute, Error> {
         Minute::new(instant).ok_or_else(|| refusal(self.text, "is not between the years 1970 and 9000"))
+    }
+
+    pub fn day(&self) -> Date {
+        self.wall.date()
     }
 
     /// Whether the time can be read only by some facility's clocks.

@@ -1,7 +1,11 @@
 //! CSV, as a spreadsheet or a person saves it. Every row under the header that is not blank becomes a record, or else the
 //! whole text is refused.
 
+use std::collections::HashSet;
+
 use csv::StringRecord;
+
+use super::Reading;
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 
@@ -10,6 +14,7 @@ pub struct Table {
     pub header: StringRecord,
     /// Each with its number, as a spreadsheet counts them.
     pub rows: Vec<(usize, StringRecord)>,
+    reading: Reading,
 }
 
 /// Given the cells of one line under the required columns, says whether that line could be a row by itself.
@@ -29,8 +34,26 @@ fn is_named(cell: &str, name: &str) -> bool {
     cell.trim().replace(' ', "_").eq_ignore_ascii_case(name)
 }
 
-fn column(header: &StringRecord, name: &str) -> Result<Option<usize>, String> {
-    match Vec::from_iter((0..header.len()).filter(|at| is_named(&header[*at], name)))[..] {
+/// What is the same in `load_type`, `LoadType` and `Load-Type *`. A unit, as in `Load $`, makes another column.
+fn letters(name: &str) -> impl Iterator<Item = char> {
+    name.chars()
+        .filter(|each| each.is_alphanumeric() || "$€£%,;|".contains(*each))
+        .flat_map(char::to_lowercase)
+}
+
+fn is_named_loosely(cell: &str, name: &str) -> bool {
+    letters(cell).eq(letters(name))
+}
+
+fn column(header: &StringRecord, name: &str, reading: Reading) -> Result<Option<usize>, String> {
+    let find = |test: fn(&str, &str) -> bool| {
+        Vec::from_iter((0..header.len()).filter(|at| test(&header[*at], name)))
+    };
+    let mut found = find(is_named);
+    if found.is_empty() && reading == Reading::Present {
+        found = find(is_named_loosely);
+    }
+    match found[..] {
         [one, other, ..] => {
             Err(format!("columns {} and {} are both named `{name}`: rename one", one + 1, other + 1))
         }
@@ -45,8 +68,14 @@ fn in_words(names: &[&str]) -> String {
 
 impl Table {
     /// The header is the first line that names all of the `required` columns. Reading stops with a refusal past `rows_max`.
-    pub fn read(text: &str, required: &[&str], is_row: RowTest, rows_max: usize) -> Result<Self, String> {
-        let found @ Header { separator, .. } = Header::find(text, required)?;
+    pub fn read(
+        text: &str,
+        required: &[&str],
+        is_row: RowTest,
+        rows_max: usize,
+        reading: Reading,
+    ) -> Result<Self, String> {
+        let found @ Header { separator, .. } = Header::find(text, required, reading)?;
         let (title, table) = (&text[..found.offset], tidy_quotes(text, &found)?);
         let mut records = records(&table, separator).map(|record| record.map_err(|why| why.to_string()));
         let mut header = records.next().ok_or("the header cannot be read")??;
@@ -58,7 +87,7 @@ impl Table {
         };
         let columns = required
             .iter()
-            .map(|name| column(&header, name)?.ok_or_else(joined))
+            .map(|name| column(&header, name, reading)?.ok_or_else(joined))
             .collect::<Result<Vec<_>, _>>()?;
         let row_in = |line: &str| {
             let cells = Vec::from_iter(bare_cells(line, separator));
@@ -82,6 +111,19 @@ impl Table {
             ));
         }
 
+        // Two exports in one file need not have their columns in one order.
+        let names_in = |record: &StringRecord| {
+            Vec::from_iter(record.iter().map(|cell| String::from_iter(letters(cell))))
+        };
+        let names = names_in(&header);
+        let known = HashSet::<_>::from_iter(names.iter().filter(|name| !name.is_empty()));
+        let is_other_header = |record: &StringRecord| {
+            record.iter().any(|cell| required.iter().any(|name| is_named_loosely(cell, name))) && {
+                let its = names_in(record);
+                its != names && HashSet::<_>::from_iter(&its).intersection(&known).count() > 1
+            }
+        };
+
         // Excel takes a first line of `sep=;` as an instruction, and shows no row for it.
         let (first, mut rows) = (found.line + usize::from(!title.starts_with("sep=")), Vec::new());
         for (number, record) in (first..).zip(records) {
@@ -90,6 +132,12 @@ impl Table {
                 return Err(format!(
                     "a quoted field in row {number} goes on into what may be another row. Remove the stray quote or, if it is \
                      one field, its line break"
+                ));
+            }
+            if reading == Reading::Present && is_other_header(&record) {
+                return Err(format!(
+                    "row {number} names the columns again, and not as row {} does. Put the rows from there on in a sheet of their own",
+                    first - 1
                 ));
             }
             // Spaces around a cell cannot be seen in a spreadsheet, so they do not count.
@@ -102,12 +150,28 @@ impl Table {
             }
         }
         header.trim();
-        Ok(Self { header, rows })
+        Ok(Self { header, rows, reading })
     }
 
     /// The index of the column `name`, of which there may not be two.
     pub fn column(&self, name: &str) -> Result<Option<usize>, String> {
-        column(&self.header, name)
+        column(&self.header, name, self.reading)
+    }
+
+    /// Refuses a column whose name is one slip of the keyboard from `name`, which the sheet lacks. Shorter names than
+    /// `minutes` are that near to other words.
+    pub fn check_spelling(&self, name: &str) -> Result<(), String> {
+        let wanted = String::from_iter(letters(name));
+        let is_near = |cell: &&str| {
+            let cell = String::from_iter(letters(cell).take(wanted.len() + 2));
+            wanted.len() >= "minutes".len() && strsim::osa_distance(&cell, &wanted) == 1
+        };
+        match self.header.iter().find(is_near) {
+            Some(cell) if self.reading == Reading::Present && self.column(name)?.is_none() => Err(format!(
+                "the column `{cell:.60}` may mean `{name}` or a detail: give it that name, or one that is less like it"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Refuses a `record` that has not one cell for each column.
@@ -136,43 +200,72 @@ fn bare_cells(line: &str, separator: char) -> impl Iterator<Item = &str> {
 }
 
 impl Header {
-    fn find(text: &str, required: &[&str]) -> Result<Self, String> {
-        for (line, (offset, cells)) in (1..).zip(lines(text)) {
-            let has = |separator, name| bare_cells(cells, separator).any(|cell| is_named(cell, name));
-            if let Some(separator) =
-                SEPARATORS.into_iter().find(|each| required.iter().all(|name| has(*each, name)))
-            {
-                return Ok(Self { line, offset, separator });
+    fn find(text: &str, required: &[&str], reading: Reading) -> Result<Self, String> {
+        let is_named = if reading == Reading::Present { is_named_loosely } else { is_named };
+        let mut found: Option<Self> = None;
+        for separator in SEPARATORS {
+            let (mut line, mut row_end) = (0, 0);
+            for (offset, cells) in lines(text) {
+                if found.as_ref().is_some_and(|found| found.offset <= offset) {
+                    break;
+                }
+                if offset < row_end {
+                    continue;
+                }
+                let cells =
+                    if reading == Reading::Present { first_row(&text[offset..], separator) } else { cells };
+                (line, row_end) = (line + 1, offset + cells.len());
+                if required.iter().all(|name| bare_cells(cells, separator).any(|cell| is_named(cell, name))) {
+                    found = Some(Self { line, offset, separator });
+                }
             }
         }
-        Err(format!(
-            "a row must name the columns {}, with a comma, a semicolon or a tab between them",
-            in_words(required)
-        ))
+        found.ok_or_else(|| {
+            format!(
+                "a row must name the columns {}, with a comma, a semicolon or a tab between them",
+                in_words(required)
+            )
+        })
     }
+}
+
+/// The first field of `text`, and the text from the separator or the line break that ends it. There is none if a quote opens
+/// the field, and none closes it at its end.
+fn split_field(text: &str, separator: char) -> Option<(&str, &str)> {
+    let edges = [separator, '\r', '\n'];
+    let is_space = |each: char| each.is_whitespace() && !edges.contains(&each);
+    let text = text.trim_start_matches(is_space);
+    let (opens, mut is_quoted) = (text.starts_with('"'), false);
+    let length = text.find(|each| {
+        is_quoted ^= opens && each == '"';
+        if opens { !is_quoted && each != '"' } else { edges.contains(&each) }
+    });
+    let (field, after) = text.split_at(length.unwrap_or(text.len()));
+    let after = after.trim_start_matches(is_space);
+    (!is_quoted && (after.is_empty() || after.starts_with(edges))).then_some((field, after))
+}
+
+/// `text` up to its first line break that is in no quoted field. A title's stray quote ends with its line.
+fn first_row(text: &str, separator: char) -> &str {
+    let mut rest = text;
+    while let Some((_, after)) = split_field(rest, separator) {
+        rest = after.strip_prefix(separator).unwrap_or(after);
+        if rest.len() == after.len() {
+            break;
+        }
+    }
+    &text[..text.len() - rest.len() + rest.find(['\r', '\n']).unwrap_or(rest.len())]
 }
 
 /// The text from the header on, in a form that the CSV reader cannot misread. Left to itself, the reader takes a quote
 /// after a space for text, takes all the rows after a stray quote for one field, and does not count empty lines.
 fn tidy_quotes(text: &str, header: &Header) -> Result<String, String> {
-    let edges = [header.separator, '\r', '\n'];
-    let is_space = |each: char| each.is_whitespace() && !edges.contains(&each);
     let (mut rest, mut tidy) = (&text[header.offset..], String::new());
     while !rest.is_empty() {
-        rest = rest.trim_start_matches(is_space);
-        let (opens, mut is_quoted) = (rest.starts_with('"'), false);
-        let length = rest.find(|each| {
-            is_quoted ^= opens && each == '"';
-            if opens { !is_quoted && each != '"' } else { edges.contains(&each) }
-        });
-        let (field, after) = rest.split_at(length.unwrap_or(rest.len()));
-        let after = after.trim_start_matches(is_space);
-        if is_quoted || !(after.is_empty() || after.starts_with(edges)) {
+        let (field, after) = split_field(rest, header.separator).ok_or_else(|| {
             let line = lines(&text[..text.len() - rest.len()]).count();
-            return Err(format!(
-                "a quote opens a field on line {line}, and none closes it at that field's end"
-            ));
-        }
+            format!("a quote opens a field on line {line}, and none closes it at that field's end")
+        })?;
         let (edge, after) = after.split_at(if after.starts_with("\r\n") { 2 } else { after.len().min(1) });
         tidy.extend([if field.is_empty() { "\"\"" } else { field }, edge]);
         rest = after;

@@ -88,7 +88,7 @@ impl BatchKey<'_> {
         Ok((name.clone(), self.offsets(&zone::named(name)?, rows)))
     }
 
-    async fn has_ended(self, order: Order) -> Result<bool, Error> {
+    pub async fn has_ended(self, order: Order) -> Result<bool, Error> {
         let key = key_of_row(&order, Some(self.key))?;
         match self.kept(&ask_of_row(&order, key.as_deref())?).await {
             Err(trouble) if trouble.kind() == client::Kind::Unknown => Err(trouble),

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Federation, Peer, has, run};
 
+const BATCH: &str = "POST /v1/appointment-batches";
 const BOOK: &str = "POST /v1/appointments";
 
 fn with_facility() -> Federation {
@@ -91,6 +92,25 @@ fn a_plan_that_was_saved_by_a_misreading_keeps_its_answer() {
     assert_eq!([first.0, put("edit", "9", "8-16").0, put("unclear", "9", "1-5pm").0], [200, 200, 422]);
     assert_eq!(put("old", "1 thru 2", "1-5pm"), first);
     has(&put("new", "1 thru 2", "8-16").1, json!({"doors": ["1", "2"]}));
+}
+
+#[test]
+fn a_row_that_was_booked_by_a_misreading_is_not_booked_again() {
+    let federation = with_facility();
+    let peer = &federation.peers[0];
+    let mut misread = wish("8:00", "L1");
+    misread["details"] = json!({"LoadType": "frozen"});
+    let first = keyed(peer, "old", BATCH, json!({"appointments": [misread]})).1["rows"][0].take();
+    let csv = "facility,start,minutes,load,LoadType\nF,2100-01-04 8:00,60,L1,frozen\n";
+    let two_exports = format!("{csv}facility,start,minutes,LoadType,load\n");
+    for csv in [csv, &two_exports] {
+        let again = keyed(peer, "old", BATCH, json!({"csv": csv})).1;
+        has(&again["rows"][0], json!({"result": "already", "appointment": first["appointment"]}));
+    }
+    assert_eq!(keyed(peer, "new", BATCH, json!({"csv": two_exports})).0, 422);
+    let again = peer.expect(200, BATCH, json!({"csv": format!("{csv}F,2100-01-04 8:00,60,L2,frozen")}));
+    assert!(again["rows"][0]["message"].as_str().unwrap().contains("its appointment for this row stands"));
+    has(&again["rows"][1]["appointment"], json!({"door": "R1"}));
 }
 
 #[test]

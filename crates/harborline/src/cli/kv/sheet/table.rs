@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use anyhow::{Error, Result, bail, ensure};
 use encoding_rs::Encoding;
-use freight::typed::Table;
+use freight::typed::{Reading, Table};
 use proofs::{Key, Value};
 use unicode_normalization::UnicodeNormalization;
 
@@ -31,8 +31,9 @@ pub fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
 }
 
 pub fn read(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<SheetRow>> {
-    let table = Table::read(&decode(bytes, encoding)?, &["key", "value"], &is_booking, usize::MAX)
-        .map_err(Error::msg)?;
+    let table =
+        Table::read(&decode(bytes, encoding)?, &["key", "value"], &is_booking, usize::MAX, Reading::Present)
+            .map_err(Error::msg)?;
     let [keys, values] =
         ["key", "value"].map(|name| table.column(name).ok().flatten().expect("it is required"));
     let (mut rows, mut first_with_key) = (Vec::new(), HashMap::new());

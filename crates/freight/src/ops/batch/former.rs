@@ -1,0 +1,118 @@
+//! Rows that release 9647447a read otherwise. What it booked for such a row is named by that reading, so the present reading
+//! would not find it, and would book the row again or say that it was not booked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use jiff::tz::TimeZone;
+
+use super::key::BatchKey;
+use crate::model::name::Name;
+use crate::model::zone;
+use crate::ops::batch_row::{AT_ONCE, Row, Typed};
+use crate::ops::booking::{Order, Source};
+use crate::typed::Reading;
+use crate::{BatchRequest, Error, Freight};
+
+const STANDS: &str = "an earlier release misread a column's name, and its appointment for this row stands. Cancel that one, and \
+    run this again";
+
+impl Freight {
+    /// The rows of `batch`. One that has ended under `key` by its former reading keeps that reading, and so its first result.
+    pub(super) async fn rows_of(
+        &self,
+        batch: &BatchRequest,
+        weeks: u32,
+        key: Option<&str>,
+    ) -> Result<Vec<Row>, Error> {
+        let present = batch.rows(weeks, Reading::Present);
+        if present.is_err() && key.is_none() {
+            return present;
+        }
+        let Ok(former) = batch.rows(weeks, Reading::Former) else { return present };
+        let differs = |(at, old): &(usize, &Typed)| {
+            let new = present.as_ref().ok().and_then(|rows| rows.get(*at)?.typed.as_ref().ok());
+            new.map_or(key.is_some(), |new| new.digest() != old.digest())
+        };
+        let differing = Vec::from_iter(typed(&former).into_iter().filter(differs));
+        let saved = self.saved_among(&differing, weeks, key).await.map_err(|it| it.under_key(key))?;
+        if saved.is_empty() {
+            return present;
+        }
+        let mut rows = present.unwrap_or_else(|why| {
+            former
+                .iter()
+                .map(|row| Row { number: row.number, load: row.load.clone(), typed: Err(why.clone()) })
+                .collect()
+        });
+        for (_, (row, old)) in rows.iter_mut().zip(former).enumerate().filter(|(at, _)| saved.contains(at)) {
+            row.typed = if key.is_some() { old.typed } else { Err(Error::Conflict(STANDS.into())) };
+        }
+        Ok(rows)
+    }
+
+    /// Whether any row of `batch` has ended under `request_key`.
+    pub async fn has_begun(&self, batch: &BatchRequest, request_key: &str) -> Result<bool, Error> {
+        let (weeks, key) = (batch.weeks.unwrap_or(1), Some(request_key));
+        let rows = batch.rows(weeks, Reading::Former)?;
+        let saved = self.saved_among(&typed(&rows), weeks, key).boxed().await;
+        Ok(!saved.map_err(|it| it.under_key(key))?.is_empty())
+    }
+
+    /// The indexes of those `rows` that were saved in some week, by any clocks that their facility has had.
+    async fn saved_among(
+        &self,
+        rows: &[(usize, &Typed)],
+        weeks: u32,
+        key: Option<&str>,
+    ) -> Result<BTreeSet<usize>, Error> {
+        let (gives_up_at, mut reads) = (&OnceLock::new(), Vec::new());
+        let names = BTreeMap::from_iter(rows.iter().map(|(_, row)| (row.facility.label(), &row.facility)));
+        for (label, name) in names {
+            reads.push(async move { self.zones_ever(name).await.map(|zones| (label, zones)) }.boxed());
+        }
+        let zones: BTreeMap<_, _> = stream::iter(reads).buffer_unordered(AT_ONCE).try_collect().await?;
+        let (key, mut looks) =
+            (key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at }), Vec::new());
+        for (at, row) in rows {
+            for zone in &zones[&row.facility.label()] {
+                for week in 0..weeks {
+                    let look = async move {
+                        let Ok(order) = row.order(week, zone) else { return Ok(None) };
+                        self.was_saved(order, key).boxed().await.map(|was_saved| was_saved.then_some(*at))
+                    };
+                    looks.push(look.boxed());
+                }
+            }
+        }
+        let saved: Vec<_> = stream::iter(looks).buffer_unordered(AT_ONCE).try_collect().await?;
+        Ok(saved.into_iter().flatten().collect())
+    }
+
+    async fn was_saved(&self, mut order: Order, key: Option<BatchKey<'_>>) -> Result<bool, Error> {
+        if let Some(key) = key {
+            return key.has_ended(order).await;
+        }
+        order.source = Source::DryRun;
+        match self.at_tip().foresee(&order, &mut Vec::new()).await {
+            Err(trouble @ Error::Client(_)) => Err(trouble),
+            foreseen => Ok(foreseen.is_ok_and(|it| it.is_repeat)),
+        }
+    }
+
+    async fn zones_ever(&self, facility: &Name) -> Result<Vec<TimeZone>, Error> {
+        match self.facility(facility.folded()).await {
+            Ok(it) => {
+                it.earlier_time_zones.iter().chain([&it.time_zone]).map(|name| zone::named(name)).collect()
+            }
+            Err(Error::NotFound(_)) => Ok(Vec::new()),
+            Err(trouble) => Err(trouble),
+        }
+    }
+}
+
+/// Each of `rows` that makes a request, with its index.
+fn typed(rows: &[Row]) -> Vec<(usize, &Typed)> {
+    rows.iter().enumerate().filter_map(|(at, row)| Some((at, row.typed.as_ref().ok()?))).collect()
+}
