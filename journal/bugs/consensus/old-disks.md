@@ -84,7 +84,7 @@ A reading of the journal for known losses proposed these. The first two need an 
   It is off by default, since a log must resume from a power cut unaided. Doubting only after a new boot was turned down, because a file system's snapshot needs none.
   So was resuming once every seat has answered, which [lost bookings before](#copies-once-resumed-when-every-seat-had-answered).
 - **`dev --seed --hosts`** dated every founding at 0, so wiped machines began the same log again. A required nonce would be repeated with the rest of the command line.
-  Instead the first machine dates the founding, unless another machine already runs it, and the others fetch that genesis. A machine that finds the log begun does not tell its peers that they never voted.
+  Instead the first machine dates the founding, unless another machine already runs it, and the others fetch that genesis. Having a machine that finds the log begun doubt its peers was tried and undone: a founder that was merely late then abstained for ever. So a wiped machine that rejoins a running log still takes itself for new.
   `machines_that_all_lost_their_folders_do_not_begin_the_log_of_their_seed_again` was expected to fail, and passes. The cost is that a founding waits for the first machine.
 
 ## Tests

@@ -229,14 +229,6 @@ pub async fn fetch_genesis(federation: FederationId, contacts: &[Contact]) -> Re
     .await
 }
 
-/// Whether the first of `contacts` to answer has the first block of a federation that was founded, and not recovered.
-pub async fn has_begun(federation: FederationId, contacts: &[Contact]) -> Result<bool> {
-    fetch(federation, contacts, Query::Tip, |advance, _| {
-        Some(advance.is_some_and(|it| it.header.leaf.header.height > Height(0)))
-    })
-    .await
-}
-
 /// Leaves `home` ready to run, with `settings` unless it has its own already.
 pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Client> {
     if !home.exists() {

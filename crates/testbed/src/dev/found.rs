@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use home::{Secrets, Settings, write_private};
 use operator::import::{Founder, Inheritance, LostRoots, Owners};
-use operator::members::join::{fetch_genesis, has_begun};
+use operator::members::join::fetch_genesis;
 use operator::members::root::{Keys, ROOTS};
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
@@ -110,7 +110,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
 
     // The time of founding gives each log its own identity, even if its keys come from a seed that was used before.
     let own = Vec::from_iter(local.iter().map(|number| seed.key("identity", *number)));
-    let (host, has_begun) = founded_elsewhere(&registry, &own, hosts.len()).await?.unzip();
+    let host = founded_elsewhere(&registry, &own, hosts.len()).await?;
     let time = host.as_ref().map_or_else(home::now, |host| host.founding().time);
     let genesis = Genesis::new(Founding {
         name: name(if args.rows.import.is_some() { "dev-imported" } else { proofs::succession::MADE_UP }),
@@ -155,11 +155,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         let home = peer_home(dir, number);
         let is_member = genesis.pool().find(&secrets.key()).is_some();
         home.create(if is_member { &file } else { &front }, &settings, &secrets)?;
-        // A machine that comes late may have lost a folder that has voted. Its peers vote once the log moves without them.
-        if has_begun != Some(true) {
-            peer::found(&home.data(), genesis.id(), secrets.key())?;
-        }
-        anyhow::Ok(())
+        anyhow::Ok(peer::found(&home.data(), genesis.id(), secrets.key())?)
     })?;
     let writers: String = (0..brokers).map(|number| hex::encode(seed.of("writer", number)) + "\n").collect();
     write_private(&dir.join("writers"), writers.as_bytes())?;
@@ -170,13 +166,9 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     write_private(&dir.join("genesis"), &file)
 }
 
-/// The genesis that another machine's voter runs, and whether its log has begun. If none answers, the machine whose `own`
+/// The genesis that another machine's voter runs. If none answers, the machine whose `own`
 /// peers include the first voter founds the federation, and the others wait for that.
-async fn founded_elsewhere(
-    registry: &Registry,
-    own: &[PeerKey],
-    machines: usize,
-) -> Result<Option<(Genesis, bool)>> {
+async fn founded_elsewhere(registry: &Registry, own: &[PeerKey], machines: usize) -> Result<Option<Genesis>> {
     let voters = registry.peers().filter(|(_, peer)| peer.voter.is_some());
     let voters = Vec::from_iter(voters.filter_map(|(_, peer)| peer.contact()).take(machines));
     let (first, caller) =
@@ -191,7 +183,7 @@ async fn founded_elsewhere(
         let answers = join_all(voters.iter().filter(|voter| !own.contains(&voter.key)).map(call)).await;
         match answers.into_iter().flatten().next() {
             Some((id, voter)) => {
-                return Ok(Some((fetch_genesis(id, &voter).await?, has_begun(id, &voter).await?)));
+                return Ok(Some(fetch_genesis(id, &voter).await?));
             }
             None if is_founder => return Ok(None),
             None => tokio::time::sleep(std::time::Duration::from_millis(200)).await,
