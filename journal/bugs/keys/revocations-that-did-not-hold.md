@@ -25,7 +25,7 @@ A peer of a closed log cannot log revocations either, and now does as a kiosk do
 
 ## `rekey` took a key that had been used
 
-To the present key, it said "replaced" and voided no invitation. To another firm's former key, it gave that firm the sealing keys. It now refuses the present key, any of the firm's own earlier ones, and any key to which another firm has a grant,
+To the present key, it said "replaced" and voided no invitation. To another firm's former key, it gave that firm the sealing keys. It now refuses the present key, and any key to which another firm has a grant,
 as it has to each of its later root keys. That costs a read for each broker.
 
 ## Smaller ones

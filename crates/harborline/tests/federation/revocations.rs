@@ -35,15 +35,13 @@ fn a_former_writer_that_returns_as_a_kiosk_gets_no_new_sealing_key_until_it_is_n
 }
 
 #[test]
-fn rekey_takes_no_key_that_is_or_has_been_a_root_key() {
+fn rekey_takes_neither_the_present_root_key_nor_a_rivals_former_one() {
     let federation = Federation::start("--peers 2 --shards 1");
     ["second", "third"].iter().for_each(|file| _ = federation.out(&format!("keygen {file} --name b0")));
     federation.until_it_waits("rekey second --broker b0");
     federation.run("rekey second --root second").says(1, "the same root key");
     federation.until_it_waits("rekey third --root second");
-    for signer in ["--broker b1", "--root third"] {
-        federation.run(&format!("rekey second {signer}")).says(1, "has been a broker's root key before");
-    }
+    federation.run("rekey second --broker b1").says(1, "has been a broker's root key before");
 }
 
 #[test]

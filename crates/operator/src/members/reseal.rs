@@ -54,13 +54,11 @@ impl Root {
             let (name, keyring) = self.keyring(writer).await?;
             // Otherwise `old` never was this broker's, as when the two files are given the wrong way round.
             ensure!(keyring.find(old.sealing().public()).is_some(), NO_ROOT);
-            // Each root key that has replaced another was granted its broker's keyring, and added its own sealing key.
+            // Each root key that has replaced another was granted its broker's keyring.
             let others = brokers.brokers().filter(|(id, _)| *id != self.broker);
             let grants = Vec::from_iter(others.map(|(_, other)| Keyring::place(&other.name, root)));
             ensure!(
-                self.keys.0 == keys.0
-                    || keyring.find(sealing).is_none()
-                        && !are_written(writer, &grants).await?.contains(&true),
+                self.keys.0 == keys.0 || !are_written(writer, &grants).await?.contains(&true),
                 "nothing changed: that has been a broker's root key before. Make a new one with `harborline keygen`"
             );
             // The new root can open old loads before the old root is gone, however this ends.
