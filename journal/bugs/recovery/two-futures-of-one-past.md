@@ -23,6 +23,7 @@ The genesis keeps its field, so that the identity is the same. The test is `a_re
 
 **The fix.** A restore's genesis does not name the log that it came from, and its format is frozen. But a recovery and a restore both raise the generation by one, so two federations of one generation that one root key signs are rivals.
 `sign` notes each beside the key, and refuses a rival until `--give-up` names the first. An approval of `--close` is noted there too. Any two sets of signers with over two-thirds of the stake share a firm, so the peers need no note of their own.
+A test of this fix found two holes, which are closed: `rekey` now hands the notes on, and a rival's own successors must be given up too.
 `backup save` refuses a peer that has given its salvage, since the backup would not be retired. The test is `a_root_key_signs_one_future_for_a_log_unless_the_other_is_given_up_by_name`.
 
 **The cost.** A second draft of a recovery needs the flag from those who signed the first. So does a recovery after a close that was approved and never passed, and a key that serves two unrelated federations.

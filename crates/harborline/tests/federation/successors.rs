@@ -156,3 +156,23 @@ fn a_stalled_log_resumes_once_peers_that_have_all_moved_name_each_other() {
     let status = federation.run("status --wait 30 --dir p0");
     assert_eq!(status.code, Some(0), "the peers still dial their old addresses");
 }
+
+#[test]
+fn a_new_root_key_remembers_every_later_log_that_the_old_one_signed() {
+    let mut old = Federation::start("--peers 1 --shards 1");
+    old.close().out("export snapshot");
+    old.stop(Signal::TERM);
+    for name in ["second", "third"] {
+        old.out("recover salvage --dir p0");
+        old.out(&format!("recover draft --dir p0 --out {name}"));
+        old.out(&format!("sign {name}"));
+        old.out(&format!("accept {name} --blocks {name}.blocks --dir p0"));
+    }
+    let _running = old.serving("peer --progress --dir p0");
+    old.out("keygen new.root --name b0");
+    old.until_it_waits("rekey new.root --root roots --dir p0");
+    fs::write(old.path("card"), old.out("card b0 --root new.root --dir next")).unwrap();
+    old.out("found west card --shards 1 --import snapshot --exported-from genesis --out west");
+    old.run("sign west --root new.root")
+        .says(1, old.peers[0].get("/v1/status")["federation"].as_str().unwrap());
+}

@@ -115,6 +115,10 @@ impl Signer {
         Keys::read_line(&self.dir.join(ROOTS), id.0 as usize)
     }
 
+    pub(super) fn with_root(&self, file: &Path) -> Self {
+        Self { dir: self.dir.clone(), root: Some(file.into()), broker: self.broker.clone() }
+    }
+
     /// The file that has the root key.
     pub(super) fn file(&self) -> PathBuf {
         self.root.clone().unwrap_or_else(|| self.dir.join(ROOTS))

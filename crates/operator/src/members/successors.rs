@@ -77,7 +77,13 @@ impl Signer {
             return Ok(());
         }
         let (new, mut record) = (signed(keys, genesis.id(), Act::Succession { generation }), self.record()?);
-        let rivals = record.signed.extract_if(.., |old| old.root == new.root && old.is_rival_of(genesis));
+        // A rival may itself have been succeeded, and the log that runs is the one to name.
+        let is_new = !record.signed.contains(&new);
+        let is_later =
+            |old: &Signed| is_new && matches!(old.act, Act::Succession { generation: it } if it > generation);
+        let rivals = record
+            .signed
+            .extract_if(.., |old| old.root == new.root && (old.is_rival_of(genesis) || is_later(old)));
         let standing = Vec::from_iter(
             rivals.filter(|old| !given_up.iter().any(|id| id.trim().eq_ignore_ascii_case(&old.federation))),
         );
@@ -95,6 +101,16 @@ impl Signer {
     /// Notes that `keys` approve the closing of `federation`.
     pub fn note_close(&self, keys: Keys, federation: FederationId) -> Result<()> {
         self.record().map(|record| self.add(record, signed(keys, federation, Act::Close)))
+    }
+
+    /// Gives the root key in `file`, which is about to replace `old`, all that is noted of that one.
+    pub fn hand_on_notes(&self, old: Keys, file: &std::path::Path, new: Keys) -> Result<()> {
+        let [old, new] = [old, new].map(|keys| keys.root().peer_key().to_string());
+        let heir = self.with_root(file);
+        for note in self.record()?.signed.into_iter().filter(|note| note.root == old) {
+            heir.add(heir.record()?, Signed { root: new.clone(), ..note });
+        }
+        Ok(())
     }
 
     fn record_path(&self) -> PathBuf {

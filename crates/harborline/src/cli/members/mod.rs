@@ -325,6 +325,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Rekey { file: Some(file), signer, .. } => {
             let keys = root::Keys::read(&file)?;
             let (root, old) = signer.open_or_as(Some(keys)).await?;
+            signer.hand_on_notes(old, &file, keys)?;
             say!("the keys are replaced, at height {}", root.rekey(old, keys).await?);
             warn!("Only the old root key opens the backups that you have. Make new ones, and destroy those");
         }
