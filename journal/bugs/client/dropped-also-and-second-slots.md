@@ -9,6 +9,7 @@ Found by two separate tests of the promises, one of which recorded clients' requ
 | A repeat under a new request key booked its fallback through a lagging gateway | Only requests with no key needed a fresh read to offer fallbacks | All do |
 
 The first idea for the second bug was to answer `booked`. That would confirm writes that were not made, which is the first bug again.
+The second idea also refused another load with the same value. So a booking counts as new if a key that its `also` sets has never been written.
 
 The first three tests of `crates/client/tests/federation/endings.rs` cover the first two bugs. The third has no test yet. A test in `lagging.rs` had asserted the second bug, and now asserts that no second slot is taken.
 

@@ -87,9 +87,11 @@ impl Booking {
             match (tx.choice(keys, &self.value, if is_move { &held } else { &[] }), holder) {
                 (Ok(()), _) => offered.push(choice),
                 (Err(row), Some(holder)) if row.value.as_ref() == Some(&self.value) => {
-                    if held.iter().all(|key| keys.contains(key)) && self.is_own(tx, keys, holder).await? {
+                    if held.iter().all(|key| keys.contains(key))
+                        && self.is_own(tx, keys, holder).await?
+                        && let Some(is_made) = self.has_also(tx).await?
+                    {
                         // A fallback would be a second slot, and "booked" would say that `also` is written.
-                        let is_made = self.has_also(tx).await?;
                         // It may have been released since the read.
                         tx.withdraw_choices();
                         tx.certify();
@@ -160,10 +162,12 @@ impl Booking {
         Ok(held(tx, keys, &self.value, Some(holder)).await? == keys)
     }
 
-    /// Whether the keys of `also` are as this booking would leave them.
-    async fn has_also(&self, tx: &Tx) -> Result<bool, Error> {
+    /// Whether the keys of `also` are as this booking would leave them. There is no answer if one that it sets has never been
+    /// written: this booking has then never been made, and another has the same value.
+    async fn has_also(&self, tx: &Tx) -> Result<Option<bool>, Error> {
         let (others, values): (Vec<_>, Vec<_>) = self.also.iter().cloned().unzip();
-        Ok(Box::pin(tx.get_all(&others)).await? == values)
+        let is_made = Box::pin(tx.get_all(&others)).await? == values;
+        Ok(self.also.iter().all(|(key, value)| value.is_none() || tx.row(key).is_some()).then_some(is_made))
     }
 }
 

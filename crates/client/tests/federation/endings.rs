@@ -50,6 +50,8 @@ async fn a_booking_that_stands_takes_no_fallback_once_its_also_has_changed() {
     assert_eq!(broker.request().book(&request).await.unwrap().value, Booked::Taken);
     assert_eq!(get(broker.client(), "dock/d/0900").await, None);
     assert_eq!(get(broker.client(), "dock/loads/L1").await.as_deref(), Some("dispatched"));
+    let another = Booking { also: vec![(key("dock/loads/L2"), Some(value("booked")))], ..request };
+    assert_eq!(broker.request().book(&another).await.unwrap().value, Booked::Choice(1));
 }
 
 /// A desk whose transactions are all lost on their way.
