@@ -656,8 +656,9 @@ fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned() {
     let files =
         Vec::from_iter(others.iter().flat_map(partial_repairs).map(|path| (fs::read(&path).unwrap(), path)));
     let hide = || files.iter().for_each(|(_, path)| fs::write(path, []).unwrap());
-    hide();
+    // It stops first, or the others could refill their volumes from it.
     drop(running.remove(0));
+    hide();
     partial_repairs(peer).for_each(|volume| fs::remove_file(volume).unwrap());
     let _again = peer.restart();
     peer.wait_until_serving();
