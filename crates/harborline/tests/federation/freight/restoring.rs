@@ -609,7 +609,7 @@ fn a_change_after_a_recovery_does_not_take_the_webhook_id_of_one_that_was_lost()
 }
 
 /// The status, and the lines up to the first id.
-fn open_stream(peer: &Peer, path: &str, headers: &[(&str, &str)]) -> (u16, String) {
+pub(super) fn open_stream(peer: &Peer, path: &str, headers: &[(&str, &str)]) -> (u16, String) {
     let response = peer.send(&format!("GET /v1/{path}"), headers, "");
     let (status, mut text) = (response.status().as_u16(), String::new());
     for line in BufReader::new(response.into_body().into_reader()).lines() {
