@@ -1,5 +1,6 @@
 //! A holder's feed tells of a stranding whatever the owner does.
 
+mod crowds;
 mod cursors;
 mod hidden;
 mod old_reads;

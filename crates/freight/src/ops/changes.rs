@@ -18,11 +18,13 @@ use utoipa::ToSchema;
 
 use crate::model::name::Id;
 use crate::model::old_keys;
+use crate::model::time::Minute;
 use crate::ops::abandoned::StrandedSpace;
 use crate::ops::follow::backlog::{Backlog, ByResource, Causes};
 use crate::ops::follow::follower::Follower;
 use crate::ops::follow::lapses::{Lapse, LapseHeights};
 use crate::ops::frozen::Recorded;
+use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
 use crate::ops::portfolio::{Polls, Portfolio, Suspects};
 use crate::ops::story::{Placed, Story};
@@ -121,6 +123,19 @@ impl Appointment {
             appointment: self,
             unsaved: false,
             contradicts: false,
+        }
+    }
+}
+
+impl Placed {
+    /// How the plan in force leaves this newest revision, for a feed that has got to `to`.
+    pub(crate) fn unsaved_change(&self, load: Option<Load>, now: Minute, to: Height) -> AppointmentChange {
+        AppointmentChange {
+            kind: if self.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored },
+            height: to.0,
+            appointment: self.check(load, now),
+            unsaved: true,
+            contradicts: self.is_outdated(now),
         }
     }
 }
@@ -321,18 +336,7 @@ impl Freight {
                 && self.height_of(it.moment) <= Some(to)
                 && Some(it.is_outdated(now)) != is_told
         });
-        let change = |(placed, load): (Placed, _)| {
-            let appointment = placed.check(load, now);
-            let kind =
-                if placed.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored };
-            AppointmentChange {
-                kind,
-                height: to.0,
-                appointment,
-                unsaved: true,
-                contradicts: placed.is_outdated(now),
-            }
-        };
+        let change = |(placed, load): (Placed, _)| placed.unsaved_change(load, now, to);
         Ok(self.open_all(found, to).await?.into_iter().map(change).collect())
     }
 }

@@ -26,7 +26,7 @@ use crate::{Error, Freight, Holding, Plan};
 pub const NOTES_AT_ONCE: usize = 512;
 /// How many notes one edit writes for one holder in one page, and how many in all. Only a flood needs more, and its
 /// holder's lists are still held to the plan.
-const NOTES_PER_PAGE_MAX: usize = 1024;
+pub const NOTES_PER_PAGE_MAX: usize = 1024;
 const NOTES_MAX: usize = 128 * NOTES_AT_ONCE;
 /// A transaction reads all of a facility's pages to come only if that has just taken no more blocks than this.
 const QUICK_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 8;

@@ -49,7 +49,7 @@ impl Dock {
         Ok(VisitFeed { dock: self.clone(), watch, pending: None, telling: Errand::default() })
     }
 
-    /// The revisions that some rows of the facility's folder and some lapses made.
+    /// The changes that some rows of the facility's folder and some lapses made.
     async fn revisions(self, passed: Passed) -> Result<Vec<AppointmentChange>, Error> {
         let Passed { from, changes: Changes { rows, to }, lapses } = passed;
         let entries = Vec::from_iter(rows.iter().filter_map(Entry::parse).map(|(_, entry)| entry));
@@ -66,7 +66,9 @@ impl Dock {
         touched.extend(lapses.iter().map(|it| (it.page, it.holder, Some(Target::Claim(it.claim)))));
         let pages = BTreeSet::from_iter(touched.iter().map(|(page, ..)| [*page; 2]));
         let snapshot = &self.freight.at_least(to.height()).snapshot().await?;
-        let (_, mut sightings) = self.sightings(snapshot, Vec::from_iter(pages)).await?;
+        let (survey, mut sightings) = self.sightings(snapshot, Vec::from_iter(pages)).await?;
+        let resource = survey.site.resource().clone();
+        drop(survey);
         sightings.retain(|it| {
             [Some(it.target), None].iter().any(|target| touched.contains(&(it.page, it.holder, *target)))
         });
@@ -78,6 +80,10 @@ impl Dock {
             let appointment =
                 Appointment { holder: Some(self.freight.name_of(holder).await?), ..change.appointment };
             changes.push(AppointmentChange { appointment, ..change });
+        }
+        let plan = resource.plan_key(None);
+        if rows.iter().any(|row| row.key == plan) {
+            changes.extend(Box::pin(self.unnoted(&resource, [from.height(), to.height()])).await?);
         }
         Ok(changes)
     }

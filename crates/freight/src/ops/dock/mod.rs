@@ -6,6 +6,7 @@ mod hoard;
 mod parts;
 mod report;
 mod ruling;
+mod unnoted;
 mod visits;
 
 pub use eviction::{Evicted, EvictionRequest};

@@ -1,0 +1,90 @@
+//! What a plan did to the appointments that were too many for its edit to note. No row tells an owner's feed of those.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::At;
+use proofs::claims::{Entry, Fact, Limits, Page, Resource};
+use proofs::{BrokerId, Height};
+
+use super::visits::{Dock, by_appointment};
+use crate::model::site::{Published, Site};
+use crate::ops::story::{Placed, Story};
+use crate::ops::stranding::NOTES_PER_PAGE_MAX;
+use crate::{Appointment, AppointmentChange, Error};
+
+/// A feed tells how each appointment stands, rather than hold it to more former plans than this.
+const FORMER_PLANS_MAX: usize = 16;
+
+impl Dock {
+    /// How the appointments on crowded pages stand, if a plan after one height and up to another has changed that with no note.
+    pub(super) async fn unnoted(
+        &self,
+        resource: &Resource,
+        [from, to]: [Height; 2],
+    ) -> Result<Vec<AppointmentChange>, Error> {
+        let (freight, mut changes, mut seen) = (&self.freight, Vec::new(), BTreeSet::new());
+        for (page, holder) in self.crowded(resource, to).await? {
+            let snapshot = &freight.at_least(to).snapshot().await?;
+            let (survey, mut sightings) = self.sightings(snapshot, vec![[page; 2]]).await?;
+            sightings.retain(|it| it.holder == holder && seen.insert((holder, it.id)));
+            let stories = self.stories(snapshot, by_appointment(sightings)).await?;
+            let (plans, now) = (self.former_plans(&survey.site, from).await?, freight.now());
+            let edited = survey.site.plan.as_ref().map(|row| row.position.height);
+            let mut found = Vec::from_iter(stories.iter().map(Story::newest));
+            found.retain(|it: &Placed| {
+                let (revised, is_stranded) = (freight.height_of(it.moment), it.stranding(now).is_some());
+                let differs =
+                    |plan: &Option<Published>| it.stranding_by(plan.as_ref(), now).is_some() != is_stranded;
+                it.is_subject_to_edits(now)
+                    && revised <= Some(to)
+                    && (revised < edited || it.is_outdated(now))
+                    && plans.as_ref().is_none_or(|plans| plans.iter().any(differs))
+            });
+            let name = freight.name_of(holder).await?;
+            for (placed, load) in freight.open_all(found, to).await? {
+                let change = placed.unsaved_change(load, now, to);
+                let appointment = Appointment { holder: Some(name.clone()), ..change.appointment };
+                changes.push(AppointmentChange { appointment, ..change });
+            }
+        }
+        Ok(changes)
+    }
+
+    /// The pages to come, each with a holder that has so many rows there that an edit may have left out a note.
+    async fn crowded(&self, resource: &Resource, to: Height) -> Result<Vec<(Page, BrokerId)>, Error> {
+        let pages = resource.pages(self.freight.now().page()..=Page::LAST);
+        let keep = |row| {
+            Entry::parse(&row)
+                .map(|(_, entry)| ((entry.page, entry.holder), matches!(entry.fact, Fact::Claim { .. })))
+        };
+        let (client, at) = (self.freight.client(), At::AtLeast(to));
+        let rows = client.sift(&pages.folder, Some((&pages.after, &pages.before)), at, keep).await?.0;
+        let mut counts = BTreeMap::<_, (usize, usize)>::new();
+        for (whose, is_claim) in rows {
+            let (claims, others) = counts.entry(whose).or_default();
+            *if is_claim { claims } else { others } += 1;
+        }
+        let room = Limits::PROTOCOL.counted_rows / 2 - Limits::PROTOCOL.window_rows;
+        counts.retain(|_, (claims, others)| *claims > NOTES_PER_PAGE_MAX || *others > room);
+        Ok(counts.into_keys().collect())
+    }
+
+    /// The plans from the one in force at `since`, without the present one. There is no list if they cannot all be had.
+    async fn former_plans(
+        &self,
+        site: &Site,
+        since: Height,
+    ) -> Result<Option<Vec<Option<Published>>>, Error> {
+        let (saves, mut plans) = (self.freight.plans_since(site, since).await?, Vec::new());
+        if saves.len() > FORMER_PLANS_MAX {
+            return Ok(None);
+        }
+        for saved in saves {
+            match self.freight.former_plan(site, saved).await {
+                Err(Error::Client(client::Error::NotHeld)) => return Ok(None),
+                plan => plans.push(plan?),
+            }
+        }
+        Ok(Some(plans))
+    }
+}
