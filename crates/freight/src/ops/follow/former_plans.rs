@@ -64,8 +64,9 @@ impl Freight {
         let to_come =
             sheets.iter().filter(|sheet| sheet.page() >= self.now().page()).flat_map(Sheet::counted);
         let own = to_come.filter(|it| it.holder == self.broker_id() && it.party() == Party::Holder);
+        // An imported row was written under a plan that this log may never have had.
         let mut written =
-            BTreeMap::from_iter(own.map(|it| (it.time, self.height_of(it.moment()).unwrap_or_default())));
+            BTreeMap::from_iter(own.filter_map(|it| Some((it.time, self.height_of(it.moment())?))));
         written.retain(|_, height| *height < published.row.position.height);
         if written.is_empty() {
             return site.clone();

@@ -96,3 +96,22 @@ fn a_calendar_has_a_later_stamp_after_a_stranding_that_is_no_revision_and_after_
         before = after;
     }
 }
+
+#[test]
+fn a_time_zone_that_is_put_back_after_a_restore_strands_nothing() {
+    let set_zone = |federation: &Federation, zone: &str| {
+        federation.peers[0].expect(200, "PATCH /v1/facilities/F?strand=true", json!({"time_zone": zone}));
+        federation.settle();
+    };
+    let flags = "--peers 2 --shards 2 --seed 8";
+    let old = Federation::start(flags);
+    old.peers[0].expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    old.settle();
+    let path = format!("/v1/appointments/{}", old.peers[1].appoint(wish("F", "08:00", 30, "L")));
+    set_zone(&old, "America/Chicago");
+    old.close().out("export snapshot");
+    let restored = Federation::start(&format!("{flags} --import {}", old.path("snapshot").display()));
+    assert!(restored.peers[1].get(&path)["stranded"].is_string());
+    set_zone(&restored, "UTC");
+    assert_eq!(restored.peers[1].get(&path)["stranded"], Value::Null);
+}
