@@ -1,0 +1,8 @@
+# Small writes of held keys are refused as too large
+
+**Found by** a second separate test of the core. **It is open, and no fix has been tried.**
+
+A booking of 1,000 long held keys could not be released whole, and a request of 952 bytes that deleted 50 rows of 16 KiB got 400.
+By reading, a holder's proof carries each whole row, and counts towards the transaction's limit. A proof without values needs a new protocol version.
+
+`test_a_small_write_of_held_keys_is_not_refused_as_too_large` shows it.
