@@ -13,6 +13,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [appointments-on-many-machines](measurements/appointments-on-many-machines.md) | 3,000 and 20,000 peers across four sites, and the next bottlenecks |
 | [the-peak-on-one-machine](measurements/the-peak-on-one-machine.md) | A thousand peers, the fixed cost of a block and an overload, against the last release and their targets |
 | [the-release-on-one-machine](measurements/the-release-on-one-machine.md) | The figures for one machine, raced against 882db9df, and each target met or missed |
+| [fixes-after-protocol-2](measurements/fixes-after-protocol-2.md) | What the fixes to release 9647447a cost a booking |
 | [earlier-performance](measurements/earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
 | [build-and-test-times](measurements/build-and-test-times.md) | One queue for every check, and what a build optimizes |
 | [agreement](decisions/agreement.md) | Simplex, with leaders that propose only inputs |
@@ -134,6 +135,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The note trusted the clock to go forward](bugs/consensus/clock-and-the-note.md)
 - [`dev` goes on from an old backup of its folder](bugs/consensus/dev-vouched-for-a-backup.md)
 - [A member that lacked 600 deltas asked for them ever more slowly](bugs/consensus/ever-slower-questions.md)
+- [Honest commands stopped the log](bugs/membership/commands-that-stopped-the-log.md)
+- [`stop` exited with 0, and the peer came back](bugs/membership/stop-that-did-not-stop.md)
 
 **Catching up**
 
@@ -185,6 +188,15 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A revoked peer that was enrolled again freed the only copy of its shards](bugs/storage/stranded-shards.md)
 - [The rows' file was written on a root that might not be durable](bugs/storage/unsynced-root-of-rows.md)
 - [A silent keeper used up the time for reading a forgotten height](bugs/archive/patience-before-a-rewind.md)
+- [The archive undid its own repair, and said that all was well](bugs/archive/repair-undone.md)
+- [A keeper's snapshot ignores `archive_megabytes`](bugs/archive/snapshot-beyond-the-limit.md)
+- [One bad sector refused a salvage for ever](bugs/storage/bad-sector-refused-a-salvage.md)
+- [Damaged journals put sound blocks and rows out of reach](bugs/storage/every-journal-lost.md)
+- [Laptops took the last copies of shards home](bugs/storage/laptops-took-the-rows-home.md)
+- [A read that failed once passed for the end of the log](bugs/storage/read-error-ended-the-headers.md)
+- [A passing read error made every keeper erase a sound shard](bugs/storage/read-error-erased-a-shard.md)
+- [An office that had been off freed the shards that only laptops kept](bugs/storage/restarted-office-freed-its-shards.md)
+- [A sound copy that was set aside was overlooked](bugs/storage/set-aside-copy-was-overlooked.md)
 
 **Recovery and restore**
 
@@ -210,6 +222,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A library's watch resumes from a height that a recovery lost](bugs/recovery/watches-from-lost-heights.md)
 - [One lost block kept a whole old epoch out of the new archive](bugs/recovery/gleaning.md)
 - [Holders hand over what is left of a damaged epoch](bugs/recovery/handover.md)
+- [After a recovery or a restore, bookings were written over or made twice](bugs/recovery/two-futures-of-one-past.md)
 
 **Requests and their answers**
 
@@ -239,6 +252,13 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A watch and a history took 32 old blocks at once, or none](bugs/client/whole-steps-of-old-blocks.md)
 - [A page that was too long, choices that were mixed up, and a height that was not kept](bugs/client/small-wrong-answers-of-reads.md)
 - [A genesis that was waited for, and pages of a history that did not join](bugs/client/genesis-and-forgotten-pages.md)
+- [A plain booking dropped a write, or took a second slot](bugs/client/dropped-also-and-second-slots.md)
+- [TypeScript's `follow` could not be stopped, and went deaf](bugs/client/follow-lost-its-signal.md)
+- [Small writes of held keys are refused as too large](bugs/client/held-keys-too-large.md)
+- [Silent keepers hide the honest one](bugs/client/silent-keepers.md)
+- [Answers that rested on an old read](bugs/freight/answers-from-old-reads.md)
+- [Tickets and errors that spoke for part of a request](bugs/freight/endings-of-part-of-a-request.md)
+- [Sheets and trips that booked twice](bugs/freight/repeats-that-booked-twice.md)
 
 **Freight and the console**
 
@@ -265,6 +285,23 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A saved command whose time had come to mean another](bugs/freight/times-that-move-between-tries.md)
 - [A rival kept an appointment from being cancelled, or a slot length from changing](bugs/freight/rivals-in-the-way.md)
 - [A rival's rubbish filled memory, and ended a day's listings](bugs/freight/rubbish-in-a-folder.md)
+- [A bar or an eviction hit a broker with a like name](bugs/freight/brokers-named-alike.md)
+- [More input that was silently misread](bugs/freight/misread-input.md)
+- [Views that took rows for honest](bugs/freight/rows-taken-for-honest.md)
+- [Certified rows that readers did not count](bugs/freight/rows-that-did-not-count.md)
+- [Rulings and evictions that hit something else](bugs/freight/rulings-that-hit-something-else.md)
+- [An owner's feed left out strandings that were too many to note](bugs/freight/strandings-too-many-to-note.md)
+- [A time zone that was put back after a restore left an appointment stranded](bugs/freight/time-zone-after-a-restore.md)
+- [A hold or a request lapsed, and no one was told](bugs/freight/untold-lapses.md)
+- [What feeds left out](bugs/freight/what-feeds-left-out.md)
+- [A double click pressed the confirmation that appeared under it](bugs/gateway/console-double-click.md)
+- [A write that was entered during another was dropped in silence](bugs/gateway/console-dropped-writes.md)
+- [The console called holds and requests booked](bugs/gateway/console-false-words.md)
+- [The console saved something other than what its form showed](bugs/gateway/console-saved-other-than-shown.md)
+- [Small faults of the console's forms](bugs/gateway/console-small-faults.md)
+- [An owner ruled on an appointment that the console had not shown](bugs/gateway/console-stale-rulings.md)
+- [A used link left a browser signed in as the owner](bugs/gateway/console-used-link.md)
+- [The Gate marked the wrong truck, and showed an evicted load as booked](bugs/gateway/console-wrong-truck.md)
 
 **Keys and tokens**
 
@@ -287,6 +324,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An open console sent its token to whoever took the port](bugs/gateway/console-sessions.md)
 - [A rival's key commanded a terminal](bugs/keys/keys-that-command-a-terminal.md)
 - [A revoked key went on reading for an epoch](bugs/keys/revoked-readers.md)
+- [Revocations and changes of keys that did not hold](bugs/keys/revocations-that-did-not-hold.md)
 
 **Floods and bounds**
 
@@ -305,6 +343,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Strangers crowded enrolled readers out of a keeper](bugs/network/crowded-readers.md)
 - [One key, or one resolution, could use up a broker's share](bugs/mempool/one-key-in-a-brokers-share.md)
 - [245 brokers could fill the registry](bugs/network/full-registry.md)
+- [A gateway's views held up its peer's votes](bugs/gateway/views-held-up-votes.md)
 
 **Tests and costs**
 
