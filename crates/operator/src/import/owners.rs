@@ -69,8 +69,10 @@ impl<'a> Owners<'a> {
                         was.name.escape_debug()
                     );
                     kept.extend(self.number(name));
+                    // The cards of release 7089d78 had no sealing key.
+                    let had = freight::parse_recipient(&was.sealing.to_string());
                     let has_new_card =
-                        |id: &BrokerId| new.broker(*id).is_some_and(|now| now.sealing != was.sealing);
+                        |id: &BrokerId| new.broker(*id).zip(had).is_some_and(|(now, had)| now.sealing != had);
                     self.rekeyed.extend(self.number(name).filter(has_new_card).map(|id| (id, was.clone())));
                 }
                 None if self.number(&was.name).is_some() => warn!(
