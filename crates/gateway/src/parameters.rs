@@ -33,10 +33,10 @@ pub async fn check(
     if described.is_null() {
         return Ok(next.run(request).await);
     }
+    let in_query =
+        described["parameters"].as_array().into_iter().flatten().filter(|each| each["in"] == "query");
+    let known: Vec<_> = in_query.filter_map(|each| each["name"].as_str()).collect();
     for (name, _) in &given {
-        let in_query =
-            described["parameters"].as_array().into_iter().flatten().filter(|each| each["in"] == "query");
-        let known: Vec<_> = in_query.filter_map(|each| each["name"].as_str()).collect();
         if !known.contains(&name.as_str()) {
             let advice = if known.is_empty() { "none".into() } else { format!("only {}", known.join(", ")) };
             return Err(Refusal::bad(format!(
@@ -50,8 +50,14 @@ pub async fn check(
     let (head, unwanted) = request.into_parts();
     let bytes = body::read(Request::from_parts(head.clone(), unwanted)).await?;
     // Some libraries send `null` or `{}` for no body.
-    let says_nothing = |fields: Option<Map<String, Value>>| fields.is_none_or(|fields| fields.is_empty());
-    if !bytes.trim_ascii().is_empty() && !json::parse(&bytes).is_ok_and(says_nothing) {
+    let fields = json::parse::<Option<Map<String, Value>>>(&bytes).map(Option::unwrap_or_default);
+    let says_something = if head.method.is_safe() {
+        // HTTP gives a read's body no meaning, so only a misplaced parameter can have been meant.
+        fields.is_ok_and(|fields| known.iter().any(|name| fields.contains_key(*name)))
+    } else {
+        !bytes.trim_ascii().is_empty() && !fields.is_ok_and(|fields| fields.is_empty())
+    };
+    if says_something {
         let refusal =
             Refusal::bad("this request takes no body: give its parameters, such as `replaces`, in the URL");
         let once = if head.method.is_safe() { Once { key: None } } else { Once::of(&head.headers)? };

@@ -76,6 +76,7 @@ fn a_body_that_would_be_ignored_or_rounded_is_refused_unless_its_key_has_an_answ
 
     let cancel = format!("DELETE /v1/appointments/{}", booked["appointment"]["id"].as_str().unwrap());
     peer.refuses(400, &cancel, json!({"replaces": 1}), "takes no body");
+    peer.refuses(400, "GET /v1/keys/dock/a", json!({"min_height": 1}), "takes no body");
     assert_eq!(keyed(peer, "cancel", &cancel, json!({"replaces": 1})).0, 400);
     has(&keyed(peer, "cancel", &cancel, json!({})).1, json!({"result": "done"}));
     has(&keyed(peer, "cancel", &cancel, json!({"replaces": 1})).1, json!({"result": "done", "repeat": true}));
