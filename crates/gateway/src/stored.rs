@@ -58,7 +58,8 @@ impl<T: Clone + Serialize + DeserializeOwned> Stored<T> {
     }
 }
 
-#[cfg(all(test, unix))]
+#[cfg(target_os = "linux")]
+#[cfg(test)]
 mod tests {
     use super::*;
 
