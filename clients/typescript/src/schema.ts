@@ -2218,6 +2218,8 @@ export interface components {
         Stuck: {
             /** @description Those of them that are up, and do not vote because their data is old, lost or a copy. */
             abstaining: string[];
+            /** @description Whether only its date makes the newest block old. The peer has then just started or is catching up, or its clock is fast. */
+            may_be_moving?: boolean;
             /** @description The names of the peers that the log is waiting for. */
             waiting_for: string[];
             why: string;

@@ -59,11 +59,16 @@ enum ShardState {
 
 /// Why the peer is not healthy, if it is not. One that is still copying its shards can book, and so is healthy.
 pub fn fault(status: &Status) -> Option<String> {
-    let stuck = |Stuck { why, waiting_for, .. }: &Stuck| {
+    let stuck = |Stuck { why, waiting_for, may_be_moving, .. }: &Stuck| {
         let (height, seconds) = (status.height, status.age_ms / 1000);
         let names = waiting_for.join(", ");
         let whom = if names.is_empty() { names } else { format!(". It is waiting for {names}") };
-        format!("the log is stuck at height {height}, which is {seconds} s old: {why}{whom}")
+        let or = if *may_be_moving {
+            ". Or else this peer is catching up, or this machine's clock is fast"
+        } else {
+            ""
+        };
+        format!("the log is stuck at height {height}, which is {seconds} s old: {why}{whom}{or}")
     };
     let revoked = || status.revoked.then(|| REVOKED.into());
     status

@@ -136,8 +136,9 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
 
 /// What `/v1/status` says now.
 pub fn status_of(gateway: &Gateway) -> Status {
-    let peer::Status { node, serving, trouble, has_met_another, .. } = gateway.peer.status();
-    let age = home::now().since(node.tip.time);
+    let peer::Status { node, serving, trouble, has_met_another, still_for } = gateway.peer.status();
+    // A block's date may be ahead of this machine's clock.
+    let age = home::now().since(node.tip.time).max(still_for);
     let attendance = node.pool.roster().attendance;
     let outdated = node.outdated.map(|why| format!("This peer no longer votes or answers, since {why}."));
     let trouble = trouble.or(outdated);
@@ -186,7 +187,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
         },
         // A peer that has stopped hears no one, and so knows nothing of the log.
         stuck: (age > STUCK_AFTER && trouble.is_none()).then(|| {
-            let stuck = stuck(node.seat);
+            let stuck = Stuck { may_be_moving: still_for <= STUCK_AFTER, ..stuck(node.seat) };
             let moved = "some peers are now of another federation. If it was recovered, give this peer the new \
                 genesis with `harborline accept`. Otherwise, ";
             if has_met_another { Stuck { why: moved.to_owned() + &stuck.why, ..stuck } } else { stuck }
@@ -259,6 +260,7 @@ fn stuck(seat: SeatStatus) -> Stuck {
         why,
         waiting_for: unheard.iter().map(|(name, _)| name.to_string()).collect(),
         abstaining: abstaining.iter().map(|(name, _)| name.to_string()).collect(),
+        ..Stuck::default()
     }
 }
 

@@ -108,6 +108,9 @@ pub struct Stuck {
     pub waiting_for: Vec<String>,
     /// Those of them that are up, and do not vote because their data is old, lost or a copy.
     pub abstaining: Vec<String>,
+    /// Whether only its date makes the newest block old. The peer has then just started or is catching up, or its clock is fast.
+    #[serde(default)]
+    pub may_be_moving: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -41,3 +41,4 @@ mod successors;
 mod torture;
 mod typed;
 mod upgrade;
+mod wrong_clocks;

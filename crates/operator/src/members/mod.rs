@@ -11,6 +11,7 @@ pub mod join;
 pub mod names;
 mod passphrase;
 pub mod quorum;
+mod relays;
 mod reseal;
 pub mod retire;
 pub mod root;

@@ -1,9 +1,10 @@
 //! The one check of whether the log can go on after a change of seats or stake.
 //!
 //! A seat is empty if the registry has its holder as absent or leaving, or if the holder does not answer a call: a
-//! heartbeat outlives its peer by thousands of blocks. Only a change that would lose a quorum which exists is refused.
+//! heartbeat outlives its peer by thousands of blocks. So is the seat of a voter whose last relay the change takes away.
+//! Only a change that would lose a quorum which exists is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -13,8 +14,8 @@ use proofs::registry::{Forecast, Peer, Presence, Registry, SeatChange, Stake, To
 use proofs::seats::{QUORUM, SEATS};
 use proofs::{BrokerId, PeerKey};
 
-use super::ASKED_AT_ONCE;
 use super::root::Root;
+use super::{ASKED_AT_ONCE, relays};
 use crate::dial::dial;
 
 const SPARE_SEATS: f64 = (SEATS - QUORUM) as f64;
@@ -41,8 +42,9 @@ pub async fn check(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Resul
     let names = Vec::from_iter(empty.0.keys().map(|id| home::broker_name(&brokers, *id))).join(", ");
     bail!(
         "that would stop the log until the federation is recovered. About {:.0} of the {SEATS} seats would go to voters \
-         that are absent or do not answer, and the log can spare {SPARE_SEATS}. Those seats are of {names}. First start \
-         or invite a voter for each, or have a resolution remove the absent brokers. --force goes ahead",
+         that are absent, do not answer or would have no relay, and the log can spare {SPARE_SEATS}. Those seats are of \
+         {names}. First start or invite a voter for each, name other relays in their `address`, or have a resolution \
+         remove the absent brokers. --force goes ahead",
         empty.mean()
     )
 }
@@ -50,8 +52,10 @@ pub async fn check(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Resul
 async fn lost_quorum(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Result<Option<EmptySeats>> {
     let height = client.tip().height.next();
     let mut roll = Roll::default();
+    let cut_off = roll.cut_off_by(client, changes).await?;
     match *changes {
         [] => return Ok(None),
+        _ if !cut_off.is_empty() => {}
         // Seats that only move to a broker's other live voters are safe whatever the other brokers do.
         [(broker, SeatChange::Unseat(_) | SeatChange::Standby(..))] => {
             let after = roll.fetch(client, [broker]).await?.after(changes, height);
@@ -67,7 +71,10 @@ async fn lost_quorum(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Res
     let before = roll.fetch(client, brokers.brokers().map(|(id, _)| id)).await?;
     let after = before.after(changes, height);
     let (before, after) = (before.line(), after.line());
-    let count = |roll: &Roll| [&before, &after].map(|line| EmptySeats::of(line, |it| roll.empty_share(it)));
+    let count = |roll: &Roll| {
+        let before = EmptySeats::of(&before, |it| roll.empty_share(it));
+        [before, EmptySeats::of(&after, |it| roll.empty_share_without(it, &cut_off))]
+    };
     // The registry's word comes first: to a machine that can call no one, no quorum would seem to exist.
     let [absent_before, absent_after] = count(&roll);
     if absent_after.loses_quorum_of(&absent_before) {
@@ -135,6 +142,21 @@ impl Roll {
         Ok(Forecast::new(self.brokers.clone()))
     }
 
+    /// The peers that `changes` would leave with no relay. Few changes need more than their own brokers' rows for that.
+    async fn cut_off_by(
+        &mut self,
+        client: &Client,
+        changes: &[(BrokerId, SeatChange)],
+    ) -> Result<BTreeSet<PeerKey>> {
+        self.fetch(client, changes.iter().map(|(broker, _)| *broker)).await?;
+        if !relays::may_lose_any(&self.brokers, changes) {
+            return Ok(BTreeSet::new());
+        }
+        let brokers = client.known_registry(Topic::Brokers).await?;
+        self.fetch(client, brokers.brokers().map(|(id, _)| id)).await?;
+        Ok(relays::cut_off(&self.brokers, changes))
+    }
+
     async fn call(&mut self, client: &Client, lines: &[&[Stake<'_>]]) {
         let mut contacts = BTreeMap::new();
         for line in lines {
@@ -152,6 +174,10 @@ impl Roll {
 
     /// The share of a broker's seats that no one would vote in.
     fn empty_share(&self, stake: &Stake) -> f64 {
+        self.empty_share_without(stake, &BTreeSet::new())
+    }
+
+    fn empty_share_without(&self, stake: &Stake, cut_off: &BTreeSet<PeerKey>) -> f64 {
         let own = &self.brokers[&stake.broker];
         let votes = |voter: &Peer| {
             let entry = own.find(&voter.key).and_then(|(id, _)| own.entry(id));
@@ -159,7 +185,10 @@ impl Roll {
                 && self.answers.get(&voter.key) != Some(&false)
         };
         match stake.is_present() {
-            true => stake.voters.iter().filter(|it| !votes(it)).count() as f64 / stake.voters.len() as f64,
+            true => {
+                stake.voters.iter().filter(|it| !votes(it) || cut_off.contains(&it.key)).count() as f64
+                    / stake.voters.len() as f64
+            }
             false => 1.0,
         }
     }

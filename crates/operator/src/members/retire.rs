@@ -218,7 +218,7 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     let is_unknown = async || {
         matches!(timeout(PATIENCE, client.known_registry(Topic::Peer(key))).await, Ok(Err(Error::NotHeld)))
     };
-    if !(status.revoked || status.stuck.is_none() && is_unknown().await) {
+    if !(status.revoked || status.stuck.is_none_or(|stuck| stuck.may_be_moving) && is_unknown().await) {
         return Ok(());
     }
     // That a member cannot show the key is only its word, and it may be behind, or lie.
