@@ -6,6 +6,7 @@ To run one by hand, name the program in HARBORLINE. With `--control` it leaves o
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -21,7 +22,7 @@ SECONDS_MAX = 480
 ALONE = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", 'ip link set lo up && "$@"', "sh"]
 
 
-def play(script, rests_on_timing=False):
+def play(script: str, rests_on_timing: bool = False) -> None:
     """Raises KnownIssue if the script shows its bug. A busy machine may keep one that rests on timing from telling."""
     environment = ENVIRONMENT | {
         "HARBORLINE": str(PROGRAM),
@@ -40,7 +41,7 @@ def play(script, rests_on_timing=False):
         log.seek(0)
         said = log.read()
     # Python itself exits with 1 after an exception.
-    if child.returncode == 1 and any(verdict in said.upper() for verdict in ["BUG", "BROKEN"]):
+    if child.returncode == 1 and re.search(r"\b(BUG|BROKEN|bug is there)\b", said):
         raise KnownIssue(said)
     if rests_on_timing and child.returncode in [2, -signal.SIGKILL]:
         pytest.xfail(f"it could not tell on this machine: {said}")

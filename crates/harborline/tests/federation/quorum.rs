@@ -205,3 +205,17 @@ fn the_last_relay_of_a_needed_voter_is_not_retired() {
     federation.run("retire relay").says(1, "would have no relay");
     federation.out("retire spare");
 }
+
+#[test]
+fn a_retired_voter_that_is_slow_to_answer_is_not_let_go() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+    let _heir = federation.join("heir", "");
+    federation.out("retire p0");
+    federation.peers[0].kill();
+    let retired = federation.peers[0].restart();
+    eventually("it runs again", || home::lock_holder(&federation.path("p0")));
+    retired.signal(Signal::STOP);
+    let ran = federation.run("stop --dir p0");
+    retired.signal(Signal::CONT);
+    ran.says(1, "its votes in");
+}

@@ -211,21 +211,30 @@ async fn reasons_to_stay(
 pub async fn check_may_stop(home: &Home) -> Result<()> {
     let remote = Remote::to(home).map(Remote::impatient);
     let status = spawn_blocking(|| remote?.get::<Status>("/v1/status", &[])).await?;
-    // A peer that is not running, or that has failed, is handing nothing on.
-    let Some(status) = status.ok().filter(|status| status.trouble.is_none()) else { return Ok(()) };
+    let (says_revoked, is_stalled, has_archive, shards) = match status {
+        Ok(Status { trouble: None, revoked, stuck, archive, shards, .. }) => {
+            (revoked, stuck.is_some_and(|it| !it.may_be_moving), Some(archive.bytes > 0), shards)
+        }
+        // It may only be slow to answer, so the log is asked.
+        Err(_) if home.exists() && home::lock_holder(home.dir()).is_some() => {
+            (false, false, None, Vec::new())
+        }
+        // A peer that is not running, or that has failed, is handing nothing on.
+        _ => return Ok(()),
+    };
     let ((client, _), key) = (crate::connect(home.dir())?, home.secrets()?.key());
     // The peer itself takes a few blocks to be sure.
     let is_unknown = async || {
         matches!(timeout(PATIENCE, client.known_registry(Topic::Peer(key))).await, Ok(Err(Error::NotHeld)))
     };
-    if !(status.revoked || status.stuck.is_none_or(|stuck| stuck.may_be_moving) && is_unknown().await) {
+    if !(says_revoked || !is_stalled && is_unknown().await) {
         return Ok(());
     }
     // That a member cannot show the key is only its word, and it may be behind, or lie.
     let (enrolment, mut is_proved) = (Enrolment::stored(home, (client.genesis().id(), key)), false);
     if let Some(enrolment) = enrolment {
         let has_ended = timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await;
-        if !matches!(has_ended, Ok(Ok(true))) && !status.revoked {
+        if !matches!(has_ended, Ok(Ok(true))) && !says_revoked {
             return Ok(());
         }
         if matches!(timeout(PROOF_TIME_MAX, client.fresh_height()).await, Ok(Ok(_))) {
@@ -236,11 +245,11 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         }
     }
     let standing = if is_proved { "is revoked" } else { "may have been revoked" };
-    let has_pieces = status.archive.bytes > 0 || !home.retired_before(client.genesis()).is_empty();
+    let has_pieces = has_archive != Some(false) || !home.retired_before(client.genesis()).is_empty();
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
-    let was_enrolled = status.archive.bytes > 0 || enrolment.is_some();
+    let was_enrolled = has_archive == Some(true) || enrolment.is_some();
     let former_broker = was_enrolled.then_some(BrokerId(home.settings()?.broker));
-    let reasons = reasons_to_stay(&client, (former_broker, &key), has_pieces, &status.shards).await;
+    let reasons = reasons_to_stay(&client, (former_broker, &key), has_pieces, &shards).await;
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {
         return Ok(());
     }

@@ -1,0 +1,11 @@
+# `stop` let a needed voter go because it was slow to answer
+
+Found by a separate test of the core.
+
+**How it showed.** A retired voter was paused for just over a second while `stop` ran. `stop` exited with 0, and a log of three firms stalled.
+
+**The cause.** `stop` took any failure to get the peer's status for a peer that was not running, and skipped its check.
+
+**The fix.** A peer runs if it holds its folder's lock. If such a peer gives no status, `stop` asks the log about it, and takes it to have pieces of the archive. The test is `a_retired_voter_that_is_slow_to_answer_is_not_let_go`.
+
+**The cost.** Stopping a frozen peer takes one more question to the log. An enrolled peer can still always be stopped.
