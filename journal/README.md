@@ -137,6 +137,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A member that lacked 600 deltas asked for them ever more slowly](bugs/consensus/ever-slower-questions.md)
 - [Honest commands stopped the log](bugs/membership/commands-that-stopped-the-log.md)
 - [`stop` exited with 0, and the peer came back](bugs/membership/stop-that-did-not-stop.md)
+- [Retiring the relays stopped the log at the next restart](bugs/membership/retired-relays.md)
+- [`stop` let a needed voter go because it was slow to answer](bugs/membership/slow-peer-was-let-go.md)
 
 **Catching up**
 
@@ -259,6 +261,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Answers that rested on an old read](bugs/freight/answers-from-old-reads.md)
 - [Tickets and errors that spoke for part of a request](bugs/freight/endings-of-part-of-a-request.md)
 - [Sheets and trips that booked twice](bugs/freight/repeats-that-booked-twice.md)
+- [A stall was judged by the wall clock alone](bugs/gateway/stall-by-the-wall-clock.md)
 
 **Freight and the console**
 

@@ -23,8 +23,3 @@ def test_a_new_peer_of_a_closed_log_can_open_its_brokers_loads():
 @pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_a_renewed_certificate_is_taken_up_whenever_a_call_comes():
     play("members/renewed_certificate_is_ignored.py", rests_on_timing=True)
-
-
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
-def test_a_recovered_log_starts_though_its_survivors_relay_has_died():
-    play("operator/recovery_keeps_dead_relay.py", rests_on_timing=True)

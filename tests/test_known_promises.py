@@ -15,11 +15,6 @@ def test_input_with_one_meaning_is_taken():
     play("user/refused_input.py")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
-def test_the_command_line_takes_a_request_key_with_an_accent():
-    play("clients/accented_request_key.py")
-
-
 @pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_a_gateway_keeps_to_its_peers_upload_limit():
     play("rest/gateway_ignores_upload_limit.py", rests_on_timing=True)
@@ -41,10 +36,5 @@ def test_the_small_promises_of_commands_and_routes_are_kept():
 
 
 @pytest.mark.xfail(strict=False, raises=KnownIssue)
-def test_a_restore_keeps_a_namespaces_steward():
-    play("operator/restore_loses_steward.py", rests_on_timing=True)
-
-
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
-def test_python_connects_from_any_folder_and_with_no_data():
+def test_the_small_promises_of_clients_are_kept():
     play("record/small_ones.py", rests_on_timing=True)

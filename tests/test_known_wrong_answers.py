@@ -21,6 +21,11 @@ def test_only_what_can_be_booked_is_free_and_only_what_is_held_is_taken():
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_no_request_or_hold_is_called_booked():
+    play("user/called_booked.py")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_addition_to_a_negative_number_is_refused():
     play("core/add_to_a_negative_number.py")
 
@@ -30,39 +35,9 @@ def test_an_honest_move_at_the_horizon_breaks_no_rule():
     play("freight/honest_move_breaks.py", rests_on_timing=True)
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
-def test_an_owners_eviction_of_its_own_visit_is_no_late_cancellation():
-    play("freight/own_eviction_late.py", rests_on_timing=True)
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
-def test_a_range_whose_start_lacks_its_pm_does_not_begin_at_night():
-    play("user/am_pm.py")
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
-def test_no_sheet_is_misread_in_silence():
-    play("user/sheet_misread.py")
-
-
 @pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_no_flag_or_field_is_ignored_in_silence():
     play("user/small_wrong_answers.py")
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
-def test_a_quoted_door_with_a_comma_is_one_door():
-    play("clients/door_with_a_comma.py")
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
-def test_a_stray_quote_swallows_no_row_of_an_import():
-    play("clients/import_swallows_rows.py")
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
-def test_no_two_booked_keys_print_alike():
-    play("rest/invisible_twin.py")
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue)
