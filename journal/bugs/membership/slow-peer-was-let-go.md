@@ -8,4 +8,4 @@ Found by a separate test of the core.
 
 **The fix.** A peer runs if it holds its folder's lock. If such a peer gives no status, `stop` asks the log about it, and takes it to have pieces of the archive. The test is `a_retired_voter_that_is_slow_to_answer_is_not_let_go`.
 
-**The cost.** Stopping a frozen peer takes one more question to the log. An enrolled peer can still always be stopped.
+**The cost.** Stopping a frozen peer takes one more question to the log, and 10 s if no member answers. An enrolled peer can still always be stopped.

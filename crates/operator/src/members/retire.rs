@@ -223,9 +223,11 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         _ => return Ok(()),
     };
     let ((client, _), key) = (crate::connect(home.dir())?, home.secrets()?.key());
+    // The client asks its own peer first.
+    let patience = if has_archive.is_some() { PATIENCE } else { 2 * PROOF_TIME_MAX };
     // The peer itself takes a few blocks to be sure.
     let is_unknown = async || {
-        matches!(timeout(PATIENCE, client.known_registry(Topic::Peer(key))).await, Ok(Err(Error::NotHeld)))
+        matches!(timeout(patience, client.known_registry(Topic::Peer(key))).await, Ok(Err(Error::NotHeld)))
     };
     if !(says_revoked || !is_stalled && is_unknown().await) {
         return Ok(());
