@@ -160,7 +160,7 @@ fn a_stalled_log_resumes_once_peers_that_have_all_moved_name_each_other() {
 #[test]
 fn a_new_root_key_remembers_every_later_log_that_the_old_one_signed() {
     let mut old = Federation::start("--peers 1 --shards 1");
-    old.close().out("export snapshot");
+    old.out("export snapshot");
     old.stop(Signal::TERM);
     for name in ["second", "third"] {
         old.out("recover salvage --dir p0");
@@ -172,7 +172,7 @@ fn a_new_root_key_remembers_every_later_log_that_the_old_one_signed() {
     old.out("keygen new.root --name b0");
     old.until_it_waits("rekey new.root --root roots --dir p0");
     fs::write(old.path("card"), old.out("card b0 --root new.root --dir next")).unwrap();
-    old.out("found west card --shards 1 --import snapshot --exported-from genesis --out west");
+    old.out("found west card --shards 1 --import snapshot --exported-from genesis --accept-loss unclosed --out west");
     old.run("sign west --root new.root")
         .says(1, old.peers[0].get("/v1/status")["federation"].as_str().unwrap());
 }
