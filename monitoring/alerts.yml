@@ -43,11 +43,11 @@ groups:
           summary: "The p99 of appointments at {{ $labels.instance }} is over 2 s."
 
       - alert: HarborlineWebhookFailing
-        expr: rate(harborline_webhook_attempts_total{result="failed"}[5m]) > 0
+        expr: harborline_stalled_webhooks > 0 or ignoring (result) rate(harborline_webhook_attempts_total{result="failed"}[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "A webhook of {{ $labels.instance }} keeps failing, so later changes wait. `harborline webhook list` says why."
+          summary: "A webhook of {{ $labels.instance }} has stopped or keeps failing, so later changes wait. `harborline webhook list` says why."
 
       - alert: HarborlineArchiveWeak
         expr: harborline_archive_weakest_places < 100

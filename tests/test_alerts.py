@@ -102,6 +102,13 @@ def test_an_alert_fires_when_it_should_and_not_on_a_near_miss(alert, tmp_path):
 
 
 @needs_promtool
+def test_a_webhook_that_makes_no_more_attempts_fires_its_alert(tmp_path):
+    once = {'harborline_webhook_attempts_total{result="failed"}': "1x70"}
+    assert_firing(tmp_path, once | {"harborline_stalled_webhooks": "1x70"}, [12, 69], ["WebhookFailing"])
+    assert_firing(tmp_path, once | {"harborline_stalled_webhooks": "1x5 0x65"}, range(70), [])
+
+
+@needs_promtool
 def test_prometheus_accepts_the_guides_configuration(tmp_path):
     config = re.search("```yaml\n(.*?)```", (ROOT / "docs/guide/office.md").read_text(), re.DOTALL)[1]
     (tmp_path / "prometheus.yml").write_text(config)

@@ -94,6 +94,7 @@ pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     own.healthy.set(super::health::fault(&status).is_none().into());
     text += &in_prometheus_text(&own.registry);
     text += &in_prometheus_text(&traffic_of(gateway.client.get()));
+    text += &in_prometheus_text(&stalls_of(&gateway));
     let upgrade = gateway.upgrade_for_metrics().await;
     text += &in_prometheus_text(&versions_of(&status, upgrade));
     text.extend(proofs::next_release::metrics());
@@ -124,6 +125,13 @@ fn versions_of(status: &Status, upgrade: Option<Upgrade>) -> Registry {
     ] {
         value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
     }
+    registry
+}
+
+/// A webhook that is stopped, or was told to wait, makes no attempts that could be counted.
+fn stalls_of(gateway: &super::Gateway) -> Registry {
+    let (mut registry, stalled) = (Registry::with_prefix("harborline"), super::webhooks::stalled(gateway));
+    registry.register("stalled_webhooks", "Webhooks that show an error", ConstGauge::new(stalled as i64));
     registry
 }
 

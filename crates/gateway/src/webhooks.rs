@@ -100,7 +100,7 @@ pub struct Subscription {
     /// That token's digest, which tells it from a later token of the same name. Older files have none.
     maker: Option<String>,
     /// The digest of its first secret, once that has been replaced. Its removal is logged under that digest.
-    first_digest: Option<String>,
+    pub(crate) first_digest: Option<String>,
     /// Newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     former_secrets: Vec<FormerSecret>,
@@ -134,7 +134,17 @@ struct Sender {
 
 impl Subscription {
     fn digest(&self) -> String {
-        self.first_digest.clone().unwrap_or_else(|| digest(&hex::encode(self.secret)))
+        self.first_digest.clone().unwrap_or_else(|| self.present_digest())
+    }
+
+    /// Release 882db9df knows a webhook only by this.
+    pub(crate) fn present_digest(&self) -> String {
+        digest(&hex::encode(self.secret))
+    }
+
+    /// Each digest under which its removal may be noted.
+    fn digests(&self) -> impl Iterator<Item = String> + use<> {
+        self.first_digest.clone().into_iter().chain([self.present_digest()])
     }
 
     fn show(&self, name: &str) -> Webhook {
@@ -197,17 +207,19 @@ pub fn take_revoked(
         tracing::info!(name, token = to.made_by, "removed a revoked webhook");
         to.digest()
     };
-    all.extract_if(.., |_, to| is_revoked(&to.digest()) || has_lost_maker(to)).map(stop).collect()
+    all.extract_if(.., |_, to| to.digests().any(|it| is_revoked(&it)) || has_lost_maker(to))
+        .map(stop)
+        .collect()
 }
 
 /// The digests whose revocation would stop one of the gateway's webhooks.
 pub fn digests(gateway: &Gateway) -> Vec<String> {
-    gateway
-        .webhooks
-        .rows()
-        .values()
-        .flat_map(|to| to.maker.clone().into_iter().chain([to.digest()]))
-        .collect()
+    gateway.webhooks.rows().values().flat_map(|to| to.maker.clone().into_iter().chain(to.digests())).collect()
+}
+
+/// How many webhooks have changes that wait, for any reason.
+pub fn stalled(gateway: &Gateway) -> usize {
+    gateway.webhooks.rows().iter().filter(|(name, to)| to.show(name).error.is_some()).count()
 }
 
 /// Goes on with the webhooks that were made before this start. One that a request had added by now would be sent twice.
@@ -491,6 +503,7 @@ pub async fn rotate_webhook(
     Path(name): Path<String>,
 ) -> Reply<Webhook> {
     let to = change(&gateway, &name, |to| to.rotate(home::now().0))?;
+    gateway.tokens.first_digests.record(&gateway.webhooks);
     tracing::info!(name, by = by.token.name, "replaced a webhook's secret");
     Ok(Json(to.show_with_secret(&name)))
 }

@@ -17,7 +17,7 @@ use crate::flow::admission::OVERLOADED;
 use crate::rpc::meter::{note_refusal, note_sending};
 use crate::state::adds::{Counts, Reply, WaitingAdd};
 use crate::txn::booking::need;
-use crate::txn::idempotency::{are_unused, marker_keys, store_result};
+use crate::txn::idempotency::{are_unused, marker_copy, marker_keys, store_result};
 use crate::{Broker, Done, Ending, Error, Evidence, Request, RequestKey, Tx, leaves, with_has_sent};
 
 /// An add to more counters than this goes alone.
@@ -62,7 +62,7 @@ impl Request<'_> {
 
 impl Broker {
     /// There is no result if the add is in no batch that can commit, and must go alone: to find what its request key has
-    /// stored, or to store an error there.
+    /// stored, to store an error there, or to store a copy of its marker.
     async fn add_in_batch(
         &self,
         keys: &[Key],
@@ -71,7 +71,11 @@ impl Broker {
     ) -> Result<Option<Done<Counts>>, Error> {
         let markers = match name {
             Some(name) => {
-                marker_keys(&self.client, &self.client.broker_name(self.id().await?).await?, &name)?
+                let broker = self.client.broker_name(self.id().await?).await?;
+                if marker_copy(&self.client, &broker, &name)?.is_some() {
+                    return Ok(None);
+                }
+                marker_keys(&self.client, &broker, &name)?
             }
             None => Vec::new(),
         };

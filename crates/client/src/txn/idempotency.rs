@@ -154,15 +154,17 @@ impl Request<'_> {
                 tx.withdraw_writes();
                 return Ok(ended);
             }
+            let copy = if namer.is_none() { marker_copy(&broker.client, broker_name, name)? } else { None };
+            copy.iter().for_each(|copy| tx.depend_on_key(copy));
             if let Some(refusal) = &last
                 && (is_abort_final || refusal.stands(&tx, broker).await?)
             {
-                return marker.refuse(&tx, refusal.clone());
+                return marker.refuse(&tx, copy, refusal.clone());
             }
             results.as_mut().await;
             match results.take_output().expect("the body has ended") {
-                Ok(results) => marker.store(&tx, results),
-                Err(error) => marker.refuse(&tx, Refusal::of(error, false)?),
+                Ok(results) => marker.store(&tx, copy, results),
+                Err(error) => marker.refuse(&tx, copy, Refusal::of(error, false)?),
             }
         };
         self.run(attempt).await
@@ -352,6 +354,13 @@ pub(crate) fn marker_keys(client: &Client, broker: &str, name: &RequestKey) -> R
         .collect()
 }
 
+/// Where a new marker must be copied to. Under version 1 a peer can go back to the first release, which looks only for the
+/// key as it was typed.
+pub(crate) fn marker_copy(client: &Client, broker: &str, name: &RequestKey) -> Result<Option<Key>, Error> {
+    let is_needed = client.tip().protocol == proofs::Protocol::V1 && name.as_typed() != name.as_str();
+    is_needed.then(|| marker_key(broker, name.as_typed())).transpose()
+}
+
 /// The result in a marker's `value`, whichever request stored it.
 pub fn stored_result<T: BorshDeserialize>(value: &Value) -> Option<T> {
     codec::decode(value.as_bytes().get(DIGEST_BYTES..)?).ok()
@@ -423,10 +432,14 @@ impl Marker {
         broker: &Broker,
         evidence: &Evidence<'_, T>,
     ) -> Result<Option<Ended<T>>, Error> {
-        let mut endings = Vec::new();
+        let (mut endings, mut seen) = (Vec::new(), Vec::new());
         for (place, marker) in markers.iter().enumerate() {
             if let Some(row) = marker_row(tx, place, &marker.key) {
-                endings.extend(Box::pin(marker.ending(broker, row, evidence)).await?);
+                let ending = Box::pin(marker.ending(broker, row.clone(), evidence)).await?;
+                // A marker and its copy are one record.
+                let record = (ending.as_ref().map(std::mem::discriminant), row.position.height, row.value);
+                endings.extend(ending.filter(|_| !seen.contains(&record)));
+                seen.push(record);
             }
         }
         // Rubbish that a stolen key has left in another place does not disown a result.
@@ -516,17 +529,25 @@ impl Marker {
         Ok(Value::new(codec::encode(&(self.digests[0].done, result)))?)
     }
 
-    fn store<T: BorshSerialize>(&self, tx: &Tx, results: Vec<T>) -> Result<Ended<T>, Error> {
+    fn store<T: BorshSerialize>(
+        &self,
+        tx: &Tx,
+        copy: Option<Key>,
+        results: Vec<T>,
+    ) -> Result<Ended<T>, Error> {
         for (choice, result) in results.iter().enumerate() {
-            tx.write_with(choice, self.key.clone(), Some(self.holding(result)?));
+            for key in copy.iter().chain([&self.key]) {
+                tx.write_with(choice, key.clone(), Some(self.holding(result)?));
+            }
         }
         Ok(Ended::New(results))
     }
 
     /// The transaction still depends on all that it has read, so the refusal is true where it commits.
-    fn refuse<T>(&self, tx: &Tx, refusal: Refusal) -> Result<Ended<T>, Error> {
+    fn refuse<T>(&self, tx: &Tx, copy: Option<Key>, refusal: Refusal) -> Result<Ended<T>, Error> {
         tx.withdraw_for_refusal();
-        tx.put(self.key.clone(), Value::new(codec::encode(&(self.digests[0].refused, &refusal)))?);
+        let value = Value::new(codec::encode(&(self.digests[0].refused, &refusal)))?;
+        copy.iter().chain([&self.key]).for_each(|key| tx.put(key.clone(), value.clone()));
         Ok(Ended::Refused(refusal.into()))
     }
 }

@@ -3,6 +3,7 @@
 //! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
 //! is on disk or in the log before it is confirmed. [`Revocations`] keeps an old copy of the file from undoing it.
 
+mod first_digests;
 pub(super) mod revocations;
 pub mod sessions;
 
@@ -15,6 +16,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::first_digests::FirstDigests;
 use self::revocations::Revocations;
 use self::sessions::Sessions;
 use crate::body::Body;
@@ -74,6 +76,7 @@ pub struct Tokens {
     by_digest: Stored<Grant>,
     pub(super) revocations: Revocations,
     pub(super) sessions: Sessions,
+    pub(super) first_digests: FirstDigests,
 }
 
 impl Tokens {
@@ -82,12 +85,19 @@ impl Tokens {
         let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
         let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
         let sessions = Sessions::open(file.with_file_name("sessions.toml"))?;
+        let first_digests = FirstDigests::open(file.with_file_name("rotated.toml"))?;
         let by_digest = Stored::<Grant>::open(file)?;
         for (digest, grant) in by_digest.rows().iter_mut() {
             (grant.digest, grant.is_from_disk) = (digest.clone(), true);
             grant.token.scope = Scope::of_prefix(digest).unwrap_or(grant.token.scope);
         }
-        Ok(Self { owner: Grant::new(token, owner, String::new()), by_digest, revocations, sessions })
+        Ok(Self {
+            owner: Grant::new(token, owner, String::new()),
+            by_digest,
+            revocations,
+            sessions,
+            first_digests,
+        })
     }
 
     pub(super) fn digests(&self) -> Vec<String> {
@@ -134,9 +144,21 @@ pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logge
     let is_revoked = |digest: &str| revocations.has(digest) || logged.iter().any(|it| it == digest);
     let gone = tokens.by_digest.change_in_memory(|all| take_with_successors(all, is_revoked));
     let mut digests = webhooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, is_revoked));
+    let has_dropped_webhooks = !digests.is_empty();
     digests.extend(gone.into_iter().map(|grant| grant.digest));
     digests.retain(|digest| !revocations.has(digest));
     revocations.note(&digests);
+    // Release 882db9df would not know a rotated webhook by that note.
+    if has_dropped_webhooks {
+        save(webhooks);
+    }
+}
+
+/// Saves a change that every start of this release would make again.
+fn save(webhooks: &webhooks::Webhooks) {
+    if let Err(Refusal(_, why)) = webhooks.change(|_| Ok(())) {
+        tracing::warn!("cannot save the webhooks ({why})");
+    }
 }
 
 /// Who is asking, and what they may do.
@@ -219,6 +241,7 @@ pub async fn revoke_token(
 /// Reads `file` if it exists, but for the webhooks that have been removed since it was written.
 pub fn open_webhooks(file: PathBuf, tokens: &Tokens) -> anyhow::Result<webhooks::Webhooks> {
     let webhooks = webhooks::Webhooks::open(file)?;
+    tokens.first_digests.restore(&webhooks, &tokens.revocations);
     drop_revoked(tokens, &webhooks, &[]);
     Ok(webhooks)
 }

@@ -15,6 +15,7 @@ mod dev;
 mod documents;
 mod founding;
 mod freight;
+mod going_back;
 mod governance;
 mod harness;
 mod header_file;

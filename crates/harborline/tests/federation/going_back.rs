@@ -1,0 +1,93 @@
+//! Until the switch, a folder may go back to release 882db9df, and come forward again.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Federation, SLOT, has};
+use crate::upgrade::fixture::Version1;
+
+#[test]
+fn a_quoted_request_key_is_stored_where_the_first_release_looks_for_it() {
+    let old = Version1::open();
+    let peer = &old.federation.peers[0];
+    let requests = [
+        ("book", "POST /v1/bookings", json!({"any_of": [[SLOT], ["dock/other"]], "value": "L1"})),
+        ("add", "POST /v1/additions", json!({"add": {"@b0/count": 1}})),
+        ("put", "POST /v1/transactions", json!({"writes": {"@b0/put": "1"}})),
+    ];
+    for (key, request, body) in &requests {
+        let quoted = format!("\"{key}\"");
+        let (status, first) = peer.ask(request, &[("idempotency-key", &quoted)], &body.to_string());
+        assert_eq!(status, 200, "{first}");
+        let marker = client::marker_key("b0", &quoted).unwrap();
+        has(&peer.read(marker.as_str(), &first), json!({"written_at": first["height"]}));
+    }
+    let check_repeats = || {
+        for (key, request, body) in &requests {
+            for key in [key.to_string(), format!("\"{key}\"")] {
+                has(
+                    &peer.ask(request, &[("idempotency-key", &key)], &body.to_string()).1,
+                    json!({"repeat": true}),
+                );
+            }
+        }
+    };
+    check_repeats();
+    old.federation.switch();
+    check_repeats();
+}
+
+const WEBHOOKS: &str = "p0/webhooks.toml";
+
+/// A peer with a rotated webhook, and its file of webhooks from before the rotation and after it.
+fn rotated() -> (Federation, [String; 2]) {
+    let federation = Federation::start("--peers 1 --shards 1");
+    // Nothing is booked, so nothing is posted.
+    let add = format!("webhook add tms {}/", federation.peers[0].http);
+    let files = [&add, "webhook rotate tms"].map(|words| {
+        federation.out(words);
+        fs::read_to_string(federation.path(WEBHOOKS)).unwrap()
+    });
+    (federation, files)
+}
+
+fn restart_with(federation: &mut Federation, files: &[(&str, &str)]) {
+    federation.stop(Signal::TERM);
+    files.iter().for_each(|(name, text)| fs::write(federation.path(name), text).unwrap());
+    federation.resume();
+}
+
+fn assert_revives_nothing(federation: &mut Federation, backups: &[String]) {
+    for backup in backups {
+        restart_with(federation, &[(WEBHOOKS, backup)]);
+        has(&federation.peers[0].get("/v1/webhooks"), json!({"webhooks": []}));
+    }
+}
+
+#[test]
+fn a_webhook_stays_removed_though_the_first_release_has_dropped_its_first_digest() {
+    let (mut federation, backups) = rotated();
+    let rewritten = Vec::from_iter(backups[1].lines().filter(|line| !line.starts_with("first_digest")));
+    restart_with(&mut federation, &[(WEBHOOKS, &rewritten.join("\n"))]);
+    federation.out("webhook remove tms");
+    assert_revives_nothing(&mut federation, &backups);
+}
+
+#[test]
+fn a_rotated_webhook_that_the_first_release_has_removed_stays_removed() {
+    let (mut federation, backups) = rotated();
+    let file: toml::Table = backups[1].parse().unwrap();
+    let noted = format!("{} = 0", proofs::Hash::of("token", file["tms"]["secret"].as_str().unwrap()));
+    restart_with(&mut federation, &[(WEBHOOKS, ""), ("p0/revoked.toml", &noted)]);
+    assert_revives_nothing(&mut federation, &backups);
+}
+
+#[test]
+fn a_removed_webhook_is_not_left_in_a_restored_file_for_the_first_release_to_find() {
+    let (mut federation, backups) = rotated();
+    federation.out("webhook remove tms");
+    assert_revives_nothing(&mut federation, &backups);
+    assert_eq!(fs::read_to_string(federation.path(WEBHOOKS)).unwrap(), "");
+}
