@@ -29,7 +29,16 @@ pub struct Https {
 /// The certificate to answer with. It is read again when its file changes, so a renewal needs no restart.
 pub struct Certificate {
     files: [PathBuf; 2],
-    loaded: Mutex<(Option<SystemTime>, TlsAcceptor)>,
+    loaded: Mutex<Loaded>,
+}
+
+/// When each of the two files was last written.
+type Versions = [Option<SystemTime>; 2];
+
+struct Loaded {
+    acceptor: TlsAcceptor,
+    from: Versions,
+    warned_of: Option<Versions>,
 }
 
 impl Https {
@@ -54,24 +63,26 @@ impl Certificate {
     /// Fails unless the two files hold a certificate and its key.
     pub fn open(home: &Home, https: &Https) -> Result<Self> {
         let files = [&https.certificate, &https.key].map(|file| home.dir().join(file));
-        Ok(Self { loaded: Mutex::new((changed_at(&files), load(&files)?)), files })
+        let loaded = Loaded { from: versions(&files), acceptor: load(&files)?, warned_of: None };
+        Ok(Self { loaded: Mutex::new(loaded), files })
     }
 
-    /// While a renewal has replaced only one of the files, the old certificate goes on serving.
+    /// Until a renewal's files can be loaded, the old certificate goes on serving, and each connection tries them again.
     pub fn acceptor(&self) -> TlsAcceptor {
-        let (changed_at, (loaded_at, acceptor)) = (changed_at(&self.files), &mut *self.loaded.lock());
-        if std::mem::replace(loaded_at, changed_at) != changed_at {
+        let (found, loaded) = (versions(&self.files), &mut *self.loaded.lock());
+        if loaded.from != found {
             match load(&self.files) {
-                Ok(renewed) => *acceptor = renewed,
+                Ok(acceptor) => *loaded = Loaded { acceptor, from: found, warned_of: None },
+                Err(_) if loaded.warned_of.replace(found) == Some(found) => {}
                 Err(error) => tracing::warn!("the gateway keeps its old certificate: {error:#}"),
             }
         }
-        acceptor.clone()
+        loaded.acceptor.clone()
     }
 }
 
-fn changed_at(files: &[PathBuf; 2]) -> Option<SystemTime> {
-    files.iter().filter_map(|file| file.metadata().ok()?.modified().ok()).max()
+fn versions(files: &[PathBuf; 2]) -> Versions {
+    files.each_ref().map(|file| file.metadata().ok()?.modified().ok())
 }
 
 fn load([certificate, key]: &[PathBuf; 2]) -> Result<TlsAcceptor> {

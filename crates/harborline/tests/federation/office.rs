@@ -60,6 +60,42 @@ fn a_token_does_only_what_its_scope_allows_and_nothing_once_it_is_revoked() {
 }
 
 #[test]
+fn a_renewed_certificate_is_taken_up_though_a_connection_comes_between_its_two_files() {
+    let mut federation = Federation::start("--peers 2 --shards 1");
+    let port = operator::ports::Claims::for_later(1).unwrap();
+    let listen = format!("127.0.0.1:{}", port[0]);
+    federation.out(&format!("https 127.0.0.1 --listen {listen} --dir p0"));
+    federation.stop(Signal::TERM);
+    federation.resume();
+    // This pair stands for the renewed one, whose key is made first.
+    federation.out(&format!("https 127.0.0.1 --listen {listen} --dir p1"));
+    let pem = fs::read(federation.path("p1/https.crt")).unwrap();
+    fs::write(federation.path("p1/https.crt"), &pem).unwrap();
+    let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&pem).unwrap()]);
+    let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+    let agent = Agent::from(config.tls_config(TlsConfig::builder().root_certs(roots).build()).build());
+    let is_renewed = ["https.crt", "https.key"].map(|file| {
+        system::fs::rename(federation.path("p1").join(file), federation.path("p0").join(file)).unwrap();
+        agent.get(format!("https://{listen}/v1/health")).call().is_ok()
+    });
+    assert_eq!(is_renewed, [false, true]);
+}
+
+#[test]
+fn a_stopped_webhook_shows_in_the_metrics_until_it_is_resumed() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    federation.out(&format!("webhook add tms {}/", federation.peers[0].http));
+    federation.stop(Signal::TERM);
+    let file = federation.path("p0/webhooks.toml");
+    let stopped = fs::read_to_string(&file).unwrap().replace("is_stopped = false", "is_stopped = true");
+    fs::write(file, stopped).unwrap();
+    federation.resume();
+    assert_eq!(federation.peers[0].metric("stalled_webhooks"), 1.0);
+    federation.out("webhook resume tms");
+    eventually("it goes on", || (federation.peers[0].metric("stalled_webhooks") == 0.0).then_some(()));
+}
+
+#[test]
 fn another_machine_books_over_tls_with_a_named_token_and_a_renewed_certificate_needs_no_restart() {
     let mut federation = Federation::start("--peers 1");
     // On Linux this is not the address that the plain listener has.
