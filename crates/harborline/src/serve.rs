@@ -91,9 +91,7 @@ pub fn run(args: &Args) -> Result<()> {
 fn run_locked(args: &Args, home: &Home, mut settings: Settings, secrets: Secrets) -> Result<()> {
     let genesis = home.fit_genesis(&secrets)?;
     settings.free_ports()?;
-    if home.may_roll_back() {
-        home.doubt_disk()?;
-    }
+    home.heed_may_roll_back()?;
     if let Some(sites) = &args.site_delays {
         anyhow::ensure!(
             genesis.federation().settings.for_tests,

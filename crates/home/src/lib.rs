@@ -332,6 +332,11 @@ impl Home {
         self.0.join(MAY_ROLL_BACK).try_exists().unwrap_or(true)
     }
 
+    /// Comes before anything takes the word of a stopped peer's WAL.
+    pub fn heed_may_roll_back(&self) -> Result<()> {
+        if self.may_roll_back() { self.doubt_disk() } else { Ok(()) }
+    }
+
     /// Has a stopped peer take its folder for a copy, which may lack its last votes. The peer then votes only once the
     /// log has moved without it, or on its operator's word.
     pub fn doubt_disk(&self) -> Result<()> {

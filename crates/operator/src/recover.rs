@@ -92,6 +92,7 @@ pub fn salvage_with(home: &Home, unreadable: Unreadable) -> Result<Salvage> {
 
 fn gather(home: &Home, genesis: &Genesis, unreadable: Unreadable) -> Result<Salvage> {
     let secret = SecretKey::from_seed(home.secrets()?.identity);
+    home.heed_may_roll_back()?;
     let (salvage, unread) = peer::salvage(&home.data(), &home.retired_before(genesis), genesis, &secret)?;
     ensure!(
         unread.is_empty() || unreadable == Unreadable::Skip,

@@ -56,3 +56,41 @@ fn a_first_machine_that_lost_its_folder_rejoins_the_log_of_the_others() {
     machines.remove(0).peers[0].book(SLOT, "L1");
     has(&Federation::start(&flags(0)).peers[0].book(SLOT, "L2"), json!({"result": "taken"}));
 }
+
+/// The log begins with three of its four founders, and then needs the fourth.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_founder_that_is_merely_late_votes_in_a_log_that_waits_for_it() {
+    let held = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (port, hosts) = (held.local_addr().unwrap().port(), "127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5");
+    let flags = |nth| format!("--shards 2 --hosts {hosts} --base-port {port} --seed s --host-index {nth}");
+    let mut early = Vec::from_iter((0..3).map(|nth| Federation::begin(&flags(nth))));
+    early.iter_mut().for_each(Federation::wait_until_ready);
+    has(&early[0].peers[0].book(SLOT, "L1"), json!({"result": "booked"}));
+    early[2].peers[0].kill();
+    has(&Federation::start(&flags(3)).peers[0].book(SLOT, "L2"), json!({"result": "taken"}));
+}
+
+#[test]
+fn dev_passes_its_operators_word_to_the_peers_that_may_roll_back() {
+    let mut federation = Federation::start("--peers 2 --shards 1");
+    federation.peers[0].book(SLOT, "L1");
+    for name in ["p0", "p1"] {
+        federation.stop(Signal::TERM);
+        fs::write(federation.path(name).join("may-roll-back"), "").unwrap();
+        federation.begin_again_with("--trust-disk");
+        federation.wait_until_ready();
+        has(&federation.peers[0].book(SLOT, "L2"), json!({"result": "taken"}));
+    }
+    federation.stop(Signal::TERM);
+    federation.run("dev").says(1, "give --trust-disk");
+}
+
+#[test]
+fn the_salvage_of_a_peer_that_may_roll_back_does_not_vouch_for_the_end_of_the_log() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    federation.stop(Signal::TERM);
+    fs::write(federation.path("p0/may-roll-back"), "").unwrap();
+    federation.out("recover salvage --dir p0");
+    federation.run("recover draft --dir p0 --out new").says(1, "--accept-loss unseen");
+}

@@ -68,7 +68,8 @@ pub struct Args {
     /// Import an export though these brokers get new root keys, and so lose their loads and their request keys for freight
     #[arg(long, value_name = "BROKERS", value_delimiter = ',', requires = "import")]
     pub lost_root: Vec<proofs::registry::Name>,
-    /// Go on from a copy of the federation's whole folder. Whatever was booked after the copy was made is lost
+    /// Go on from a copy of the federation's whole folder, or from peers' folders that have `may-roll-back`. Whatever was
+    /// booked after the copy was made is lost
     #[arg(long)]
     pub trust_disk: bool,
     /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
@@ -224,7 +225,8 @@ impl Federation {
         let mut federation = Self { genesis, peers, dir, processes, _lock: lock, _claims: claims };
         let started = federation.peers.iter_mut().try_for_each(|peer| {
             let mut command = peer.command.clone();
-            command.extend(vouched.contains(&peer.name).then(|| "--trust-disk".into()));
+            let is_trusted = vouched.contains(&peer.name) || args.trust_disk && peer.home().may_roll_back();
+            command.extend(is_trusted.then(|| "--trust-disk".into()));
             peer.pid = federation.processes.start(&peer.name, &command, peer.home().log())?;
             Ok(())
         });
@@ -271,6 +273,7 @@ impl Federation {
 /// Names the peers to start with `--trust-disk`. If every folder is a copy, the federation was copied whole, and only
 /// its operator can tell that from an old backup. If any is not, the copies catch up or wait, as real peers do.
 fn vouch_for_copies(args: &Args, peers: &[Listed], genesis: &Genesis) -> Result<BTreeSet<String>> {
+    peers.iter().try_for_each(|peer| peer.home().heed_may_roll_back())?;
     // A peer whose data cannot be opened says why when it starts.
     let doubt =
         |peer: &Listed| Some((peer.name.clone(), peer::doubt_if_copied(&peer.data, genesis.id()).ok()??));
