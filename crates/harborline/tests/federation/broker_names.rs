@@ -60,3 +60,28 @@ fn no_tool_founds_or_admits_a_broker_whose_name_differs_from_anothers_only_in_ca
     }
     federation.run("found west first.card second.card --out west").says(1, "differ only in case");
 }
+
+#[test]
+fn an_open_proposal_admits_no_twin_of_a_broker_that_was_admitted_meanwhile() {
+    let federation = Federation::start("--peers 2 --shards 1");
+    for (file, name) in [("first", "Bolt"), ("second", "bolt")] {
+        let card = federation.out(&format!("keygen {file}.root --name {name}"));
+        federation.out(&format!("resolution propose --admit {card}=0"));
+    }
+    federation.out("resolution approve 0 --broker b1");
+    federation.run("resolution approve 1 --broker b1").says(1, "taken by the broker Bolt");
+}
+
+#[test]
+fn a_log_that_has_admitted_twins_can_be_restored() {
+    let old = with_twins();
+    old.out("export snapshot");
+    for (file, name) in [("first", "Bolt"), ("second", "bolt"), ("third", "BOLT")] {
+        let card = old.out(&format!("card {name} --root {file}.root --dir {file}-peer --name office"));
+        fs::write(old.path(&format!("{file}.card")), card).unwrap();
+    }
+    let import = "--import snapshot --exported-from genesis --accept-loss unclosed --shards 2 --out west";
+    old.run(&format!("found west first.card second.card third.card {import}"))
+        .says(1, "BOLT needs another name");
+    old.out(&format!("found west first.card second.card {import}"));
+}

@@ -103,6 +103,10 @@ impl Inheritance {
         self.0.as_ref().map_or(Time(0), |old| old.leaf.header.time)
     }
 
+    pub fn has_broker_named(&self, name: &str) -> bool {
+        self.0.iter().flat_map(|old| &old.brokers).any(|broker| *broker.name == *name)
+    }
+
     pub fn founding(&self) -> FoundingV2 {
         let first_generation = self.0.as_ref().map(|old| old.generation.plus(1)).unwrap_or_default();
         FoundingV2 { first_generation, ..FoundingV2::default() }

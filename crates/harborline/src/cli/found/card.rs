@@ -179,15 +179,6 @@ pub fn found(args: &Found) -> Result<()> {
                 "{}'s root key is on another's card too",
                 broker.name
             );
-            if let Some(other) =
-                brokers.iter().find(|it| it.name != broker.name && it.answers_to(&broker.name))
-            {
-                bail!(
-                    "{} and {} differ only in case: one of them needs another name",
-                    other.name,
-                    broker.name
-                );
-            }
             brokers.push(broker);
         }
         peers.push(Peer { broker: BrokerId(brokers.len() as u32 - 1), ..peer });
@@ -202,6 +193,12 @@ pub fn found(args: &Found) -> Result<()> {
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
     let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
     let (rows, inheritance) = args.origin.check(args.import.clone())?;
+    // A firm that is restored cannot change its name, whatever its old log has admitted.
+    for new in brokers.iter().filter(|it| !inheritance.has_broker_named(&it.name)) {
+        if let Some(other) = brokers.iter().find(|it| it.name != new.name && it.answers_to(&new.name)) {
+            bail!("{} and {} differ only in case: {0} needs another name", new.name, other.name);
+        }
+    }
     let registry = inheritance.registry(brokers, peers, namespaces, settings)?;
     let owners = Owners::new(Some(&registry), LostRoots::Only(&args.lost_root));
     let imported = List::first_of(rows.preload(owners, shards, &[], None)?);

@@ -139,7 +139,8 @@ fn combine(copies: &[PathBuf]) -> Result<Genesis> {
     for copy in &copies[1..] {
         ensure!(
             genesis.combine(&home::read_draft(copy)?),
-            "nothing changed: {} and {} were made from different files or flags. Compare them with `harborline inspect`",
+            "nothing changed: {} and {} were made from different files or flags, or by different releases. Compare \
+             them with `harborline inspect`",
             name(&copies[0]),
             name(copy)
         );

@@ -55,6 +55,21 @@ pub async fn check(client: &Client, registry: &Registry, governance_ops: &[Gover
     bail!(Refusal::NoVoters)
 }
 
+/// Refuses to admit a name that only resembles a broker's, which the seats would do. That broker may have been admitted
+/// since the proposal was checked.
+pub async fn check_no_twin(client: &Client, governance_ops: &[GovernanceOp]) -> Result<()> {
+    for governance_op in governance_ops {
+        let GovernanceOp::Admit(Applicant { broker: new, .. }) = governance_op else { continue };
+        let registry = client.known_registry(Topic::Brokers).await?;
+        if let Some((_, twin)) =
+            registry.brokers().find(|(_, it)| it.name != new.name && it.answers_to(&new.name))
+        {
+            bail!("nothing changed: the name {} is taken by the broker {}", new.name, twin.name);
+        }
+    }
+    Ok(())
+}
+
 /// Refuses a resolution that would stop the log, which the seats would carry out.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct QuorumGuard {

@@ -50,6 +50,7 @@ pub async fn approve(signer: &Signer, number: u32, guard: QuorumGuard) -> Result
     let proposal = fetch(&root.client, number).await?;
     check_applicants(&proposal.governance_ops)?;
     if proposal.is_open(root.client.tip().time) {
+        super::feasible::check_no_twin(&root.client, &proposal.governance_ops).await?;
         guard.check(&root.client, &proposal.governance_ops).await.context("nothing changed")?;
         note_approval(signer, root, &proposal.governance_ops)?;
     }
