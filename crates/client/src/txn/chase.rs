@@ -161,6 +161,10 @@ impl Chase<'_> {
     }
 
     fn handle_timer(&mut self) {
+        // Batchers may refuse a late transaction for ever, and then no receipt comes.
+        if self.refusals > 0 && self.core.height() >= self.doubt.ticket.last_height() {
+            self.search();
+        }
         match &self.stage {
             Stage::Due => self.send(),
             Stage::Awaiting(sent, due) if Instant::now() < *due && !self.core.is_overtaken(sent.at) => {

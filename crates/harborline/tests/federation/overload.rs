@@ -33,3 +33,14 @@ fn a_refused_call_is_told_when_to_come_back_and_its_saved_request_is_not_disowne
         has(&body, json!({"result": result}));
     }
 }
+
+#[test]
+fn a_large_write_that_is_too_old_fails_and_is_not_left_unknown() {
+    let federation = Federation::start("--shards 1");
+    let peer = &federation.peers[0];
+    let read_height = peer.height();
+    crate::quorum::reach(peer, read_height + 80);
+    let writes = serde_json::Value::from_iter((0..1000).map(|nth| (format!("dock/plan/{nth}"), "x")));
+    let answer = peer.transact(&read_height.into(), &["dock/plan/version"], writes);
+    assert_eq!(answer["result"], "failed", "{answer}");
+}
