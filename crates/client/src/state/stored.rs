@@ -57,7 +57,7 @@ impl Stored {
     pub fn write(&self, header: &CertifiedHeader) -> Result<(), Error> {
         for _ in 0..WRITE_TRIES {
             for each in with_spares(&self.path) {
-                let mut file = Shared::open(&each, 1).map_err(|error| failed(&each, error))?;
+                let mut file = Shared::open_as_any_user(&each, 1).map_err(|error| failed(&each, error))?;
                 let slots = file.is_locked.then(|| file.slots(&self.genesis));
                 if let Some(slots) = slots.filter(|slots| !is_damaged(slots)) {
                     let filled = slots.and_then(|slots| file.fill(slots, self.genesis.id(), header));
@@ -66,7 +66,7 @@ impl Stored {
             }
             std::thread::sleep(LOCK_GAP);
         }
-        Err(failed(&self.path, "it and all its spares are damaged, or locked by other programs"))
+        Err(failed(&self.path, "it and all its spares are damaged, read-only, or locked by other programs"))
     }
 }
 
@@ -80,7 +80,7 @@ pub fn highest(
 ) -> Result<Option<CertifiedHeader>, Error> {
     let mut all = Vec::new();
     for path in paths {
-        let slots = Shared::open(&path, READ_TRIES).and_then(|mut file| file.slots(genesis));
+        let slots = Shared::open_as_any_user(&path, READ_TRIES).and_then(|mut file| file.slots(genesis));
         let slots = slots.map_err(|error| failed(&path, error))?;
         all.extend(slots.into_iter().flatten().map(|slot| (path.clone(), slot)));
     }
@@ -139,6 +139,19 @@ impl Shared {
             }
         }
         Ok(Self { file, is_locked: false })
+    }
+
+    /// Likewise, where programs of several users share the files. One that root makes goes to the owner of its folder, and
+    /// one that this user may only read counts as locked.
+    fn open_as_any_user(path: &Path, lock_tries: usize) -> io::Result<Self> {
+        let is_new = !path.try_exists()?;
+        match Self::open(path, lock_tries) {
+            Err(denied) if denied.kind() == ErrorKind::PermissionDenied => {
+                Ok(Self { file: File::open(path).or(Err(denied))?, is_locked: false })
+            }
+            opened if is_new => opened.inspect(|_| system::fs::give_to_owner_of_folder(path)),
+            opened => opened,
+        }
     }
 
     pub fn slots(&mut self, genesis: &Genesis) -> io::Result<Slots> {

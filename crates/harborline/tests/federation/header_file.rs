@@ -68,3 +68,21 @@ async fn a_damaged_spare_is_not_made_again_from_a_log_that_the_header_file_contr
         Client::connect_mending(Config { patience: Duration::from_secs(15), ..config("other") }).await;
     assert_eq!(misled.ok().map(|client| client.tip().height), None, "it has gone over to the other log");
 }
+
+/// Root can write any file, and no other user can make a file that is another's. So each sees one half of this.
+#[test]
+fn a_program_of_another_user_leaves_no_header_file_that_stops_the_gateway() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+    const NOBODY: u32 = 65534;
+    let federation = Federation::start("--peers 1 --shards 1");
+    let ann = &federation.peers[0];
+    ann.get(&format!("/v1/keys/{SLOT}"));
+    let header = File::open(ann.data.join("gateway.header")).unwrap();
+    match chown(&ann.data, Some(NOBODY), None) {
+        Ok(()) => header.lock().unwrap(),
+        Err(_) => header.set_permissions(fs::Permissions::from_mode(0o444)).unwrap(),
+    }
+    has(&ann.book(SLOT, "L1"), json!({"result": "booked"}));
+    let owner = |name| ann.data.join(name).metadata().unwrap().uid();
+    assert_eq!(owner("gateway.header.1"), owner("."));
+}

@@ -24,6 +24,12 @@ pub fn identity(path: &Path) -> io::Result<Identity> {
     Ok(Identity { inode: found.ino(), generation: born.unwrap_or_default().as_nanos() })
 }
 
+pub fn give_to_owner_of_folder(path: &Path) {
+    if let Ok(folder) = path.with_file_name(".").metadata() {
+        _ = std::os::unix::fs::lchown(path, Some(folder.uid()), None);
+    }
+}
+
 pub fn names_of(path: &Path) -> io::Result<u64> {
     Ok(path.metadata()?.nlink())
 }

@@ -93,6 +93,9 @@ pub fn identity(path: &Path) -> io::Result<Identity> {
     Ok(Identity { inode, generation: u128::from(volume) << 64 | u128::from(inode) })
 }
 
+/// A new file inherits its folder's permissions.
+pub fn give_to_owner_of_folder(_: &Path) {}
+
 pub fn names_of(path: &Path) -> io::Result<u64> {
     Ok(information(path)?.number_of_links())
 }
