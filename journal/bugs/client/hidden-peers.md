@@ -16,5 +16,5 @@ Look-ups of what never changes, and loops that wait for something to appear, use
 
 **A name that had come to mean two peers.** `revoke --force` goes by any registry that has the name. So a member that was behind, or lied, could hide a later peer of that name, and every peer is `laptop` unless it is named.
 The command revoked the earlier one, said that the name was revoked, and exited with 0. Once its order is saved it now looks again, at that height or later. If a peer still has the name, it says which and exits with 6.
-That costs one question. `a_forced_revocation_on_an_old_registry_does_not_pass_over_a_later_peer_of_that_name_in_silence` fails without it. The earlier peer is revoked all the same, since `--force` must work in a stall. `id:` names just one.
+That costs one question. `a_forced_revocation_on_an_old_registry_does_not_pass_over_a_later_peer_of_that_name_in_silence` fails without it. The earlier peer was revoked all the same, [until names needed a fresh registry](../keys/revocations-that-did-not-hold.md#a-forced-revocation-hit-an-earlier-peer-of-the-same-name). `id:` names just one.
 By reading, that look cannot find the revoked peer itself: the client has taken the receipt's header and refuses any lower registry, and no number is given out twice. If no member answers it, the command exits with 6, even for `id:`, and says that the peer is revoked.

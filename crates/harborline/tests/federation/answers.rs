@@ -91,7 +91,7 @@ fn a_revocation_that_is_saved_late_is_never_said_not_to_be() {
     let paused = Vec::from_iter(federation.peers.iter().filter(|peer| *peer.broker > *"b1"));
     paused.iter().for_each(|peer| signal(peer.pid, Signal::STOP));
     // Without --force, no order is given in a stall.
-    let revoke = federation.run("revoke p4 --broker b0 --force");
+    let revoke = federation.run("revoke id:4 --broker b0 --force");
     paused.iter().for_each(|peer| signal(peer.pid, Signal::CONT));
     let ticket = revoke.errors.split([' ', ',']).find(|word| word.contains('@')).unwrap();
     assert_eq!(revoke.code, Some(4), "{revoke:?}");

@@ -226,3 +226,22 @@ fn an_export_of_release_7089d78_is_restored_with_its_loads_and_request_keys() {
 fn an_export_of_release_882db9df_is_restored_with_its_loads_and_request_keys() {
     restore_an_export_of("882db9df");
 }
+
+#[test]
+fn a_new_peer_of_a_closed_log_gets_the_keys_to_its_brokers_loads() {
+    let old = Federation::start("--peers 1 --shards 1");
+    old.out("facility put F --time-zone UTC --doors 1 --hours mon=06:00-18:00");
+    old.out("appointment book F 2100-01-04T08:00:00Z --minutes 30 --load SEALED");
+    old.until_it_waits("rekey --sealing-only");
+    old.close();
+    let contact = fs::read_to_string(old.path("contacts")).unwrap();
+    let card =
+        |name| old.out(&format!("apply b0 --genesis genesis --contact {contact} --dir {name} --name {name}"));
+    old.out(&format!("enrol {} --root roots --dir near", card("near")));
+    old.run(&format!("enrol {}", card("far"))).says(6, "that peer's own folder");
+    old.out("grant --root roots --dir far");
+    for name in ["near", "far"] {
+        let _running = old.serving(&format!("peer --progress --dir {name}"));
+        old.run(&format!("appointment list 2100-01-04 --dir {name}")).says(0, "SEALED");
+    }
+}

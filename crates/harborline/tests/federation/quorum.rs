@@ -162,8 +162,23 @@ fn a_replaced_voter_stays_until_the_pool_that_may_have_it_is_drawn() {
         federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir newer --name newer"));
     assert!(asked.height() < 80, "the setting up missed its epoch");
     reach(asked, 81);
-    federation.out(&format!("enrol {card} --replacing new --retire"));
+    federation.out(&format!("enrol {card} --replacing new --retire --force"));
     federation.run("stop --dir new").says(1, "its votes in");
+}
+
+#[test]
+fn a_voter_that_the_log_needs_is_replaced_only_by_a_peer_that_answers() {
+    let federation = Federation::start("--peers 3 --shards 1 --epoch-blocks 10");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().last().unwrap();
+    let card =
+        federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir new --name new"));
+    let replace = format!("enrol {card} --replacing p0 --retire");
+    federation.run(&replace).says(1, "Those seats are of b0.");
+    let new = Running::start(&mut federation.command("peer --progress --dir new"));
+    new.line_with("the log is verified");
+    federation.run(&replace).says(0, "new is enrolled");
+    reach(&federation.peers[1], federation.peers[1].height() + 40);
 }
 
 #[test]

@@ -8,6 +8,13 @@ use serde_json::json;
 use crate::harness::{Federation, Peer, eventually};
 use crate::quorum::reach;
 
+impl Federation {
+    /// The public key of the peer in this folder.
+    pub fn key_of(&self, folder: &str) -> proofs::PeerKey {
+        home::Home::at(self.path(folder)).secrets().unwrap().key()
+    }
+}
+
 /// The status that `peer` gives a read with `token`.
 fn status_for(peer: &Peer, token: &str) -> u16 {
     Peer { token: token.into(), ..peer.clone() }.ask("GET /v1/keys/dock/a", &[], "").0
@@ -35,13 +42,16 @@ fn a_former_writer_that_returns_as_a_kiosk_gets_no_new_sealing_key_until_it_is_n
 }
 
 #[test]
-fn rekey_takes_neither_the_present_root_key_nor_a_rivals_former_one() {
+fn rekey_takes_neither_the_present_root_key_nor_a_former_one() {
     let federation = Federation::start("--peers 2 --shards 1");
     ["second", "third"].iter().for_each(|file| _ = federation.out(&format!("keygen {file} --name b0")));
     federation.until_it_waits("rekey second --broker b0");
     federation.run("rekey second --root second").says(1, "the same root key");
     federation.until_it_waits("rekey third --root second");
     federation.run("rekey second --broker b1").says(1, "has been a broker's root key before");
+    for former in ["second", "roots"] {
+        federation.run(&format!("rekey {former} --root third")).says(1, "would work again");
+    }
 }
 
 #[test]
@@ -66,10 +76,26 @@ fn a_backup_with_no_stamp_revives_no_token_whose_revocation_could_not_be_logged(
     federation.out("backup save copy --dir p0");
     federation.close().run("token revoke stolen --dir p0");
     federation.stop(Signal::TERM);
+    let key = federation.key_of("p0");
     fs::remove_dir_all(federation.path("p0")).unwrap();
-    federation.out("backup restore copy --root roots --dir p0");
+    federation.out(&format!("backup restore copy --root roots --key {key} --dir p0"));
     federation.resume();
     assert_eq!(status_for(&federation.peers[0], &token), 401);
+}
+
+#[test]
+fn a_backup_that_another_has_made_in_a_peers_name_is_not_restored() {
+    let federation = Federation::start("--peers 2 --brokers 1 --shards 1");
+    let key = federation.key_of("p0").to_string();
+    federation.run("backup save true --dir p0").says(0, &format!("--key {key}"));
+    federation.run("peers").says(0, &key);
+    fs::copy(federation.path("p0/settings.toml"), federation.path("p1/settings.toml")).unwrap();
+    federation.out("backup save forged --root roots --dir p1");
+    let restore = |words: &str| federation.run(&format!("backup restore {words} --root roots --dir again"));
+    restore("forged").says(1, "give --key");
+    restore(&format!("forged --key {key}")).says(1, "did not make this backup");
+    assert!(!federation.path("again").exists());
+    restore(&format!("true --key {key}")).says(0, "has peer p0 again");
 }
 
 #[test]

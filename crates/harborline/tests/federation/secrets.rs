@@ -293,8 +293,9 @@ fn a_kiosk_keeps_its_tokens_over_a_restart_and_its_backup_revives_none() {
     assert_eq!([&kept, &stolen].map(|peer| status(peer, "GET /v1/me")), [200, 401]);
 
     running.stop(Signal::TERM);
+    let key = federation.key_of("kiosk");
     fs::remove_dir_all(federation.path("kiosk")).unwrap();
-    federation.out("backup restore copy --root roots --dir kiosk");
+    federation.out(&format!("backup restore copy --root roots --key {key} --dir kiosk"));
     for _ in 0..2 {
         running = federation.serving("peer --dir kiosk --progress");
         assert_eq!(status(&stolen, "GET /v1/me"), 401);
@@ -438,11 +439,14 @@ fn a_backup_shows_no_key_and_brings_back_a_peer_with_its_tokens_and_webhooks() {
     assert!(!backup.windows(32).any(|some| some == voting || some == &hex::encode(voting).as_bytes()[..32]));
     federation.out("token revoke stolen");
 
-    federation.run("backup restore copy --root new.root --dir p0").says(1, "already");
+    let key = federation.key_of("p0");
+    let restore =
+        |root| federation.run(&format!("backup restore copy --root {root}.root --key {key} --dir p0"));
+    restore("new").says(1, "already");
     peer.kill();
     fs::remove_dir_all(federation.path("p0")).unwrap();
-    federation.run("backup restore copy --root other.root --dir p0").says(1, "another root key");
-    federation.out("backup restore copy --root new.root --dir p0");
+    restore("other").says(1, "another root key");
+    restore("new").says(0, "");
     let _restored = peer.restart();
     peer.wait_until_serving();
     has(&kept.book(SLOT, "L1"), json!({"result": "booked"}));

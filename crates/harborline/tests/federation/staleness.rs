@@ -261,9 +261,16 @@ fn a_forced_revocation_on_an_old_registry_does_not_pass_over_a_later_peer_of_tha
         let _others = Vec::from_iter(others.iter().map(Peer::restart));
         let said = revoke.join().unwrap();
         assert!(federation.out("peers --broker b0").contains("\tp0\t"));
-        assert_ne!(said.code, Some(0), "{said:?}");
-        assert!(!said.out.contains("is revoked") || said.code == Some(6), "{said:?}");
+        said.says(1, "nothing changed");
+        assert_eq!(federation.out("peers --broker b0").matches("\tp0\t").count(), 2);
     });
+}
+
+#[test]
+fn a_forced_revocation_in_a_stall_asks_for_the_peers_number() {
+    let federation = Federation::start("--peers 2 --shards 1");
+    federation.peers[1].kill();
+    federation.run("revoke p1 --broker b1 --force").says(1, "It was id:1.");
 }
 
 #[test]

@@ -175,4 +175,6 @@ fn a_new_root_key_remembers_every_later_log_that_the_old_one_signed() {
     old.out("found west card --shards 1 --import snapshot --exported-from genesis --accept-loss unclosed --out west");
     old.run("sign west --root new.root")
         .says(1, old.peers[0].get("/v1/status")["federation"].as_str().unwrap());
+    fs::copy(old.path("new.root"), old.path("roots")).unwrap();
+    old.run("sign west --root roots").says(1, "goes on from the same past");
 }

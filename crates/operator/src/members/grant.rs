@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use client::{Broker, Ending, Error};
-use freight::{Keyring, Secret};
+use freight::{Keyring, SealingKey, Secret};
 use proofs::registry::{BrokerOp, Card, Refusal, Topic};
 use proofs::transaction::{Read, TRANSACTION_BYTES_MAX, WRITES_MAX};
 use proofs::{Height, Key, PeerId, PeerKey, Value};
@@ -90,6 +90,16 @@ impl Root {
             return Ok(());
         }
         bail!("other commands keep replacing the sealing key")
+    }
+
+    /// The key that the broker's loads are sealed to. The log has a grant to it of all earlier keys.
+    pub async fn announced_key(&self) -> Result<SealingKey> {
+        let work = async |reader: &Broker| {
+            let (_, keyring) = self.keyring(reader).await?;
+            let announced = SealingKey::announced(reader.client(), self.broker).await?;
+            keyring.find(announced).context("this root key was never granted its broker's sealing key")
+        };
+        self.as_writer(work).await
     }
 
     pub(super) async fn keyring(&self, reader: &Broker) -> Result<(String, Keyring)> {

@@ -53,7 +53,7 @@ async fn lost_quorum(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Res
     match *changes {
         [] => return Ok(None),
         // Seats that only move to a broker's other live voters are safe whatever the other brokers do.
-        [(broker, SeatChange::Unseat(_) | SeatChange::Standby(..))] => {
+        [(broker, SeatChange::Unseat(_) | SeatChange::Standby(..) | SeatChange::Replace(..))] => {
             let after = roll.fetch(client, [broker]).await?.after(changes, height);
             let line = after.line();
             roll.call(client, &[&line]).await;
@@ -154,9 +154,12 @@ impl Roll {
     fn empty_share(&self, stake: &Stake) -> f64 {
         let own = &self.brokers[&stake.broker];
         let votes = |voter: &Peer| {
-            let entry = own.find(&voter.key).and_then(|(id, _)| own.entry(id));
-            entry.is_some_and(|entry| matches!(entry.presence, Presence::Present(_)))
-                && self.answers.get(&voter.key) != Some(&false)
+            let answer = self.answers.get(&voter.key);
+            match own.find(&voter.key).and_then(|(id, _)| own.entry(id)) {
+                Some(entry) => matches!(entry.presence, Presence::Present(_)) && answer != Some(&false),
+                // It is about to replace a voter, so the registry has no word of it.
+                None => answer == Some(&true),
+            }
         };
         match stake.is_present() {
             true => stake.voters.iter().filter(|it| !votes(it)).count() as f64 / stake.voters.len() as f64,

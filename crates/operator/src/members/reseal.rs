@@ -38,7 +38,8 @@ impl Root {
     /// get the new sealing key, and revoked ones do not. Returns a height by which the root key was replaced.
     ///
     /// If a run that was cut short has replaced `old` already, this root is `keys`, and does every step again.
-    pub async fn rekey(&self, old: Keys, keys: Keys) -> Result<Height> {
+    /// Keys that this broker has had before are refused, unless it `may_go_back`.
+    pub async fn rekey(&self, old: Keys, keys: Keys, may_go_back: bool) -> Result<Height> {
         ensure!(
             old.0 != keys.0,
             "nothing changed: both files hold the same root key. Make a new one with `harborline keygen`"
@@ -60,6 +61,11 @@ impl Root {
             ensure!(
                 self.keys.0 == keys.0 || !are_written(writer, &grants).await?.contains(&true),
                 "nothing changed: that has been a broker's root key before. Make a new one with `harborline keygen`"
+            );
+            ensure!(
+                may_go_back || self.keys.0 == keys.0 || keyring.find(sealing).is_none(),
+                "nothing changed: that was your root key before, and its invitations that have not expired would work \
+                 again. Make a new one with `harborline keygen`. --force goes ahead"
             );
             // The new root can open old loads before the old root is gone, however this ends.
             write(writer, &[keyring.grant(&name, root)?]).await

@@ -103,12 +103,15 @@ impl Signer {
         self.record().map(|record| self.add(record, signed(keys, federation, Act::Close)))
     }
 
-    /// Gives the root key in `file`, which is about to replace `old`, all that is noted of that one.
+    /// Gives the root key in `file`, which is about to replace `old`, all that is noted of that one. The notes go beside
+    /// both files, since the new key may be moved to the old one's place.
     pub fn hand_on_notes(&self, old: Keys, file: &std::path::Path, new: Keys) -> Result<()> {
         let [old, new] = [old, new].map(|keys| keys.root().peer_key().to_string());
         let heir = self.with_root(file);
         for note in self.record()?.signed.into_iter().filter(|note| note.root == old) {
-            heir.add(heir.record()?, Signed { root: new.clone(), ..note });
+            for place in [self, &heir] {
+                place.add(place.record()?, Signed { root: new.clone(), ..note.clone() });
+            }
         }
         Ok(())
     }

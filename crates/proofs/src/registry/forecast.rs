@@ -5,16 +5,18 @@
 use std::collections::BTreeMap;
 
 use super::presence::line_up;
-use super::{Account, Broker, Presence, Registry, Stake};
+use super::{Account, Broker, Card, Entry, Peer, Presence, Registry, Stake};
 use crate::codec::List;
 use crate::{BrokerId, Height, PeerId};
 
 /// What an order or a resolution does to one broker's part in the draw.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum SeatChange {
     /// The peer loses its vote.
     Unseat(PeerId),
     Standby(PeerId, bool),
+    /// The card's keys take over the peer's seats.
+    Replace(PeerId, Box<Card>),
     /// By a resolution. A broker that is removed has 0.
     Stake(u32),
     Resign,
@@ -40,7 +42,7 @@ impl Forecast {
     /// The forecast once the block at `height` has made these changes.
     pub fn after(&self, changes: &[(BrokerId, SeatChange)], height: Height) -> Self {
         let mut after = self.clone();
-        changes.iter().for_each(|(broker, change)| _ = after.apply(*broker, *change, height));
+        changes.iter().for_each(|(broker, change)| _ = after.apply(*broker, change.clone(), height));
         after
     }
 
@@ -58,6 +60,14 @@ impl Forecast {
                 let mut standby = Vec::from_iter(others.chain(is_standby.then_some(peer)));
                 standby.sort_unstable();
                 own.rows.accounts.set(id.0, Some(Account { standby: List::first_of(standby), ..account }));
+            }
+            SeatChange::Replace(peer, card) if card.voter.is_none() => {
+                self.apply(id, SeatChange::Unseat(peer), height)?;
+            }
+            SeatChange::Replace(peer, card) => {
+                let (old, Card { key, address, voter, .. }) = (own.entry(peer)?.clone(), *card);
+                let new = Peer { key, voter, address: address.or(old.peer.address), ..old.peer };
+                own.put(peer, Some(Entry { peer: new, ..old }));
             }
             SeatChange::Stake(stake) => {
                 self.resigned_stake = 0;

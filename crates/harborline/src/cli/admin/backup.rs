@@ -2,6 +2,9 @@
 //!
 //! Old voting keys can help to forge the log, so no copy of them should lie in the clear. A backup is a random key that
 //! is sealed to the root key, as a grant is, and then an `age` file under that key. So making one needs only the public key.
+//!
+//! Anyone can make one, then, but not with a given peer's secret key in it, and no part of a backup can be changed without
+//! opening it. So `restore` must be told which peer's key to expect.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -10,10 +13,10 @@ use age::scrypt;
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use freight::SealingKey;
-use home::Home;
+use home::{Home, Secrets};
 use operator::members::root::Keys;
 use proofs::registry::Topic;
-use proofs::{BrokerId, PeerKey, Value};
+use proofs::{BrokerId, Hash, PeerKey, Value};
 
 use super::Which;
 
@@ -23,12 +26,13 @@ const PURPOSE: &str = "@/backup";
 /// The passphrase is 256 random bits, so it needs no stretching.
 const WORK: u8 = 1;
 const STAMP: &str = "revoked.stamp";
+const SECRETS: &str = "secrets.toml";
 const SETTINGS: &str = "settings.toml";
 
 /// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
 /// has voted, are left out, since an old copy of those could have it vote twice. So are browsers' sessions.
 const FILES: [&str; 13] = [
-    "secrets.toml",
+    SECRETS,
     "genesis",
     "pin",
     "enrolled",
@@ -59,13 +63,17 @@ pub enum Command {
     },
     /// Make a peer's folder again from a backup. The peer then fetches its data
     #[command(
-        after_help = "Example:\n  harborline backup restore office.backup --root acme.root --dir ~/peer"
+        after_help = "Example:\n  harborline backup restore office.backup --root acme.root --key \"$KEY\" --dir ~/peer"
     )]
     Restore {
         file: PathBuf,
         /// The file with the root key that the broker had when the backup was made
         #[arg(long, env = "HARBORLINE_ROOT")]
         root: PathBuf,
+        /// The peer's public key, as `backup save` printed it, or as `harborline peers` lists it. Without it, a forged
+        /// backup cannot be told from the peer's own
+        #[arg(long, value_parser = |hex: &str| hex.trim().parse().map(|key: Hash| PeerKey(key.0)))]
+        key: Option<PeerKey>,
         #[command(flatten)]
         peer: Which,
     },
@@ -92,11 +100,13 @@ pub async fn run(command: Command) -> Result<()> {
             home::write_new(&file, &lock(&files, root)?)?;
             let names = Vec::from_iter(files.into_keys()).join(", ");
             say!("{} has {names}. Only the root key {root} opens it.", file.display());
+            say!("Keep the peer's key apart from it. To restore it, give --key {}", home.secrets()?.key());
         }
-        Command::Restore { file, root, peer } => {
+        Command::Restore { file, root, key, peer } => {
             let files = unlock(&home::read(&file)?, Keys::read(&root)?);
             let mut files =
                 files.with_context(|| format!("nothing changed: cannot open {}", file.display()))?;
+            check_maker(&files, key).context("nothing changed")?;
             // A stamp that does not match tells the gateway that its list of revocations may be old. No stamp does not.
             files.entry(STAMP.into()).or_default();
             restore(&files, &peer.dir)?;
@@ -159,6 +169,24 @@ pub fn unpack(bytes: &[u8]) -> Result<Files> {
         "it does not have a peer's files"
     );
     Ok(files)
+}
+
+/// Refuses `files` unless their maker had the secret half of the `expected` key.
+fn check_maker(files: &Files, expected: Option<PeerKey>) -> Result<()> {
+    let secrets =
+        files.get(SECRETS).and_then(|bytes| toml::from_str::<Secrets>(&String::from_utf8_lossy(bytes)).ok());
+    let found = secrets.context("the backup does not have a peer's keys")?.key();
+    let expected = expected.with_context(|| {
+        format!(
+            "anyone can make a backup, so give --key and the key of the peer that you mean. Take it from your record of \
+             `backup save`, or from `harborline peers --broker NAME` at any peer. This backup's key is {found}"
+        )
+    })?;
+    ensure!(
+        found == expected,
+        "the peer whose key is {expected} did not make this backup. It is another peer's, or is forged"
+    );
+    Ok(())
 }
 
 /// Writes over no file. If that is cut short, it can be run again.

@@ -25,7 +25,7 @@ pub enum Command {
     #[command(
         subcommand,
         after_help = "Examples:\n  harborline backup save office.backup --dir ~/peer\n  \
-        harborline backup restore office.backup --root acme.root --dir ~/peer"
+        harborline backup restore office.backup --root acme.root --key \"$KEY\" --dir ~/peer"
     )]
     Backup(backup::Command),
     /// Stop a peer, and wait until it has gone

@@ -3,6 +3,7 @@
 //! They speak to the federation directly, and not through a gateway, since they sign with a broker's root key and
 //! no peer is ever given that.
 
+mod closed;
 mod feasible;
 mod peers;
 mod pending;
@@ -26,6 +27,9 @@ use self::pending::PendingRevocation;
 
 /// A newcomer that uses its invitation at the last moment asks for the sealing key a little later.
 const ASKING_TIME_MAX: Duration = Duration::from_secs(600);
+
+/// How long a forced removal waits for the log to show whom a name means.
+const NAMING_TIME_MAX: Duration = Duration::from_secs(30);
 
 const RESEALED: &str =
     "the sealing key is replaced: no revoked peer can open a load that is booked from now on";
@@ -145,6 +149,9 @@ pub enum Command {
         /// A file that `harborline keygen` made
         #[arg(required_unless_present = "sealing_only")]
         file: Option<PathBuf>,
+        /// Go back to a root key that your broker has had, though that revives its invitations
+        #[arg(long, requires = "file")]
+        force: bool,
         /// Keep the root key, and replace only the key for sealed loads, as `revoke` does
         #[arg(long, conflicts_with = "file")]
         sealing_only: bool,
@@ -168,7 +175,7 @@ pub enum Command {
 
 #[derive(Debug, clap::Args)]
 pub struct Removal {
-    /// Its name or its number. If that could mean two peers, write id:NUMBER
+    /// Its name or its number. If that could mean two peers, or the log is stalled, write id:NUMBER
     peer: String,
     /// Go ahead even if that stops the log, or may lose rows
     #[arg(long)]
@@ -237,16 +244,14 @@ pub async fn run(command: Command) -> Result<()> {
                         "nothing changed: {old} has no vote, and that card would give it a share of your broker's seats. \
                          Run `harborline apply` again with --kiosk, and enrol the card that it prints"
                     );
-                    if !force {
-                        root.check_rows_outlive(id).await?;
-                        if card.voter.is_none() {
-                            root.check_log_outlives(SeatChange::Unseat(id)).await?;
-                        }
-                    }
                     if card.voter.is_some() {
                         warn!(
                             "Start {name} now, if it is not running: it takes over {old}'s seats, and the log may wait for it"
                         );
+                    }
+                    if !force {
+                        root.check_rows_outlive(id).await?;
+                        root.check_log_outlives(SeatChange::Replace(id, card.clone().into())).await?;
                     }
                     may_write = own.peer(id).is_some_and(|peer| peer.may_write);
                     Some(BrokerOp::Rotate(id, card))
@@ -257,15 +262,23 @@ pub async fn run(command: Command) -> Result<()> {
                 }
                 None => Some(BrokerOp::Enrol { card, may_write: !read_only }),
             };
+            let is_closed = own.closed_at().is_some();
             let height = match order {
-                order if may_write => root.enrol(key, order).await?,
+                order if may_write && !is_closed => root.enrol(key, order).await?,
                 Some(order) => Some(root.order(order).await?),
                 None => None,
             };
             match height {
                 Some(height) => say!("{name} is enrolled, at height {height}"),
-                None if may_write => say!("{name} is enrolled already, and has the sealing keys"),
+                None if may_write && !is_closed => {
+                    say!("{name} is enrolled already, and has the sealing keys")
+                }
                 None => say!("{name} is enrolled already"),
+            }
+            if may_write && is_closed {
+                closed::hand_over_keys(&root, &signer, Some(key))
+                    .await
+                    .context(Unfinished("it is enrolled, but may lack the sealing keys"))?;
             }
             if reseals {
                 shut_out(&root).await?;
@@ -280,6 +293,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Grant { peer, signer } => {
             let root = signer.open().await?;
             let id = if let Some(name) = &peer { Some(root.peer(name).await?) } else { None };
+            let own = root.client.registry(Topic::Broker(root.broker)).await?;
+            if own.closed_at().is_some() {
+                let named = id.map(|id| own.peer(id).context("nothing changed: that peer has been revoked"));
+                return closed::hand_over_keys(&root, &signer, named.transpose()?.map(|peer| peer.key)).await;
+            }
             root.grant(id).await?;
             say!("{} has the sealing keys", peer.as_deref().unwrap_or("every peer that may write"));
         }
@@ -322,11 +340,11 @@ pub async fn run(command: Command) -> Result<()> {
             root.replace_sealing_key().await?;
             say!("{RESEALED}");
         }
-        Command::Rekey { file: Some(file), signer, .. } => {
+        Command::Rekey { file: Some(file), force, signer, .. } => {
             let keys = root::Keys::read(&file)?;
             let (root, old) = signer.open_or_as(Some(keys)).await?;
             signer.hand_on_notes(old, &file, keys)?;
-            say!("the keys are replaced, at height {}", root.rekey(old, keys).await?);
+            say!("the keys are replaced, at height {}", root.rekey(old, keys, force).await?);
             warn!("Only the old root key opens the backups that you have. Make new ones, and destroy those");
         }
         Command::Resolution(command) => resolve::run(command).await?,
@@ -344,6 +362,18 @@ impl Removal {
         let root = self.signer.open_in_the_roots_turns().await?;
         if !self.force {
             root.see_the_present().await?;
+        } else if !self.peer.starts_with("id:")
+            && !matches!(tokio::time::timeout(NAMING_TIME_MAX, root.see_the_present()).await, Ok(Ok(())))
+        {
+            // A member that lags may know only an earlier peer of that name.
+            let known = root.client.known_registry(Topic::Broker(root.broker)).await?;
+            let ids = root.peers_named(&self.peer, &known).into_iter().map(|id| format!(" It was id:{id}."));
+            bail!(
+                "nothing changed: the log has not been seen to move, so it is not known which peer is named {} now.{} \
+                 To send the order all the same, write id:NUMBER in place of the name",
+                self.peer,
+                String::from_iter(ids)
+            );
         }
         Ok(root)
     }

@@ -74,13 +74,16 @@ impl Args {
             if self.json {
                 let line = json!({
                     "id": id.0, "name": name, "present": present, "shards": shards, "height": height.0, "broker": firm,
-                    "ready_for_protocol": version, "role": role,
+                    "ready_for_protocol": version, "role": role, "key": entry.peer.key.to_string(),
                 });
                 say!("{line}");
             } else {
                 let presence = if present { "present" } else { "absent" };
                 let version = version.map_or("-".into(), |version| format!("version {version}"));
-                say!("{id}\t{name}\t{presence}\t{shards} shards\t{version}\t{role}\t{firm}");
+                say!(
+                    "{id}\t{name}\t{presence}\t{shards} shards\t{version}\t{role}\t{firm}\t{}",
+                    entry.peer.key
+                );
             }
         }
     }

@@ -394,7 +394,7 @@ async fn a_request_key_books_once_through_a_program_that_missed_a_rekey_and_its_
     let old = federation.path("old.root");
     fs::write(&old, fs::read_to_string(federation.path("roots")).unwrap().lines().nth(1).unwrap()).unwrap();
     fs::set_permissions(old, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
-    federation.out("rekey old.root --root new.root");
+    federation.out("rekey old.root --root new.root --force");
     client.fresh_height().await.unwrap();
     assert_eq!(idle.book(&request, Some("in")).await.unwrap().value, first.value, "it was booked again");
 }

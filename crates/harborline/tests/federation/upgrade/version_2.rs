@@ -131,8 +131,9 @@ fn a_backup_that_was_saved_under_protocol_version_2_restores_its_peer() {
     let (federation, peer) = (&old.federation, &old.federation.peers[1]);
     let settings = std::fs::read(federation.path("p1/settings.toml")).unwrap();
     peer.kill();
+    let key = federation.key_of("p1");
     std::fs::remove_dir_all(federation.path("p1")).unwrap();
-    federation.run("backup restore p1.backup --root b1.root --dir p1").says(0, "");
+    federation.run(&format!("backup restore p1.backup --root b1.root --key {key} --dir p1")).says(0, "");
     // The backup has the gateway's port on the machine that made the fixture.
     std::fs::write(federation.path("p1/settings.toml"), settings).unwrap();
     let mut running = peer.restart();
