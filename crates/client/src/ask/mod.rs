@@ -108,7 +108,11 @@ impl Core {
                 if is_unearned { GAP_MAX } else { pause }
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
-            while done.is_none() && Instant::now() < deadline && !self.may_hedge(peers, &survey, began) {
+            while done.is_none()
+                && Instant::now() < deadline
+                && !survey.is_short_of_time(peers, began, deadline)
+                && !self.may_hedge(peers, &survey, began)
+            {
                 done = next_by(&mut running, deadline.min(Instant::now() + GAP_MAX / 10)).await;
             }
             match done {
@@ -116,6 +120,7 @@ impl Core {
                     if pace == Pace::Prompt {
                         self.note_answer(&from, asked);
                     }
+                    survey.blame_silent_keepers(peers);
                     for (outrun, earlier) in survey.waiting.iter().filter(|(_, earlier)| *earlier < asked) {
                         outrun.standing.blame(Blame::SLOW, *earlier);
                     }
@@ -132,6 +137,7 @@ impl Core {
                 None => {}
             }
             if Instant::now() >= deadline {
+                survey.blame_silent_keepers(peers);
                 return Err(self.give_up(survey));
             }
         }
@@ -228,6 +234,27 @@ impl Survey {
     fn blame_the_silent(&self) {
         for (remote, asked) in &self.waiting {
             if asked.elapsed() > self.parked + 2 * remote.answer_time.lock().timeout() {
+                remote.standing.blame(Blame::STALE, *asked);
+            }
+        }
+    }
+
+    /// Whether there is only just time to give each keeper a turn. One honest keeper must be enough, wherever it is ranked.
+    /// Members need no such haste, since they are asked by stake, most of which is honest.
+    fn is_short_of_time(&self, peers: &PeerRanking, began: Instant, deadline: Instant) -> bool {
+        let asked = || self.waiting.iter().map(|(it, _)| it).chain(self.troubles.iter().map(|(it, _)| it));
+        let unasked =
+            || peers.all().iter().filter(|peer| asked().all(|it| it.key != peer.key)).count() as u32;
+        peers.pool.is_none()
+            && began.elapsed() >= 2 * SILENCE
+            && unasked() > 0
+            && deadline <= Instant::now() + GAP_MAX * unasked() + 2 * SILENCE
+    }
+
+    /// Has the next query begin with other keepers than those that have kept this one waiting for long.
+    fn blame_silent_keepers(&self, peers: &PeerRanking) {
+        for (remote, asked) in self.waiting.iter().filter(|_| peers.pool.is_none()) {
+            if asked.elapsed() > self.parked + 2 * SILENCE {
                 remote.standing.blame(Blame::STALE, *asked);
             }
         }

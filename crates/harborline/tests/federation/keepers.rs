@@ -1,5 +1,8 @@
 //! Keepers that stay present, and are of no use to their readers.
 
+use std::fs;
+
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::harness::{Federation, Peer, SLOT, eventually, has};
@@ -52,4 +55,53 @@ fn a_shard_whose_keepers_lie_or_fall_silent_gets_new_ones() {
         !confirmed.is_empty() && confirmed.iter().all(|key| listed.contains(&key.as_str())),
         "{listed:?}"
     );
+}
+
+#[test]
+fn silent_keepers_do_not_hide_the_honest_one_that_is_ranked_last() {
+    let mut federation = Federation::start("--peers 20 --voters 4 --shards 1");
+    let booked = federation.peers[0].book(SLOT, "L1");
+    federation.stop(Signal::TERM);
+    let honest = &federation.peers[7];
+    let _running = Vec::from_iter(federation.peers.iter().map(|peer| {
+        let mut peer = peer.clone();
+        peer.command.extend((peer.name != honest.name).then(|| "--lie=silent-keeper".into()));
+        peer.restart()
+    }));
+    federation.peers.iter().for_each(Peer::wait_until_serving);
+    let read = || {
+        federation.peers[0].ask(&format!("GET /v1/keys/{SLOT}?min_height={}", booked["height"]), &[], "").1
+    };
+    // So many callers use up the budget for retries.
+    std::thread::scope(|scope| {
+        for _ in 0..10 {
+            scope.spawn(|| assert!((0..2).any(|_| read()["value"] == "L1")));
+        }
+    });
+}
+
+#[test]
+fn a_keeper_writes_no_snapshot_that_the_archive_has_no_room_for() {
+    let mut federation = Federation::start("--shards 1 --epoch-blocks 30 --keys 100000");
+    federation.stop(Signal::TERM);
+    let archive = |peer: &Peer| {
+        let files = fs::read_dir(&peer.data).unwrap().flatten();
+        files.filter(|file| file.file_name().to_string_lossy().starts_with("archive-"))
+    };
+    for peer in &federation.peers {
+        let home = home::Home::at(federation.path(&peer.name));
+        let settings = home::Settings { archive_megabytes: 2, ..home.settings().unwrap() };
+        home.set_up(&settings, &home.secrets().unwrap()).unwrap();
+        archive(peer).for_each(|file| fs::remove_file(file.path()).unwrap());
+    }
+    federation.resume();
+    eventually("a keeper has given up its snapshot", || {
+        federation.peers[0].put(json!({"dock/tick": "1"}));
+        for peer in &federation.peers {
+            let bytes: u64 = archive(peer).flat_map(|file| file.metadata()).map(|file| file.len()).sum();
+            assert!(bytes < 3_000_000, "{} has {bytes} bytes", peer.name);
+        }
+        let log = |peer: &Peer| fs::read_to_string(peer.data.with_file_name("peer.log")).unwrap();
+        federation.peers.iter().map(log).find(|log| log.contains("could not be made (it would pass"))
+    });
 }

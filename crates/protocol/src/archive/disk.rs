@@ -20,7 +20,7 @@ pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = V
 }
 
 /// Fails unless the disk holds less than `bytes_max`.
-pub(super) fn check_room(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
+pub(crate) fn check_room(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
     match disk.bytes() < bytes_max {
         true => Ok(()),
         false => Err(io::Error::other("it would pass archive_megabytes in settings.toml")),

@@ -1,6 +1,7 @@
 //! All that one vault wants of this peer: to free what is no longer its own, to fill its assignments, to make a
 //! snapshot and to audit the others. It says what it has done until the vault's record shows that.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -55,6 +56,8 @@ pub struct VaultTask {
 #[derive(Default)]
 struct Making {
     commission: Weak<Commission>,
+    /// The last snapshot that was commissioned, and whether it did not fit. If so, the request is left to lapse.
+    lacks_room: (Height, Arc<AtomicBool>),
     look_at: Tick,
     made: Option<(Height, Hash)>,
 }
@@ -187,6 +190,7 @@ impl VaultTask {
             self.progressed = cx.now.tick;
             cx.wake_by(cx.now.tick + LOOK_AGAIN);
         } else if self.snapshot.made.is_none_or(|(made, _)| made != since)
+            && !matches!(&self.snapshot.lacks_room, (tried, lacks) if *tried == since && lacks.load(Relaxed))
             && cx.is_time(self.snapshot.look_at)
         {
             let volume = Volume::own_snapshot(self.number, since);
@@ -332,7 +336,17 @@ impl VaultTask {
             Outcome::Looked(since, Some(digest)) => self.snapshot.made = Some((since, digest)),
             Outcome::Looked(since, None) => {
                 let (federation, block_store) = (cx.federation(), cx.chain.stored.block_store.clone());
-                let commission = Arc::new(Commission { shard: self.number, since, federation, block_store });
+                let (bytes_max, lacks_room) =
+                    (cx.me.options.archive_bytes_max.unwrap_or(u64::MAX), Arc::default());
+                let commission = Arc::new(Commission {
+                    shard: self.number,
+                    since,
+                    federation,
+                    block_store,
+                    bytes_max,
+                    lacks_room,
+                });
+                self.snapshot.lacks_room = (since, commission.lacks_room.clone());
                 (self.snapshot.commission, self.snapshot.look_at) =
                     (Arc::downgrade(&commission), cx.now.tick + LOOK_AGAIN);
                 cx.out.push(Effect::Keeper(keeper::Input::Snapshot(commission)));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use proofs::bundle::Manifest;
 use proofs::chunk::{Chunk, ProvenChunk};
@@ -12,6 +13,7 @@ use proofs::table::EntryProof;
 use proofs::tree::{BadRows, Rows, Tree};
 use proofs::{Federation, Height, Shard};
 
+use crate::archive::check_room;
 use crate::storage::BlockStore;
 use crate::storage::archive::{Page, Pieces, Volume};
 use crate::wire::archive::Bookmark;
@@ -27,6 +29,10 @@ pub struct Commission {
     pub(crate) since: Height,
     pub(crate) federation: Federation,
     pub(crate) block_store: Arc<dyn BlockStore>,
+    /// The most that this peer's part of the archive may take, with the snapshot.
+    pub(crate) bytes_max: u64,
+    /// Set once the snapshot has been found not to fit.
+    pub(crate) lacks_room: Arc<AtomicBool>,
 }
 
 impl Commission {
@@ -37,6 +43,10 @@ impl Commission {
         disk.remove(volume)?;
         let (mut chunks, mut after) = (Vec::new(), None);
         while chunks.is_empty() || after.is_some() {
+            if let Err(full) = check_room(disk, self.bytes_max) {
+                self.lacks_room.store(true, Relaxed);
+                return disk.remove(volume).and(Err(full));
+            }
             let chunk = Chunk::prove(tree, rows, after.as_ref(), CHUNK_BYTES).map_err(io::Error::other)?;
             // A row that the disk has lost would spoil the snapshot, and no other is asked for until this one lapses.
             let proven = chunk.clone().check(entry.entry.tree, after.as_ref());
