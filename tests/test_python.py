@@ -35,6 +35,15 @@ def test_the_readme_is_true(federation, monkeypatch):
     assert results.attempted and not results.failed
 
 
+def test_a_relative_folder_outlasts_a_change_of_directory(federation, day, monkeypatch, tmp_path):
+    monkeypatch.chdir(federation.folder)
+    broker = harborline.connect("p0")
+    monkeypatch.chdir(tmp_path)
+    broker.transact(lambda tx: tx.put(day + "0800", "L1"))
+    assert broker.get(day + "0800").text == "L1"
+    assert not list(tmp_path.iterdir())
+
+
 def test_the_readmes_trailer_is_never_oversold(brokers, dock):
     readme = (Path(__file__).parents[1] / "clients/python/README.md").read_text()
     [source] = [each.source for each in doctest.DocTestParser().get_examples(readme) if "def load_pallets" in each.source]

@@ -70,7 +70,8 @@ impl Client {
         seed: Option<[u8; 32]>,
         transport: impl FnOnce(Inbox, Arc<Reader>) -> Arc<dyn Transport>,
     ) -> Result<Self, Error> {
-        let open = |path| Stored::open(path, &config.genesis);
+        // The file is opened again for each write, and the program may have changed its directory by then.
+        let open = |path| Stored::open(std::path::absolute(&path).unwrap_or(path), &config.genesis);
         let (stored, tip) = config.header_file.clone().map(open).transpose()?.unzip();
         let tip = config.pin.clone().into_iter().chain(tip.flatten()).max_by_key(|header| header.height);
         let mut random = ChaCha12Rng::from_seed(seed.unwrap_or_else(links::entropy));
