@@ -25,10 +25,24 @@ export function suits(plan, door, loadType) {
   return !needed.length || typesOf(plan, door).some((type) => isAmong(needed, type));
 }
 
-export const listed = (names) => names.map((name) => (name.includes(",") ? `"${name}"` : name)).join(", ");
+const quoted = (name) => (/^"|,/.test(name) ? `"${name}"` : name);
 
-/** The names in a field that began with `first`. A name with a comma is in double quotes, which the gateway reads. */
-export const namesIn = ({ value }, first) => (value === listed(first) ? first : (value.match(/(?:"[^"]*"|[^,])+/g) ?? []).map((name) => name.trim()).filter(Boolean));
+export const listed = (names) => names.map(quoted).join(", ");
+
+/** A quote opens only where a name begins, and closes only where one ends. Any other is an inch mark. */
+const ENTRY = /^"(?:[^,]|,(?!\s*"))*?"(?=\s*(?:,|$))|^[^,]*/;
+
+/** The names in a field. One that is `known` stays as it is, whatever it has in it. Any other keeps its quotes, which the gateway reads. */
+export function namesIn({ value }, known) {
+  const [names, longestFirst] = [[], known.toSorted((one, other) => other.length - one.length)];
+  for (let rest = value; (rest = rest.replace(/^[\s,]+/, "")); ) {
+    const name = longestFirst.find((each) => rest.startsWith(quoted(each)) && /^\s*(,|$)/.test(rest.slice(quoted(each).length)));
+    const entry = name ? quoted(name) : rest.match(ENTRY)[0];
+    names.push(name ?? entry.trim());
+    rest = rest.slice(entry.length);
+  }
+  return names;
+}
 
 /** Rows that each give one type a name. `rest` makes a row's other `fields`, and says what is `entered` in them. */
 function typeRows(noun, placeholder, stored, rest) {
@@ -54,9 +68,9 @@ function typeRows(noun, placeholder, stored, rest) {
   return { fields: [box, button(`Add a type of ${noun}`, () => add().focus(), "link")], entered: () => Object.fromEntries([...rows].map(([name, entered]) => [name.value, entered()])) };
 }
 
-function doorType(first = []) {
+function doorType(known, first = []) {
   const doors = input(null, listed(first), { required: "", placeholder: "such as R1-R4" });
-  return { fields: field("Its doors", doors), entered: () => namesIn(doors, first) };
+  return { fields: field("Its doors", doors), entered: () => namesIn(doors, known) };
 }
 
 function loadType(first = { minutes: 60, door_types: [] }) {
@@ -70,7 +84,7 @@ const LIMITS = { limit_per_day: "Appointments a day for each broker", min_notice
 export function ruleFields(plan) {
   const limits = Object.keys(LIMITS).map((name) => input(name, plan[name], { type: "number", min: 0, placeholder: "No limit" }));
   const approval = checkbox("Approve each booking of another firm", { checked: plan.requires_approval && "" });
-  const [doors, loads] = [typeRows("door", "such as reefer", plan.door_types, doorType), typeRows("load", "such as frozen", plan.load_types, loadType)];
+  const [doors, loads] = [typeRows("door", "such as reefer", plan.door_types, (first) => doorType(plan.doors, first)), typeRows("load", "such as frozen", plan.load_types, loadType)];
   return {
     fields: [h("h3", "Limits"), h("div.pair", limits.map((limit) => field(LIMITS[limit.name], limit))), approval, h("h3", "Types"), doors.fields, loads.fields],
     entered: () => ({

@@ -9,13 +9,16 @@ use crate::model::words::{DASHES, number, plain, refusal};
 /// Two names in their longest spellings, and what joins them. Each dash of an entry is tried as the middle of a range.
 const ENTRY_BYTES_MAX: usize = 16 * Name::BYTES_MAX;
 
-/// The names in a list such as `1-4,"Bay 1, North"`, each with its quotes.
+/// The names in a list such as `1-4,"Bay 1, North"`, each with its quotes. A quote opens only where a name begins, and closes
+/// only where one ends. Any other is an inch mark.
 pub fn split_names(list: &str) -> Vec<String> {
-    let mut names = Vec::<String>::new();
+    let (mut names, mut opened) = (Vec::<String>::new(), None);
     for part in list.split(',') {
-        match names.last_mut().filter(|name| has_open_quote(name)) {
-            Some(name) => name.extend([",", part]),
-            None => names.push(part.into()),
+        let after_quote = part.trim().strip_prefix('"').inspect(|_| opened = Some(names.len()));
+        names.push(part.into());
+        if let Some(first) = opened.take_if(|_| after_quote.unwrap_or(part.trim()).ends_with('"')) {
+            let whole = names.split_off(first).join(",");
+            names.push(whole);
         }
     }
     names
@@ -23,7 +26,9 @@ pub fn split_names(list: &str) -> Vec<String> {
 
 /// A list of `names` in which no one name passes for two.
 pub fn join_names<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
-    let shown = |name: &String| if name.contains(',') { format!("\"{name}\"") } else { name.clone() };
+    let shown = |name: &String| {
+        if name.contains(',') || name.starts_with('"') { format!("\"{name}\"") } else { name.clone() }
+    };
     Vec::from_iter(names.into_iter().map(shown)).join(", ")
 }
 
@@ -89,14 +94,19 @@ fn looks_like_a_list(name: &str) -> bool {
         || words.len() > 1 && words.iter().all(is_letter)
 }
 
-/// Whether `name` is as `7 and 8`, `Door 7 & Door 8` or `A or B`, and not as `Shipping and Receiving`.
+/// Whether `name` is as `7 and 8`, `Door 7 & Door 8`, `A or C` or `A&B`, and not as `Shipping and Receiving`, `R&D` or `S&R 1`.
 fn joins_two_doors(name: &str) -> bool {
     let name = plain(name);
-    let is_door = |text: &str| {
-        text.split_whitespace().last().is_some_and(|word| word.len() == 1 || Numbered::parse(word).is_some())
-    };
-    let mut halves = [" and ", " or ", "&", "+"].into_iter().filter_map(|word| name.split_once(word));
-    halves.any(|(one, other)| is_door(one) && is_door(other))
+    let mut joints = [" and ", " or ", "&", "+"].into_iter().flat_map(|joint| name.match_indices(joint));
+    joints.any(|(at, joint)| {
+        let halves = [&name[..at], &name[at + joint.len()..]];
+        let [one, other] = halves.map(|half| half.split_whitespace().last().unwrap_or_default());
+        let is_spaced = joint.len() > 1 || halves[0].ends_with(' ');
+        match (one.as_bytes(), other.as_bytes()) {
+            ([from @ b'a'..=b'z'], [to @ b'a'..=b'z']) => from + 1 == *to || is_spaced && from < to,
+            _ => Numbered::parse(one).is_some() && (other.len() == 1 || Numbered::parse(other).is_some()),
+        }
+    })
 }
 
 /// `text` with `to` for each other way to say so.

@@ -3,7 +3,7 @@
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 
-use super::{Reading, check_ends, json as typed_json, parse_day, split_names};
+use super::{Reading, check_ends, join_names, json as typed_json, parse_day, split_names};
 use crate::Plan;
 use crate::ops::batch_row::Row;
 use crate::ops::sheet::read_sheet;
@@ -51,13 +51,17 @@ fn doors_in_words_are_a_range_or_are_refused() {
     for range in ["10 through 12", "10 THRU 12", "10 To 12", "10...12", "10~12"] {
         assert_eq!(doors(range), r#"["10","11","12"]"#);
     }
-    for list in ["7 and 8", "7&8", "Door 7 & Door 8", "A or B"] {
+    for list in ["7 and 8", "7&8", "Door 7 & Door 8", "A or B", "A&B", "Dock A & C", "1A & B", "R&D 1 & 2"] {
         assert!(doors(list).contains("one door or a list"), "{list}");
     }
     for one in ["Drive Thru", "Drive Through 2", "Shipping and Receiving", "Gate 53\""] {
         assert_eq!(doors(one), json!([one]).to_string());
     }
     assert_eq!(doors(r#"1, "Bay 1, North",2"#), r#"["1","Bay 1, North","2"]"#);
+    let names =
+        ["R&D", "R & D 2", "S&R 1", "S & R", "H&M", "48\" dock", "\"A\" side", "9\" high, left", "Gate 53\""];
+    assert_eq!(doors(&names[..7].join(",")), json!(names[..7]).to_string());
+    assert_eq!(doors(&join_names(&names.map(String::from))), json!(names).to_string());
     assert!(doors(r#""Bay 1, North"#).contains("does not close it"));
     assert!(doors(&"-".repeat(100_000)).contains("too long"));
     assert_eq!(plan("doors", json!(["1 thru 2"])).read(&[], Reading::Former).unwrap().doors, ["1 thru 2"]);
