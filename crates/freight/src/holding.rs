@@ -105,6 +105,11 @@ impl std::fmt::Display for State {
 }
 
 impl State {
+    /// A marked visit can no longer be moved, so no plan strands it.
+    pub(crate) fn is_mark(self) -> bool {
+        matches!(self, Self::Arrived | Self::Completed | Self::NoShow)
+    }
+
     pub fn holds_door(self) -> bool {
         !matches!(self, Self::Queued | Self::Lapsed | Self::Cancelled | Self::Evicted)
     }

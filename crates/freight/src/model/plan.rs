@@ -273,6 +273,11 @@ impl Schedule {
     pub fn check_length(&self, minutes: u32) -> Result<(), Error> {
         let slot = self.plan.slot_minutes;
         require!(
+            minutes > 0,
+            "`minutes` is missing or 0: an appointment at {} lasts a multiple of {slot} minutes",
+            self.id
+        );
+        require!(
             (1..=DAY_MINUTES).contains(&minutes) && minutes.is_multiple_of(slot),
             "an appointment at {} lasts a multiple of {slot} minutes, up to a day",
             self.id

@@ -171,6 +171,9 @@ impl Placed {
             sequence: self.sequence,
             version: self.version,
             stranded: match self.state {
+                State::Evicted if self.is_declined => {
+                    Some("the facility's owner has declined the request".into())
+                }
                 State::Evicted => Some(format!("the facility's owner has taken door {} back", self.door)),
                 State::Lapsed if self.is_listed() => {
                     Some("the facility's owner did not approve it in time".into())
@@ -208,6 +211,7 @@ impl Placed {
     /// Held to the facility's plan, since an owner may strand an appointment and not say so.
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
         let by_plan = || match &self.site.published {
+            Some(_) if self.state.is_mark() => None,
             Some(published) => published.terms().strands(
                 &self.door,
                 self.span,

@@ -174,7 +174,13 @@ impl Candidates {
         let mut starts = Vec::from_iter(later.cells(cell).filter_map(|start| at(start).ok()));
         match at(wanted.start) {
             Ok(first) => starts.insert(0, first),
-            Err(why) if starts.is_empty() => return Err(why),
+            Err(why) if starts.is_empty() => {
+                // That a window begins before the doors open is not why none of it will do.
+                let is_in_hours =
+                    |start: &Minute| schedule.span(*start, minutes.unwrap_or_default(), now).is_ok();
+                let first = std::iter::once(wanted.start).chain(later.cells(cell)).find(is_in_hours);
+                return Err(first.and_then(|start| at(start).err()).unwrap_or(why));
+            }
             Err(_) => {}
         }
         Ok(Self { schedule: schedule.clone(), doors, starts, guards: Vec::new(), needs_approval: false })

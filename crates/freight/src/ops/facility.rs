@@ -315,6 +315,12 @@ impl Freight {
                 "{what} has had {most} names of doors, and can have no more. Use an earlier name"
             ))
         })?;
+        let (bytes, most) = (crate::json::json(&stored).len(), proofs::Value::BYTES_MAX);
+        require!(
+            bytes <= most,
+            "a plan has up to {most} bytes, and this one has {bytes}. Shorten its doors' names, which each door type repeats, \
+             or drop some types or closures"
+        );
         let Plan { name, time_zone, .. } = stored.plan.clone();
         let (plan, listing) =
             (to_value(&stored)?, Some(to_value(&StoredEntry { id: stored.id.clone(), name, time_zone })?));

@@ -300,7 +300,10 @@ impl Terms {
 
     pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
-        state.holds_door().then(|| self.strands(door, *span, *holder, last_changed(claims), now)).flatten()
+        let is_marked = *state == State::Booked && mark_of(claims, self.owner).is_some();
+        (state.holds_door() && !is_marked)
+            .then(|| self.strands(door, *span, *holder, last_changed(claims), now))
+            .flatten()
     }
 
     /// The same as [`Self::strands`], by the time zone rules that they were saved with, whatever this program's are.

@@ -193,6 +193,8 @@ pub struct Placed {
     pub span: Span,
     pub state: State,
     pub change: ChangeKind,
+    /// Whether it was evicted while it waited for approval.
+    pub is_declined: bool,
     /// The state that the owner's ruling gave in this revision.
     pub ruled: Option<State>,
     pub sequence: u32,
@@ -408,6 +410,12 @@ impl Story {
         is_disputed.then(|| format!("another appointment was booked at door {door} for some of its time"))
     }
 
+    fn was_requested_before(&self, index: usize) -> bool {
+        let has_request =
+            self.claims.iter().any(|claim| claim.hold.is_some_and(|hold| hold.confirmer == Party::Owner));
+        has_request && index > 0 && matches!(self.state_after(index - 1), Some((State::Requested, _)))
+    }
+
     /// An owner must not hide a stranding behind a mark in the same transaction.
     fn tells_nothing_new(&self, index: usize) -> bool {
         self.steps[..index].last().is_none_or(|last| last.notice == self.steps[index].notice)
@@ -472,6 +480,7 @@ impl Story {
             span,
             state,
             change,
+            is_declined: state == State::Evicted && self.was_requested_before(index),
             ruled: step.ruled,
             sequence: step.sequence,
             next_sequence: self

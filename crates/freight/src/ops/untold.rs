@@ -43,6 +43,9 @@ impl Placed {
     /// The same by any `plan` of the facility's.
     pub fn stranding_by(&self, plan: Option<&Published>, now: Minute) -> Option<String> {
         let Some(published) = plan else { return Some(self.lacks_plan()) };
+        if self.state.is_mark() {
+            return None;
+        }
         // The passing of time restores nothing.
         let now = if self.notice.is_some() { now.min(self.span.start.minus(1)) } else { now };
         published.terms().strands_by_own_rules(

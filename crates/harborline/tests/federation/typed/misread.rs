@@ -121,3 +121,49 @@ fn a_trips_file_and_a_request_key_are_taken_as_people_save_and_type_them() {
     federation.run("appointment trip trip.json --request-key Müller-7").says(0, "2100-01-04T08:00");
     federation.run("appointment list --load café").says(0, "1 in all");
 }
+
+#[test]
+fn a_refusal_names_its_true_cause() {
+    let federation = with_facility();
+    let peer = &federation.peers[0];
+    let doors = Vec::from_iter((0..256).map(|door| format!("North Building Door {door:03}")));
+    let plan = json!({"doors": doors, "door_types": {"reefer": doors, "dry": doors}});
+    federation.out("facility put F --hours daily=06:00-18:00 --closed 2100-01-04");
+    let (mut window, mut endless) = (wish("05:00Z", "L1"), wish("08:00Z", "L1"));
+    window["latest_start"] = json!("2100-01-04 12:00Z");
+    endless.as_object_mut().unwrap().remove("minutes");
+    let said = [("PATCH /v1/facilities/F", plan), (BOOK, window), (BOOK, endless)]
+        .map(|(request, body)| peer.ask(request, &[], &body.to_string()).1.to_string());
+    let said = format!("{said:?} {}", federation.out("facility visits --help"));
+    let causes =
+        ["a plan has up to 16384 bytes", "is closed from", "`minutes` is missing", "from 24 hours ago"];
+    assert_eq!(causes.map(|cause| said.contains(cause)), [true; 4], "{said}");
+}
+
+#[test]
+fn a_closure_strands_a_marked_visit_only_once_its_mark_is_taken_back() {
+    let federation = with_facility();
+    let [owner, holder] = [0, 1].map(|nth| &federation.peers[nth]);
+    let booked = holder.expect(200, BOOK, wish("08:00Z", "L1"));
+    let id = booked["appointment"]["id"].as_str().unwrap();
+    let mark = |state| {
+        owner.expect(200, &format!("POST /v1/facilities/F/appointments/{id}/state"), json!({"state": state}))
+    };
+    mark("arrived");
+    federation.out("facility put F --closed 2100-01-04");
+    for (state, is_stranded) in [("completed", false), ("booked", true), ("arrived", false)] {
+        mark(state);
+        let get = |peer: &Peer, path: &str| peer.expect(200, &format!("GET /v1/{path}"), Value::Null);
+        let now = get(holder, &format!("appointments/{id}"));
+        let history = get(holder, &format!("appointments/{id}/history"));
+        let told = &history["revisions"].as_array().unwrap().last().unwrap()["appointment"];
+        let day = get(owner, "facilities/F/day?day=2100-01-04");
+        for view in [&now, told, &day["holdings"][0]] {
+            assert_eq!(
+                (&view["state"], view["stranded"].is_string()),
+                (&json!(state), is_stranded),
+                "{view}"
+            );
+        }
+    }
+}

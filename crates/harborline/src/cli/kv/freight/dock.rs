@@ -17,6 +17,7 @@ const NEAR_HOURS: i64 = 12;
 pub enum Command {
     /// List every broker's appointments at your facility, on one day or for one load
     #[command(after_help = "Example:\n  harborline facility visits ORD-17 --load L123")]
+    #[command(mut_arg("day", |day| day.help("[default: today, or from 24 hours ago on with --load or --state]")))]
     Visits {
         facility: String,
         #[command(flatten)]
