@@ -87,7 +87,7 @@ function actions(appointment, version) {
   function confirm() {
     const words = { doing: `Cancelling ${appointment.load}`, done: `Cancelled ${appointment.load}` };
     // The board gives none, as for a move.
-    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}?replaces=${version() ?? 0}`, undefined, words);
+    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}?replaces=${version() ?? 0}`, undefined, words, keep.form);
     const keep = h("button", { type: "button", onclick: () => show(buttons()) }, "Keep it");
     show(form(cancel, h("p", "Any broker may then take the door."), h("div.row", keep, writeButton("Cancel it"))));
   }

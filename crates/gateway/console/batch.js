@@ -13,6 +13,8 @@ import { where, withPlainTimes } from "./time.js";
 /** How many bookings go in one request. */
 const STEP = 500;
 const ENCODINGS = { "utf-8": "UTF-8", "windows-1252": "Windows-1252", "utf-16le": "UTF-16" };
+/** A file that begins so names its own encoding. */
+const BYTE_ORDER_MARKS = { [[0xef, 0xbb]]: "utf-8", [[0xff, 0xfe]]: "utf-16le", [[0xfe, 0xff]]: "utf-16be" };
 /** The words and the tone of each result, worst first. */
 const RESULTS = {
   unknown: ["Not known", "wary"],
@@ -99,7 +101,8 @@ async function readSheet() {
   file.value = "";
   if (!chosen) return;
   try {
-    const csv = new TextDecoder(encoding.value, { fatal: true }).decode(await chosen.arrayBuffer());
+    const bytes = new Uint8Array(await chosen.arrayBuffer());
+    const csv = new TextDecoder(BYTE_ORDER_MARKS[bytes.subarray(0, 2)] ?? encoding.value, { fatal: true }).decode(bytes);
     fill(sheet, h("h2", chosen.name), batchRunner(chosen.name, { csv }, "row"));
   } catch {
     fill(sheet, h("p.note.bad", { role: "alert" }, `${chosen.name} cannot be read as text in ${ENCODINGS[encoding.value]}. Save it as “CSV UTF-8”, or choose its encoding.`));
@@ -110,6 +113,6 @@ export function showSheet() {
   drawTools(h("h2.title", "Book a spreadsheet"));
   if (!session.mayWrite) return drawView(h("p.empty", "You are signed in only to read."));
   const example = h("pre", h("code", "facility,day,start,minutes,load,door,driver\nORD-17,2027-01-04,8:00,90,L123,,Sam"));
-  const help = "A CSV file needs the columns facility, start and load. It may have day, minutes, door, load_type, latest_start and hold_seconds. Any other column goes into the details. Times are by each facility's clocks.";
+  const help = "A CSV file needs the columns facility, start and load, and either minutes or load_type. It may have day, door, latest_start and hold_seconds. Any other column goes into the details. Times are by each facility's clocks.";
   drawView(h("div.lead.stack", h("p.quiet", help), example, h("div.pair", field("Spreadsheet", file), field("Encoding", encoding)), sheet));
 }

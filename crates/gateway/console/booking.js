@@ -2,7 +2,7 @@
 
 import { openAppointment } from "./appointment.js";
 import { openSeries } from "./batch.js";
-import { $, field, fill, form, h, input } from "./dom.js";
+import { $, field, fill, form, h, input, isValid } from "./dom.js";
 import { doorFinder } from "./finder.js";
 import { explain, get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
@@ -10,6 +10,7 @@ import { notify } from "./notices.js";
 import { heading, openPanel } from "./panel.js";
 import { inTurn, request } from "./request.js";
 import { actButton, writeButton } from "./session.js";
+import { isSame } from "./states.js";
 import { addDays, dayOf, length, overlap, where } from "./time.js";
 
 const HOLD_MINUTES = [5, 15, 30, 60, 240, 1440];
@@ -63,24 +64,24 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     const fillLists = finder.postpone();
     async function attempt(send) {
       if (!body) {
-        const doubt = await fillLists().then(() => !content.checkValidity() && "Choose a time that is free.", explain);
+        const doubt = await fillLists().then(() => !isValid(content) && "Choose a time that is free.", explain);
         if (doubt) return { doubt };
         body = entered();
       }
       usualMinutes = body.minutes;
       const { doubt, warning } = mayRepeat ? {} : await findTwin(body);
       if (doubt) return { doubt };
-      const words = { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning, hasNotice: true };
+      const words = { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning, load: body.load, hasNotice: true };
       return { answer: await send("POST", "/v1/appointments", body, words) };
     }
     // Keys that are pressed from here on are for the next booking.
-    isSent = load.readOnly = notes.readOnly = true;
+    isSent = true;
     $("panel").focus();
     fill(asked);
-    const { answer, doubt } = await inTurn(`Booking ${load.value}`, attempt);
+    const { answer, doubt } = await inTurn(`Booking ${load.value}`, attempt, content);
     if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
 
-    isSent = load.readOnly = notes.readOnly = false;
+    isSent = false;
     if (!content.isConnected) {
       const open = () => openBooking({ ...(body ? { ...body, day: dayOf(body.start) } : wish), ...draft() });
       const words = answer || doubt ? " was not booked. " : " is not confirmed. Look for it before you book it again.";
@@ -110,8 +111,7 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
 }
 
 /** Gives a `doubt` if the load has a door at that facility and time already, or a `warning` if it has one elsewhere. Two sites may use one number. */
-export async function findTwin({ facility, start, latest_start: latest = start, minutes, load }) {
-  const isSame = (one, other) => one?.localeCompare(other, "en", { sensitivity: "base", ignorePunctuation: true }) === 0;
+export async function findTwin({ id, facility, start, latest_start: latest = start, minutes, load }) {
   // The gateway refuses a longer window.
   const slack = Math.min(Math.max(Date.parse(latest) - Date.parse(start), 0) / 60_000, 7 * 1440);
   let days;
@@ -120,7 +120,7 @@ export async function findTwin({ facility, start, latest_start: latest = start, 
   } catch (error) {
     return { doubt: `The console cannot tell whether ${load} has a door at that time already. ${explain(error)}` };
   }
-  const twins = days.flatMap((day) => day.appointments).filter((each) => !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
+  const twins = days.flatMap((day) => day.appointments).filter((each) => each.id !== id && !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
   const here = twins.find((each) => isSame(each.facility, facility));
   if (here) return { doubt: `${here.load} already has an appointment at ${where(here)}.` };
   return { warning: twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.` };
@@ -138,7 +138,7 @@ export function openMove(appointment) {
   async function move() {
     // The board does not know an appointment's version. If its sequence is not surely 0, the move is only refused.
     const replaces = read.version ?? 0;
-    const answer = await request("POST", url`/v1/appointments/${id}/move`, { ...finder.chosen(), replaces }, { doing: `Moving ${load}`, done: `Moved ${load}` });
+    const answer = await request("POST", url`/v1/appointments/${id}/move`, { ...finder.chosen(), replaces }, { doing: `Moving ${load}`, done: `Moved ${load}` }, content);
     if (answer?.isSaved && content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
   }
   const back = h("button", { type: "button", onclick: () => openAppointment(appointment) }, "Leave it");

@@ -80,7 +80,7 @@ function openBroker(id, broker) {
   const offer = () => fill(eviction, button("Evict all of its appointments…", confirm));
   async function evict({ reason }) {
     const body = { broker, ...(reason.value.trim() && { reason: reason.value.trim() }) };
-    const answer = await request("POST", url`/v1/facilities/${id}/evictions`, body, { doing: `Evicting ${broker} from ${id}`, done: `Evicted ${broker} from ${id}` });
+    const answer = await request("POST", url`/v1/facilities/${id}/evictions`, body, { doing: `Evicting ${broker} from ${id}`, done: `Evicted ${broker} from ${id}` }, reason.form);
     if (answer?.isSaved) offer();
   }
   function confirm() {

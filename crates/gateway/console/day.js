@@ -33,13 +33,13 @@ export function searchQuery() {
   return new URLSearchParams(load ? { load, cancelled: true } : { day, ...(cancelled && { cancelled: true }) });
 }
 
-/** Says what `searchQuery` found. */
-export function searchLead(appointments, clocks, more) {
+/** Says what `searchQuery` found. `reach` tells where a search for a load does not look. */
+export function searchLead(appointments, clocks, more, reach) {
   const { day, load, cancelled } = place();
   const summary = appointments.length ? `${count(appointments.length, "appointment")}, ${clocks}` : load ? "No appointment has that load. Give the whole of its number." : "No appointments";
   const onchange = ({ target }) => go({ cancelled: target.checked && "true" });
   const other = load ? h("a", { href: address({}) }, "Back to the day") : checkbox("Show cancelled", { "data-key": "cancelled", checked: cancelled && "", onchange });
-  return h("div.lead.spread", h("div", h("h2.title", load ? `Load ${load}` : dayInWords(day)), h("p.quiet", summary)), h("div.links", other, more));
+  return h("div.lead.spread", h("div", h("h2.title", load ? `Load ${load}` : dayInWords(day)), h("p.quiet", summary, load && reach)), h("div.links", other, more));
 }
 
 /** Door 2 comes before door 10. */

@@ -9,11 +9,9 @@ import { POLLED_MS, announce, drawRefusal, drawView, follow } from "./live.js";
 import { atOwnFacility } from "./owner.js";
 import { awaitLoad, dayTools, loadSearch, place } from "./place.js";
 import { session } from "./session.js";
-import { ends } from "./time.js";
-import { describeVisit, markButtons, openVisit } from "./visit.js";
+import { dateWarning, describeVisit, hoursOff, markButtons, openVisit } from "./visit.js";
 
-/** The gate warns of an appointment that is further off than this, such as next week's of the same load. */
-const NEAR_HOURS = 12;
+const SEARCH_REACH = " Those that ended over 24 hours ago are found only by their day.";
 
 const visits = (id, query) => (signal) => get(`${url`/v1/facilities/${id}/appointments`}?${query}`, signal);
 const followVisits = (id, signal, query, draw) => follow(signal, { read: visits(id, query), draw, refused: drawRefusal, stream: url`/v1/facilities/${id}/changes` });
@@ -21,7 +19,7 @@ const followVisits = (id, signal, query, draw) => follow(signal, { read: visits(
 export function showVisitors(signal) {
   atOwnFacility(signal, [dayTools, loadSearch], (id, signal) => {
     const block = session.mayManage && button("Block a door…", () => openBlock(id), "link");
-    const draw = ({ appointments }) => drawView(searchLead(appointments, `by the clocks of ${id}`, block), lines(appointments, openVisit, Boolean(place().load)));
+    const draw = ({ appointments }) => drawView(searchLead(appointments, `by the clocks of ${id}`, block, SEARCH_REACH), lines(appointments, openVisit, Boolean(place().load)));
     followVisits(id, signal, searchQuery(), draw);
   });
 }
@@ -38,7 +36,7 @@ export function showGate(signal) {
   const { load } = place();
   atOwnFacility(signal, [loadSearch], (id, signal, hasOthers) => {
     if (!load) return drawView(h("p.empty", "Scan or type a load's number, and press Enter."));
-    const none = h("p.empty", `${id} has no appointment for the load ${load}.`, hasOthers && " It may have one at another of your firm's facilities, which you can choose above.");
+    const none = h("p.empty", `${id} has no appointment for the load ${load}.`, SEARCH_REACH, hasOthers && " It may have one at another of your firm's facilities, which you can choose above.");
     const draw = ({ appointments }) => drawView(appointments.length ? appointments.toSorted((one, other) => hoursOff(one) - hoursOff(other)).map(card) : none);
     follow(signal, { read: visits(id, searchQuery()), draw, refused: drawRefusal, everyMs: POLLED_MS });
   });
@@ -67,9 +65,4 @@ loadSearch.addEventListener("submit", () => {
   if (isAtGate()) announce(session.height);
 });
 
-const hoursOff = (visit) => Math.max(ends(visit)[0] - Date.now(), Date.now() - ends(visit)[1], 0) / 3_600_000;
-
-function card(visit) {
-  const warning = hoursOff(visit) > NEAR_HOURS && h("p.note.wary", `Check the date: this appointment is over ${NEAR_HOURS} hours from now.`);
-  return h("div.stack.visit", describeVisit(visit), warning, h("div.row", markButtons(() => visit)), detailsOf(visit));
-}
+const card = (visit) => h("div.stack.visit", describeVisit(visit), dateWarning(visit), h("div.row", markButtons(() => visit)), detailsOf(visit));

@@ -58,7 +58,29 @@ export function form(submit, ...children) {
     event.preventDefault();
     submit(event.target.elements);
   };
-  return h("form", { onsubmit }, children);
+  return h("form", { onsubmit }, h("fieldset", { role: "none" }, children));
+}
+
+/** Keeps a form from being edited until `work` is done, since it would then show something other than what is saved. */
+export async function whileLocked(form, work) {
+  const [fields, focused] = [form.firstChild, form.contains(document.activeElement) && document.activeElement];
+  if (focused) $("panel").focus({ preventScroll: true });
+  fields.disabled = true;
+  try {
+    return await work;
+  } finally {
+    fields.disabled = false;
+    if (focused && document.activeElement === $("panel")) focused.focus({ preventScroll: true });
+  }
+}
+
+/** A browser does not check the fields of a form that is locked. */
+export function isValid(form) {
+  const { disabled } = form.firstChild;
+  form.firstChild.disabled = false;
+  const isSo = form.checkValidity();
+  form.firstChild.disabled = disabled;
+  return isSo;
 }
 
 /** Tells a form that a row of `part` has come or gone, which changes what it would send as much as typing does. */

@@ -1,12 +1,14 @@
 // The form that changes an appointment's load and details.
 
 import { openAppointment } from "./appointment.js";
-import { button, field, form, h, input } from "./dom.js";
+import { findTwin } from "./booking.js";
+import { button, field, fill, form, h, input } from "./dom.js";
 import { url } from "./gateway.js";
+import { notify } from "./notices.js";
 import { heading, openPanel } from "./panel.js";
-import { request } from "./request.js";
-import { writeButton } from "./session.js";
-import { capital } from "./states.js";
+import { inTurn } from "./request.js";
+import { actButton, writeButton } from "./session.js";
+import { capital, isSame } from "./states.js";
 import { where } from "./time.js";
 
 export function openEdit(appointment) {
@@ -16,21 +18,32 @@ export function openEdit(appointment) {
   // Details that are not text are a program's, and go back as they came. Without `rawJSON` a long number could not.
   const texts = Object.entries(JSON.rawJSON ? { ...(!hasNotes && { notes: "" }), ...details } : {}).filter(([, value]) => typeof value === "string");
   const fields = texts.map(([, value]) => input(null, value)).map((control, at) => ({ name: texts[at][0], control, first: control.value }));
+  const asked = h("div.stack", { role: "alert" });
 
-  async function save() {
+  async function save(mayRepeat) {
     const changed = new Map(fields.filter(({ control, first }) => control.value !== first).map(({ name, control }) => [name, control.value]));
     const kept = [...Object.entries(details ?? {}), ...changed].filter(([name]) => changed.get(name) !== "");
     const changes = { load: load.value, ...(changed.size && { details: Object.fromEntries(kept) }) };
-    const answer = await request("PATCH", url`/v1/appointments/${id}`, { ...changes, replaces: version ?? 0 }, { doing: `Saving ${load.value}`, done: `Saved ${load.value}` });
+    const words = { doing: `Saving ${load.value}`, done: `Saved ${load.value}` };
+    async function attempt(send) {
+      const { doubt, warning } = mayRepeat || isSame(appointment.load, changes.load) ? {} : await findTwin({ ...appointment, ...changes });
+      if (!doubt) return send("PATCH", url`/v1/appointments/${id}`, { ...changes, replaces: version ?? 0 }, { ...words, warning });
+      if (content.isConnected) fill(asked, h("p.note.wary", `Not saved yet. ${doubt}`), h("div.row", actButton("Save it all the same", () => save(true)))).scrollIntoView({ block: "nearest" });
+      else notify("wary", `${appointment.load} was not changed to ${changes.load}. ${doubt}`, {});
+    }
+    fill(asked);
+    const answer = await inTurn(words.doing, attempt, content);
     if (answer?.isSaved && content.isConnected) openAppointment(answer.appointment ?? { ...appointment, ...changes }, { keepsResult: true });
   }
   const content = form(
-    save,
+    () => save(false),
     heading("Edit the load", where(appointment)),
     field("Load", load),
     fields.map(({ name, control }) => field(capital(name), control)),
     h("div.row", writeButton("Save"), button("Leave it", () => openAppointment(appointment))),
+    asked,
   );
+  content.addEventListener("input", () => fill(asked));
   openPanel(content);
   load.select();
 }

@@ -79,7 +79,7 @@ export function openBlock(id) {
     if (!content.reportValidity()) return;
     fill(asked);
     const [body, what] = [{ close: [{ door: door.value, start: from.value, end: until.value }] }, `door ${door.value} at ${id}`];
-    const answer = await request("PATCH", url`/v1/facilities/${id}?strand=${strands}`, body, { doing: `Blocking ${what}`, done: `Blocked ${what}` });
+    const answer = await request("PATCH", url`/v1/facilities/${id}?strand=${strands}`, body, { doing: `Blocking ${what}`, done: `Blocked ${what}` }, content);
     if (answer?.isSaved && content.isConnected) openFacility(id, { keepsResult: true });
     offerToStrand(answer, asked, () => save(true));
   }
@@ -119,7 +119,7 @@ function openEditor(old) {
       closures: [...closures.children].map(closure),
       ...rules.entered(),
     };
-    const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` });
+    const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` }, content);
     if (answer?.isSaved && content.isConnected) openFacility(answer.id, { keepsResult: true });
     if (answer?.message?.includes(" has no door ")) fill(asked, h("p.note.wary", "A type of door or a closure still names a door that is not among the doors. Remove it there too."));
     offerToStrand(answer, asked, () => save(fields, true));

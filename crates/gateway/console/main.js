@@ -13,7 +13,7 @@ import { followAppointments } from "./news.js";
 import { showOperator } from "./operator.js";
 import { escapePanel, leavePanel, runPanel } from "./panel.js";
 import { address, awaitLoad, place, turnDay } from "./place.js";
-import { clearResult, followResult, resumeRequest } from "./request.js";
+import { clearResult, followResult, resumeRequest, showAsides } from "./request.js";
 import { explainSignIn, forgetDoubts, pulse, reload, session, signIn, signOut } from "./session.js";
 import { showTrailers } from "./trailers.js";
 
@@ -71,6 +71,7 @@ function route() {
     runPanel(signal);
     followResult(signal);
     resumeRequest();
+    showAsides();
   });
 }
 

@@ -2,6 +2,7 @@
 
 import { $, h } from "./dom.js";
 import { announce, listen } from "./live.js";
+import { notify } from "./notices.js";
 import { changeInWords } from "./states.js";
 import { followStranded, listStrandedSoon } from "./stranded.js";
 import { dayInWords, where } from "./time.js";
@@ -22,21 +23,24 @@ function missed(height) {
   listStrandedSoon();
 }
 
-function heard({ height, changes, stranded_spaces: spaces = [] }) {
+function heard({ height, changes, stranded_spaces: spaces = [], unread = [] }) {
   told = height;
+  tellUnread(unread.join(", "));
   for (const { height, appointment } of changes) announce(height, appointment);
   for (const [appointment, what] of changes.map(inWords).slice(-LINES_MAX)) tell(appointment, what, where(appointment));
   for (const { trailer, day, space, evicted } of spaces.slice(-LINES_MAX)) tell(space, evicted ? `had pallets taken back by the trailer's owner, and has ${space.pallets} left` : `is stranded, since ${space.stranded}`, `Trailer ${trailer}, ${dayInWords(day)}`);
 }
 
-/** The ids of the requests that the page has heard of, while they wait. */
-const requests = new Set();
+const inWords = ({ kind, appointment }) => [appointment, kind === "lapsed" ? "has lapsed, and has no door" : `was ${changeInWords({ ...appointment, change: kind })}`];
 
-function inWords({ kind, appointment }) {
-  const { id, state } = appointment;
-  const wasRequested = requests.delete(id);
-  if (state === "requested") requests.add(id);
-  return [appointment, kind === "lapsed" ? "has lapsed, and has no door" : `was ${changeInWords({ change: kind, state }, wasRequested)}`];
+/** The facilities and trailers that the feed last could not read, and what ends their notice. */
+let [unreadNames, unreadNotice] = ["", new AbortController()];
+
+function tellUnread(names) {
+  if (names === unreadNames) return;
+  unreadNotice.abort();
+  [unreadNames, unreadNotice] = [names, new AbortController()];
+  if (names) notify("wary", [h("b", `${names} could not be read`), ", so this page may not have told you of changes to your firm's bookings there."], { until: unreadNotice.signal });
 }
 
 function tell({ load, id }, what, place) {

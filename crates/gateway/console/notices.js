@@ -3,8 +3,8 @@
 import { $, h } from "./dom.js";
 import { go } from "./place.js";
 
-/** `open` shows the subject in the panel. With `until`, the notice outlasts that, and goes when that signal aborts. */
-export function notify(tone, words, { open, until, onHide }) {
+/** `open` shows the subject in the panel. With `until`, the notice outlasts that, and goes when that signal aborts. It may have more `actions`. */
+export function notify(tone, words, { open, until, onHide, actions }) {
   function show() {
     if (!until) notice.remove();
     if (!$("work").hidden) return open();
@@ -15,7 +15,7 @@ export function notify(tone, words, { open, until, onHide }) {
     notice.remove();
     onHide?.();
   }
-  const buttons = [open && h("button.link", { onclick: show }, "Show it"), h("button.link", { onclick: hide }, "Hide")];
+  const buttons = [actions, open && h("button.link", { onclick: show }, "Show it"), h("button.link", { onclick: hide }, "Hide")];
   const notice = $("notices").appendChild(h(`div.note.${tone}`, h("p", words), buttons));
   until?.addEventListener("abort", () => notice.remove());
 }

@@ -36,10 +36,10 @@ export function closePanel() {
   if (isOpen) (opener?.isConnected ? opener : opener?.dataset.key && keyed(opener.dataset.key))?.focus();
 }
 
-const isChanged = (input) => !input.disabled && (input.type === "checkbox" ? input.checked !== input.defaultChecked : input.value !== input.defaultValue);
+const isChanged = (input) => (input.type === "checkbox" ? input.checked !== input.defaultChecked : input.value !== input.defaultValue);
 
-/** A form that is being sent has read-only fields. */
-const hasTypedWork = () => [...$("panel").querySelectorAll("form:not(:has([readonly])) input")].some(isChanged);
+/** A form that is being sent is locked. */
+const hasTypedWork = () => [...$("panel").querySelectorAll("form input:enabled")].some(isChanged);
 
 /** Esc is easily pressed by mistake, so only a second one discards what was typed. */
 export const escapePanel = () => ($("panel").querySelector(".discard") ? closePanel() : leavePanel());

@@ -3,13 +3,14 @@
 // While one is unconfirmed a new one is refused, since that could give one load two doors. The browser remembers
 // it, and every tab that knows of it sends it again under its first name until it has the result. It takes effect once.
 // One that was left behind may have been booked in another way since, so only a dispatcher sends that on.
+// One that is no longer asked for is set aside with its name. It holds up only the bookings of its own load.
 
-import { $, count, fill, h, number } from "./dom.js";
+import { $, count, fill, h, number, whileLocked } from "./dom.js";
 import { Refusal, explain, get, parse, pause, token, url, write } from "./gateway.js";
 import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { notify } from "./notices.js";
-import { session } from "./session.js";
-import { changeInWords, condition, holdsDoor, remedy } from "./states.js";
+import { actButton, session } from "./session.js";
+import { changeInWords, condition, holdsDoor, isSame, remedy } from "./states.js";
 import { dayOf, exactClock, where, withPlainTimes } from "./time.js";
 
 const RETRY_MS = 2000;
@@ -34,6 +35,9 @@ const isPending = ({ name }) => pending()?.name === name;
 /** A write that another tab has settled is still asked for here, to learn its result. One that was given up is not. */
 const isWanted = (sent) => sending === sent && (isPending(sent) || localStorage.getItem("settled") === sent.name);
 
+const asideSlot = (name) => `aside ${session.broker} ${name}`;
+const asides = () => Object.entries(localStorage).filter(([key]) => key.startsWith(asideSlot(""))).map(([, sent]) => parse(sent));
+
 const noteTry = () => localStorage.setItem(`tried ${session.broker}`, JSON.stringify({ federation: session.federation, at: Date.now() }));
 
 /** Whether no tab has asked for the write for long, or it was last sent to another federation than this one. */
@@ -45,8 +49,9 @@ function isLeft(sent) {
 /**
  * Runs `work` once every write that was entered before it, in any tab, has been answered. `work` is given the only function that
  * sends a write. Returns what `work` does, or `{ isUnsent: true }` after a notice that says why it was not run.
+ * The `form` that the write was read from is locked until then.
  */
-export async function inTurn(doing, work) {
+export async function inTurn(doing, work, form) {
   if (pending()?.isUnconfirmed) resumeRequest();
   if ($("result").querySelector(".unconfirmed, .left")) {
     notify("bad", [h("b", doing), " was not sent, since an earlier request was not confirmed. Enter it again if it is still wanted."], {});
@@ -57,30 +62,37 @@ export async function inTurn(doing, work) {
   if (waitingCount || pending()) notify("wary", [h("b", doing), " has not been sent yet: it waits for the request before it."], { until: waiting.signal });
   addEventListener("beforeunload", (event) => event.preventDefault(), { signal: waiting.signal });
   waitingCount += 1;
-  return navigator.locks.request(slot(), async () => {
+  const turn = navigator.locks.request(slot(), async () => {
     // A tab that was closed has left its write behind.
     while (sending || pending()) await (sending ? pause(100) : resume());
     waitingCount -= 1;
     waiting.abort();
     return work(send);
   });
+  return form ? whileLocked(form, turn) : turn;
 }
 
 /** Sends a write in its turn, as `send` does. The same write twice in a row, before its answer has come, is one write. */
-export function request(method, path, body, words) {
+export function request(method, path, body, words, form) {
   const text = JSON.stringify([method, path, body]);
-  if (newest?.text === text) return newest.answer;
-  const answer = inTurn(words.doing, (send) => send(method, path, body, words)).finally(() => newest?.answer === answer && (newest = null));
+  if (newest?.text === text) return form ? whileLocked(form, newest.answer) : newest.answer;
+  const answer = inTurn(words.doing, (send) => send(method, path, body, words), form).finally(() => newest?.answer === answer && (newest = null));
   newest = { text, answer };
   return answer;
 }
 
 /**
  * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. With `hasNotice`, the caller gives notice of a
- * failure. Returns the answer, with `isSaved`, or nothing if the result is not known.
+ * failure. A booking names its `load`. Returns the answer, with `isSaved`, or nothing if the result is not known.
  */
 async function send(method, path, body, words) {
   const sent = { method, path, body, words, scope: session.scope, name: crypto.randomUUID() };
+  const earlier = words.load && asides().find((each) => isSame(each.words.load, words.load));
+  if (earlier && JSON.stringify([earlier.path, earlier.body]) === JSON.stringify([path, body])) return takeUp(earlier);
+  if (earlier) {
+    showAsides(true);
+    return conclude({ result: "failed", message: `Nothing was sent: “${earlier.words.doing}” was never confirmed, and may have been saved. First send that again, or forget it.` }, sent);
+  }
   try {
     noteTry();
     remember(sent);
@@ -88,6 +100,37 @@ async function send(method, path, body, words) {
     return conclude({ result: "failed", message: "Nothing was sent: the browser has no room to remember this request. If it is a spreadsheet, split it." }, sent);
   }
   return seeThrough(sent, true);
+}
+
+/** Asks again, in its turn, for a write that was set aside, unless another tab has done so. */
+function takeUp(sent) {
+  if (!localStorage.getItem(asideSlot(sent.name))) return;
+  forget(sent);
+  noteTry();
+  remember({ ...sent, isUnconfirmed: false });
+  return seeThrough(pending(), true);
+}
+
+function forget({ name }) {
+  localStorage.removeItem(asideSlot(name));
+  showAsides();
+}
+
+/** The names of the writes that were set aside when their notices were given, and what ends those. */
+let [asideNames, asideNotices] = ["", new AbortController()];
+
+/** Gives each write that is set aside a notice. With `isUrgent`, one that was hidden comes back. */
+export function showAsides(isUrgent) {
+  const all = session.mayWrite || session.mayMark ? asides() : [];
+  const names = all.map(({ name }) => name).sort().join();
+  if (names === asideNames && !isUrgent) return;
+  asideNotices.abort();
+  [asideNames, asideNotices] = [names, new AbortController()];
+  const link = (words, onclick) => actButton(words, onclick, { class: "link writes" });
+  for (const sent of all) {
+    const actions = [link("Send it again", () => inTurn(sent.words.doing, () => takeUp(sent))), link("Forget it", () => forget(sent))];
+    notify("wary", [h("b", sent.words.doing), " was never confirmed. Sending it again cannot save it twice."], { actions, until: asideNotices.signal });
+  }
 }
 
 const resume = () => seeThrough(pending(), false);
@@ -153,6 +196,13 @@ async function tryWrite(sent, bearer) {
 /** The gateway goes on to tell a program how to use its request key, which the console does for its user. */
 const causeIn = (message) => message.replace("Not confirmed: ", "The reason: ").replace(/ This request may have been saved.*/s, "").replace(/(\.|:|, and) try again\b.*/is, ".");
 
+function setAside(sent) {
+  const isOpen = isPending(sent);
+  abandon(sent);
+  if (isOpen) localStorage.setItem(asideSlot(sent.name), JSON.stringify(sent));
+  showAsides();
+}
+
 function abandon(sent) {
   if (isPending(sent)) localStorage.removeItem(slot());
   sending = null;
@@ -178,7 +228,7 @@ function conclude(answer, { path, words }) {
     const left = answer.remaining ? `It still has ${count(answer.remaining, "appointment")}. Bar it, and evict again.` : undefined;
     const proviso = appointment ? condition(appointment) : (left ?? waiting?.join(" "));
     const done = answer.evicted === undefined ? words.done : `${words.done}: ${count(answer.evicted, "appointment")}`;
-    say(proviso ? "wary" : "good", [h("b", words[appointment?.state] ?? done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", proviso && ` ${proviso}`, height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`, words.warning && h("b", ` ${words.warning}`)]);
+    say(proviso ? "wary" : "good", [h("b", words[appointment?.state] ?? done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", proviso && ` ${proviso}`, height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}. The plan does not allow those, because of this edit or an earlier one.`, words.warning && h("b", ` ${words.warning}`)]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
     const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;
     const { space, appointments: stops } = answer;
@@ -212,7 +262,7 @@ function since(now) {
 function sayUnconfirmed(sent) {
   if ($("result").querySelector(".unconfirmed")) return;
   const said = [h("b", `Not confirmed yet. ${sent.words.doing}`), " may still be saved, so do not book elsewhere. The console keeps asking.", h("span.why")];
-  say("wary.unconfirmed", said, h("button", { onclick: () => abandon(sent) }, "Stop asking"));
+  say("wary.unconfirmed", said, h("button", { onclick: () => setAside(sent) }, "Stop asking"));
 }
 
 function sayLeft(sent) {
@@ -260,4 +310,5 @@ export function followResult(signal) {
 const outdate = (now) => now && subject?.isPast(now) && subject.outdated();
 
 onChange(({ appointment }) => outdate(appointment));
+addEventListener("storage", () => showAsides());
 addEventListener("storage", () => !document.hidden && pending()?.isUnconfirmed && resumeRequest());

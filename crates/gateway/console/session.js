@@ -102,7 +102,7 @@ function leave(why) {
 /** Says why the page asks for a sign-in again, and which writes were left unconfirmed. */
 export function explainSignIn() {
   say("bad", null, localStorage.getItem("signed out") ?? "");
-  const writes = Object.keys(localStorage).filter((name) => name.startsWith("pending "));
+  const writes = Object.keys(localStorage).filter((name) => /^(pending|aside) /.test(name));
   const tell = ({ words }) => h("p.note.wary", h("span", h("b", `Not confirmed: ${words.doing}.`), " It may have been saved, so do not book elsewhere. Sign in again to find out."));
   fill($("unconfirmed"), ...writes.map((name) => tell(JSON.parse(localStorage.getItem(name)))));
 }

@@ -5,6 +5,12 @@ import { when, withPlainTimes } from "./time.js";
 
 export const capital = (words) => words.replace(/^./, (first) => first.toUpperCase());
 
+/** Whether two loads or facilities may well be one. */
+export const isSame = (one, other) => one?.localeCompare(other, "en", { sensitivity: "base", ignorePunctuation: true }) === 0;
+
+/** A request that was declined has the state `evicted`. */
+export const isDeclined = ({ state, stranded }) => state === "evicted" && /declined the request$/.test(stranded);
+
 /** The marks that a facility's owner can give. */
 export const MARKS = { arrived: "Arrived", completed: "Completed", no_show: "No-show" };
 
@@ -16,7 +22,7 @@ export const isLive = (appointment) => (holdsDoor(appointment) && !(appointment.
 /** Green only for an appointment that can be kept as it is. */
 export function stateTag(appointment) {
   const { state, stranded } = appointment;
-  if (stranded) return h("span.tag.bad", holdsDoor(appointment) ? "Must be moved" : `${capital(state)}: has no door`);
+  if (stranded) return h("span.tag.bad", holdsDoor(appointment) ? "Must be moved" : `${isDeclined(appointment) ? "Declined" : capital(state)}: has no door`);
   const tone = { booked: "good", arrived: "good", completed: "good", held: "wary", requested: "wary", no_show: "bad" }[state] ?? "";
   return h(`span.tag.${tone}`, MARKS[state] ?? capital(state));
 }
@@ -35,9 +41,9 @@ export const remedy = (appointment) =>
 export const isProvisional = ({ state }) => state === "held" || state === "requested";
 
 /** An appointment's last change, as a past participle. */
-export function changeInWords({ change, state }, wasRequested) {
+export function changeInWords({ change, state, stranded }) {
   if (change === "booked" && isProvisional({ state })) return state;
   if (change === "moved" && isProvisional({ state })) return `moved as a ${state === "held" ? "hold" : "request"}`;
-  if (change === "evicted" && wasRequested) return "declined";
+  if (change === "evicted" && isDeclined({ state, stranded })) return "declined";
   return { restored: "allowed again", arrived: "marked as arrived", completed: "marked as completed", no_show: "marked as a no-show" }[change] ?? change;
 }

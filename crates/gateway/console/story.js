@@ -28,10 +28,10 @@ async function tell(id) {
   const block = revisions.at(-1).appointment.change !== "lapsed" && (await signing(revisions.at(-1)));
   const line = ({ appointment, time, height }, at) => {
     const { change, stranded, reason, load } = appointment;
-    const wasRequested = revisions[at - 1]?.appointment.state === "requested";
-    const lapsed = `: it was not ${wasRequested ? "approved" : "confirmed"} in time`;
-    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
-    const deed = [h("b", capital(changeInWords(appointment, wasRequested))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
+    const before = revisions[at - 1]?.appointment;
+    const lapsed = `: it was not ${before?.state === "requested" ? "approved" : "confirmed"} in time`;
+    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}${before && before.load !== load ? `, which was ${before.load ?? "(sealed)"}` : ""}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
+    const deed = [h("b", capital(changeInWords(appointment))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
     return h("li", h("div", deed), h("div.quiet", `${moment(time)}, block ${number(height)}`));
   };
   return [

@@ -7,7 +7,7 @@ import { onChange } from "./live.js";
 import { notify } from "./notices.js";
 import { go } from "./place.js";
 import { doubt, session } from "./session.js";
-import { remedy } from "./states.js";
+import { isDeclined, remedy } from "./states.js";
 import { when, where } from "./time.js";
 
 /** The feed tells of every stranding. The list covers every day to come, so it is read seldom, and sooner
@@ -38,7 +38,7 @@ function tell(appointment) {
 function wantedNotices() {
   const quiet = new Set(hidden());
   const told = [...known.values()].filter((each) => !quiet.has(nameOf(each)));
-  const groups = Map.groupBy(told, (each) => `${each.state === "evicted"} ${each.facility}`);
+  const groups = Map.groupBy(told, (each) => `${each.state === "evicted"} ${isDeclined(each)} ${each.facility}`);
   return [...groups.values()].flatMap((group) => (group.length > APART_MAX ? [group] : group.map((each) => [each])));
 }
 
@@ -48,7 +48,7 @@ function show(group) {
   const words =
     group.length === 1
       ? [h("b", `${first.load ?? first.id} no longer stands`), ` at ${where(first)}: ${remedy(first)}`]
-      : [h("b", `${count(group.length, "appointment")} no longer stand`), ` at ${first.facility}, from ${when(first.start)} on`, first.state === "evicted" && [": its owner has evicted them", reasons], "."];
+      : [h("b", `${count(group.length, "appointment")} no longer stand`), ` at ${first.facility}, from ${when(first.start)} on`, first.state === "evicted" && [`: its owner has ${isDeclined(first) ? "declined" : "evicted"} them`, reasons], "."];
   const open = () => (group.length === 1 ? openAppointment(first) : go({ view: "stranded" }));
   notify("bad", words, { open, until: ends.signal, onHide: () => keepHidden([...hidden(), ...group.map(nameOf)]) });
   return ends;

@@ -46,7 +46,7 @@ const pallets = (name, value, min) => h("input", { name, value, min, max: 1000, 
 function openOffer(day) {
   async function offer({ trailer: { value: trailer }, size }) {
     const words = { doing: `Offering ${trailer}`, done: `Offered ${trailer}` };
-    const answer = await request("PUT", url`/v1/trailers/${trailer}/${day}?replaces=none`, { pallets: Number(size.value) }, words);
+    const answer = await request("PUT", url`/v1/trailers/${trailer}/${day}?replaces=none`, { pallets: Number(size.value) }, words, content);
     if (answer?.isSaved && content.isConnected) openRun(answer.trailer, day, { keepsResult: true });
   }
   const name = h("input", { name: "trailer", required: "", autocomplete: "off", autofocus: "" });
@@ -64,14 +64,14 @@ function openRun(trailer, day, how) {
     load.select();
     wanted.defaultValue = wanted.value;
     const what = `${count(Number(wanted.value), "pallet")} for ${sent}`;
-    const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: sent }, { doing: `Booking ${what}`, done: `Booked ${what}` });
+    const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: sent }, { doing: `Booking ${what}`, done: `Booked ${what}`, load: sent });
     if (answer?.isSaved && load.value === sent) load.value = "";
   }
 
   let newest = null;
   function drawSize({ version, pallets: all }) {
     async function resize({ size }) {
-      const answer = await request("PUT", `${path}?replaces=${version}`, { pallets: Number(size.value) }, { doing: `Resizing ${trailer}`, done: `Resized ${trailer}` });
+      const answer = await request("PUT", `${path}?replaces=${version}`, { pallets: Number(size.value) }, { doing: `Resizing ${trailer}`, done: `Resized ${trailer}` }, size.form);
       if (!answer || answer.isUnsent) return;
       if (owners.contains(document.activeElement)) owners.closest("#panel").focus();
       drawSize(answer.height > newest.height ? answer : newest);
@@ -81,7 +81,7 @@ function openRun(trailer, day, how) {
 
   function booking({ id, holder, pallets, load, stranded }) {
     const [what, isOwn] = [`${count(pallets, "pallet")}${load ? ` for ${load}` : ""}`, holder === session.broker];
-    const giveBack = () => request("DELETE", path + url`/space/${id}`, undefined, { doing: `Giving back ${what}`, done: `Gave back ${what}` });
+    const giveBack = () => request("DELETE", path + url`/space/${id}`, undefined, { doing: `Giving back ${what}`, done: `Gave back ${what}` }, keep.form);
     const keep = h("button", { type: "button", onclick: () => fill(action, ask).firstChild.focus() }, "Keep them");
     const ask = h("button.link", { onclick: () => fill(action, form(giveBack, h("div.row", keep, writeButton("Give them back")))).querySelector("button").focus() }, "Give back…");
     const action = h("div", isOwn && id && session.mayWrite && ask);

@@ -62,15 +62,14 @@ export function openTrip({ facility, day }) {
     else notify("wary", `The trip of ${load.value} was not booked. ${why}`, {});
   }
 
-  let isBusy = false;
   /** Books what the form has now, unless there are doubts other than those `accepted`. */
   async function book(accepted = []) {
-    if (isBusy || !content.reportValidity()) return;
+    if (!content.reportValidity()) return;
     if (![...finders].every((finder) => finder.isReady())) return object("The facilities have not been read yet. Try again.");
     const appointments = [...finders].map((finder) => ({ facility: finder.facility(), ...finder.chosen(), load: load.value, ...(notes.value && { details: { notes: notes.value } }) }));
     const space = trailer.value ? { trailer: trailer.value, day: runDay.value, pallets: Number(pallets.value) } : undefined;
     const what = `${count(appointments.length, "stop")}${space ? ` and ${count(space.pallets, "pallet")} on ${space.trailer}` : ""} for ${load.value}`;
-    const words = { doing: `Booking ${what}`, done: `Booked ${what}${space ? `, on the run of ${dayInWords(space.day)}` : ""}` };
+    const words = { doing: `Booking ${what}`, done: `Booked ${what}${space ? `, on the run of ${dayInWords(space.day)}` : ""}`, load: load.value };
     async function attempt(send) {
       const doubts = (await Promise.all(appointments.map(findTwin))).map(({ doubt, warning }) => doubt ?? warning).filter(Boolean);
       const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
@@ -79,9 +78,7 @@ export function openTrip({ facility, day }) {
       object(doubts.join(" "), actButton("Book it all the same", () => book(doubts)));
     }
     fill(asked);
-    isBusy = load.readOnly = notes.readOnly = true;
-    const answer = await inTurn(words.doing, attempt);
-    isBusy = load.readOnly = notes.readOnly = false;
+    const answer = await inTurn(words.doing, attempt, content);
     if (answer?.isSaved && content.isConnected) closePanel();
   }
 

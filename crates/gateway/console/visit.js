@@ -27,7 +27,7 @@ let last = null;
  * Rules on `visit` as it was on screen, and is refused if anyone else has changed it since. `doing` and `done` are the verbs that go
  * before the appointment's name, and `rest` goes after it.
  */
-function rule(visit, state, [doing, done, rest = ""], reason) {
+function rule(visit, state, [doing, done, rest = ""], reason, form) {
   const words = { doing: `${doing} ${nameOf(visit)}${rest}`, done: `${done} ${nameOf(visit)}${rest}` };
   const before = last?.visit.id === visit.id && last.visit.version === visit.version ? last : null;
   async function attempt(send) {
@@ -37,7 +37,7 @@ function rule(visit, state, [doing, done, rest = ""], reason) {
     const body = { state, holder: visit.holder, day: dayOf(visit.start), replaces: seen.version, ...(reason && { reason }) };
     return { ...(await send("POST", `${pathOf(visit)}/state`, body, words)), seen };
   }
-  last = { visit, state, outcome: inTurn(words.doing, attempt) };
+  last = { visit, state, outcome: inTurn(words.doing, attempt, form) };
 }
 
 /** The visit as a saved ruling left it, if nothing else has changed it. A second mark may be entered before the first is on screen. */
@@ -53,9 +53,18 @@ export const describeVisit = (visit) => [
   condition(visit) && h("p.note.wary", condition(visit)),
 ];
 
+/** One who may mark is warned of an appointment that is further off than this, such as next week's of the same load. */
+const NEAR_HOURS = 12;
+
+export const hoursOff = (visit) => Math.max(ends(visit)[0] - Date.now(), Date.now() - ends(visit)[1], 0) / 3_600_000;
+
+export const dateWarning = (visit) => hoursOff(visit) > NEAR_HOURS && h("p.note.wary", `Check the date: this appointment is over ${NEAR_HOURS} hours from now.`);
+
+const mayMark = ({ state }) => session.mayMark && (state === "booked" || state in MARKS);
+
 export function markButtons(shown) {
   const visit = shown();
-  if (!session.mayMark || !(visit.state === "booked" || visit.state in MARKS)) return null;
+  if (!mayMark(visit)) return null;
   const mark = ([state, words]) => actButton(words, () => rule(shown(), state, ["Marking", "Marked", ` as ${words.toLowerCase()}`]), { "aria-pressed": String(state === visit.state) });
   return Object.entries(MARKS).map(mark);
 }
@@ -71,9 +80,9 @@ function actions(shown) {
     state in MARKS && actButton("Take the mark back", () => rule(shown(), "booked", ["Unmarking", "Unmarked"])),
     mayEvict && button(`${verb}…`, confirm),
   ];
-  const buttons = () => fill(box, h("div.row", markButtons(shown)), session.mayManage && h("div.row", rulings()));
+  const buttons = () => fill(box, mayMark(visit) && dateWarning(visit), h("div.row", markButtons(shown)), session.mayManage && h("div.row", rulings()));
   function confirm() {
-    const evict = ({ reason }) => rule(shown(), "evicted", verbs, reason.value.trim());
+    const evict = ({ reason }) => rule(shown(), "evicted", verbs, reason.value.trim(), reason.form);
     const keep = button("Keep it", () => buttons().querySelector("button").focus());
     fill(box, form(evict, h("p", `${visit.holder} loses the door for good, and is told so.`), reasonField(), h("div.row", keep, writeButton(`${verb} it`))));
     box.querySelector("input").focus();

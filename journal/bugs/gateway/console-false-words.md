@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_request_is_not_called_booked_nor_its_refusal_an_eviction`, `test_a_sheets_hold_is_tagged_so_and_has_one_field_for_its_notes`, `test_a_hold_and_its_lapse_are_in_the_news_and_the_history`.
 
-**The cost.** None. An appointment does not say that it was declined, so its tag and its notice still say "evicted", as does the news of a page that did not see the request.
+**The cost.** None. A declined request's tag and notice [were mended later](../freight/declined-called-evicted.md).
