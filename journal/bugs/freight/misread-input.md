@@ -31,7 +31,7 @@ A marker holds a digest of the request as it was read, and a row's marker is nam
 
 ## Tests
 
-`freight/src/typed/two_meanings.rs` has the spellings, and `harborline/tests/federation/misread.rs` has the requests and the repeats. Those repeats first save what 9647447a made of the text, by spelling that out.
+`freight/src/typed/two_meanings.rs` and `freight/src/ops/sheet/tests.rs` have the spellings, and `harborline/tests/federation/misread.rs` has the requests and the repeats. Those repeats first save what 9647447a made of the text, by spelling that out.
 
 ## Cost
 

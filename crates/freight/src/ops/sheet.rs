@@ -104,3 +104,6 @@ pub fn read_sheet(text: &str, reading: Reading) -> Result<Vec<Row>, Error> {
 fn is_military_number(cell: &str) -> bool {
     !cell.starts_with('0') && cell.parse().is_ok_and(|number: u16| number > 24)
 }
+
+#[cfg(test)]
+mod tests;
