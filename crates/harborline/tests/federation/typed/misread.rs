@@ -167,3 +167,15 @@ fn a_closure_strands_a_marked_visit_only_once_its_mark_is_taken_back() {
         }
     }
 }
+
+#[test]
+fn a_series_warns_that_the_facilitys_date_differs() {
+    let federation = with_facility();
+    // The two zones are 25 hours apart.
+    federation.out("facility put F --time-zone Pacific/Pago_Pago");
+    for flag in ["--dry-run", "--weeks 2"] {
+        let mut book = federation.command(&format!("appointment book F --minutes 60 --load L1 {flag}"));
+        let ran = run(book.arg("tomorrow 8am").env("TZ", "Pacific/Kiritimati"));
+        assert!(ran.code == Some(0) && ran.errors.contains("set TZ=Pacific/Pago_Pago"), "{ran:?}");
+    }
+}

@@ -45,7 +45,10 @@ pub fn series(
     how: &HowOnce,
 ) -> Result<ExitCode> {
     let may_differ = [&request.start].into_iter().chain(&request.latest_start).any(|time| is_relative(time));
+    // Each row says so if there is no such facility.
+    let zone = may_differ.then(|| when::zone_of(gateway, &request.facility).ok()).flatten();
     for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
+        zone.iter().for_each(|zone| when::warn_of_another_date(time, zone));
         *time = with_date(time, when::today());
     }
     let batch = BatchRequest { appointments: vec![request], weeks, dry_run, ..BatchRequest::default() };
