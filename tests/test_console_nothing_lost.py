@@ -74,6 +74,17 @@ def test_a_form_cannot_be_edited_while_its_write_waits(desk, facility, size, ent
     expect(result(page)).to_contain_text(done)
 
 
+@at_each_size("reread")
+def test_a_trip_can_be_booked_at_once_after_a_stop_is_removed(desk, facility, size):
+    page = desk("b0")
+    verb, done = enter_a_trip(page, facility)
+    button(page, "Add a stop").click()
+    page.route("**/free?*", lambda route: route.abort())
+    button(page, "Remove").last.click()
+    button(page, verb).click()
+    expect(result(page)).to_contain_text(done)
+
+
 def test_a_refused_form_has_the_keyboard_again(desk, facility):
     page = desk("b3")
     edit(page, facility)

@@ -87,11 +87,16 @@ export function doorFinder(wish) {
 
   function search(changed) {
     Object.assign(wish, changed, facility.value && { facility: facility.value });
+    fill(time);
+    shown = null;
+    keepReading();
+  }
+
+  /** The times on screen stay while the same search is read again, so the form can be sent meanwhile. */
+  function keepReading() {
     reading.abort();
     reading = new AbortController();
     if (!wish.facility || !page) return;
-    fill(time);
-    shown = null;
     const refused = (why) => (said.textContent = why);
     follow(AbortSignal.any([page, reading.signal]), { read, draw, refused, everyMs: POLLED_MS });
   }
@@ -131,7 +136,7 @@ export function doorFinder(wish) {
     run(signal) {
       page = signal;
       if (!wish.moving) follow(signal, { read: (signal) => get("/v1/facilities", signal), draw: drawFacilities, everyMs: 60_000 });
-      search();
+      keepReading();
     },
   };
 }
