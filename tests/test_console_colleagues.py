@@ -218,6 +218,16 @@ def test_a_long_number_in_a_loads_details_is_shown_whole(federation, desk, facil
     assert "106141411234567897" in page.locator("#panel").inner_text()
 
 
+def test_a_door_that_a_colleague_books_for_the_same_load_at_that_moment_is_told_of(federation, desk, facility) -> None:
+    page = desk("b0")
+    request = hold(page, "**/v1/appointments")
+    book(page, "08:00", "1", "Raced")
+    request()
+    federation.book("b0", facility, at("08:00"), "Raced", door="2")
+    request().continue_()
+    expect(page.locator("#notices")).to_contain_text("Raced now has two doors")
+
+
 def test_a_form_books_what_it_shows(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")

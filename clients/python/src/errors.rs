@@ -31,8 +31,10 @@ pub fn raise_freight(error: freight::Error) -> PyErr {
     match kind {
         Kind::Unknown => Undecided::new_err((words, ticket)),
         Kind::Taken => Taken::new_err((words, (), holders)),
-        Kind::Denied | Kind::Forbidden => Denied::new_err(words),
-        Kind::Malformed | Kind::Invalid | Kind::KeyReused | Kind::Mismatch => Invalid::new_err(words),
+        Kind::Denied | Kind::Forbidden | Kind::Unauthenticated | Kind::OutOfScope => Denied::new_err(words),
+        Kind::Malformed | Kind::TooLarge | Kind::Invalid | Kind::KeyReused | Kind::Mismatch => {
+            Invalid::new_err(words)
+        }
         Kind::NotFound => NotFound::new_err(words),
         Kind::Declined | Kind::Refused | Kind::WouldStrand => Refused::new_err(words),
         Kind::Contended => Conflict::new_err(words),

@@ -1,14 +1,21 @@
+import type { components } from "./schema.js";
+
+export type ProblemKind = components["schemas"]["ProblemKind"];
+
 /** A response that is no success, or that does not say how a write ended. */
 export class GatewayError extends Error {
   override readonly name = "GatewayError";
+  /** Why the gateway refused. A proxy's answer has none. */
+  readonly kind: ProblemKind | undefined;
 
   constructor(
     readonly status: number,
     /** The response's JSON, or else its text. */
     readonly body: unknown,
   ) {
-    const { error, message } = Object(body);
+    const { error, message, kind } = Object(body);
     super(error ?? message ?? `a response of status ${status} gave no result`);
+    this.kind = kind;
   }
 }
 

@@ -1,5 +1,7 @@
 /** Waiting and timing out, for both writes and streams. */
 
+import type { ProblemKind } from "./errors.js";
+
 const FIRST_WAIT_MS = 200;
 const WAIT_MS_MAX = 5_000;
 /** A longer timer would overflow, and fire at once. */
@@ -15,9 +17,32 @@ export interface Retry {
 
 export type OnRetry = (retry: Retry) => void;
 
-/** Whether the same call would only be refused again. */
-export function isLasting(status: number): boolean {
-  return status >= 400 && status < 500 && status !== 408 && status !== 429;
+const IS_LASTING: Record<ProblemKind, boolean> = {
+  unknown: false,
+  contended: false,
+  unavailable: false,
+  lied: false,
+  taken: true,
+  denied: true,
+  forbidden: true,
+  unauthenticated: true,
+  out_of_scope: true,
+  malformed: true,
+  too_large: true,
+  declined: true,
+  invalid: true,
+  not_found: true,
+  key_reused: true,
+  mismatch: true,
+  refused: true,
+  would_strand: true,
+  diverged: true,
+  outdated: true,
+};
+
+/** Whether the same call would only be refused again. The status decides if the answer has no kind that is known here. */
+export function isLasting(status: number, kind?: ProblemKind): boolean {
+  return (kind && IS_LASTING[kind]) ?? (status >= 400 && status < 500 && status !== 408 && status !== 429);
 }
 
 /** Exponential backoff with jitter, unless the response names a time: an overloaded gateway gives each caller a turn. */

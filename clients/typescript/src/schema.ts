@@ -1393,10 +1393,10 @@ export interface components {
             start: string;
         };
         /**
-         * @description Only `booked` and `done` saved anything, and only `unknown` still might.
+         * @description Only `booked`, `done` and `partial` saved anything, and only `unknown` still might. Only a bulk eviction can be `partial`.
          * @enum {string}
          */
-        Ending: "booked" | "done" | "taken" | "skipped" | "denied" | "failed" | "unknown";
+        Ending: "booked" | "done" | "partial" | "taken" | "skipped" | "denied" | "failed" | "unknown";
         /** @description Whose appointments are to go. */
         EvictionRequest: {
             /** @example bolt */
@@ -1871,7 +1871,20 @@ export interface components {
         Problem: {
             /** @description What is wrong, and what to change. */
             error: string;
+            /** @description What a program should go by, since the words may change. A stream's `notice` has none. */
+            kind?: components["schemas"]["ProblemKind"];
+            /**
+             * Format: int32
+             * @description In a stream's `error` event, the status that goes with its `kind`.
+             */
+            status?: number;
         };
+        /**
+         * @description Why a request did not succeed. Unless it is `unknown`, the request has saved nothing and never will. Asking again later can
+         *     help only after `unknown`, `contended`, `unavailable` and `lied`.
+         * @enum {string}
+         */
+        ProblemKind: "unknown" | "taken" | "denied" | "forbidden" | "unauthenticated" | "out_of_scope" | "malformed" | "too_large" | "declined" | "invalid" | "not_found" | "key_reused" | "mismatch" | "refused" | "would_strand" | "contended" | "unavailable" | "lied" | "diverged" | "outdated";
         /** @description All in hex, and as RFC 9162 defines them. Block H is leaf H of a log of H + 1 leaves. */
         Proofs: {
             consistency: string[];

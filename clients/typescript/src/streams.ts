@@ -65,7 +65,10 @@ export async function* resume<Changes>(
       const pending: StreamEvent<Changes>[] = [];
       for await (const { event, data, id } of messages(response.body, timeout, silenceMs)) {
         if (signal?.aborted) return;
-        if (event === "error") throw new GatewayError(503, JSON.parse(data));
+        if (event === "error") {
+          const problem: Schemas["Problem"] = JSON.parse(data);
+          throw new GatewayError(problem.status ?? 503, problem);
+        }
         if (event === "displaced" || event === "notice") pending.push({ event, data: JSON.parse(data) });
         if (event !== "changes" || id === undefined) continue;
         pending.push({ event, data: JSON.parse(data), id });
@@ -79,7 +82,7 @@ export async function* resume<Changes>(
       timeout.close();
     }
     if (signal?.aborted) return;
-    if (response && isLasting(response.status)) throw cause;
+    if (cause instanceof GatewayError && isLasting(cause.status, cause.kind)) throw cause;
     const waitMs = retryDelayMs(failures, response);
     onRetry?.({ cause, waitMs });
     await sleep(waitMs, signal);

@@ -116,6 +116,22 @@ describe("a scripted server", { concurrency: true, timeout: 120_000 }, () => {
     );
   });
 
+  test("a stream throws an error that waiting cannot mend, whatever its status", async (context) => {
+    const fork = { error: "Stop booking", kind: "diverged" };
+    const steps: Step[] = [
+      (response) => response.end(`event: error\ndata: ${JSON.stringify({ ...fork, status: 503 })}\n\n`),
+      answer(503, fork),
+    ];
+    for (const step of steps) {
+      const { client } = await scripted(context, [
+        step,
+        (response) => response.end("event: changes\nid: 1\ndata: {}\n\n"),
+      ]);
+      const events = client.follow("/v1/watch/{path}", { params: { path: { path: "a/" } } });
+      await assert.rejects(events.next(), { name: "GatewayError", status: 503, kind: "diverged" });
+    }
+  });
+
   test("options that could never work are refused at once", () => {
     assert.throws(() => connect({ url: "localhost:7443", token: "t" }), /http:/);
     assert.throws(() => connect({ url: "http://localhost", token: "" }), /token/);

@@ -1,4 +1,5 @@
-//! The one classification of errors. HTTP statuses, a row's result and Python's exceptions all follow from a [`Kind`].
+//! The one classification of errors. HTTP statuses and problems, a row's result, exit codes, the metrics, and the
+//! exceptions of Python and TypeScript all follow from a [`Kind`].
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,8 +18,14 @@ pub enum Kind {
     Denied,
     /// What it names is another broker's, or is not for this caller.
     Forbidden,
+    /// The gateway knows no such token.
+    Unauthenticated,
+    /// The token may not make this request, though one of another scope may.
+    OutOfScope,
     /// It cannot be read, or is over a limit.
     Malformed,
+    /// Its body is longer than a gateway takes.
+    TooLarge,
     /// A transaction's own body refused it.
     Declined,
     /// It names a time, a door or a value that is not allowed.
@@ -61,9 +68,10 @@ impl Kind {
     pub fn ending(self) -> Ending {
         match self {
             Self::Unknown => Ending::Unknown,
-            Self::Denied | Self::Forbidden => Ending::Denied,
+            Self::Denied | Self::Forbidden | Self::Unauthenticated | Self::OutOfScope => Ending::Denied,
             Self::Taken
             | Self::Malformed
+            | Self::TooLarge
             | Self::Declined
             | Self::Invalid
             | Self::NotFound

@@ -78,6 +78,7 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     $("panel").focus();
     fill(asked);
     const { answer, doubt } = await inTurn(`Booking ${load.value}`, attempt);
+    if (answer?.isSaved && !mayRepeat) warnOfTwin(answer.appointment);
     if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
 
     isSent = load.readOnly = notes.readOnly = false;
@@ -110,7 +111,7 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
 }
 
 /** Gives a `doubt` if the load has a door at that facility and time already, or a `warning` if it has one elsewhere. Two sites may use one number. */
-export async function findTwin({ facility, start, latest_start: latest = start, minutes, load }) {
+export async function findTwin({ id, facility, start, latest_start: latest = start, minutes, load }) {
   const isSame = (one, other) => one?.localeCompare(other, "en", { sensitivity: "base", ignorePunctuation: true }) === 0;
   // The gateway refuses a longer window.
   const slack = Math.min(Math.max(Date.parse(latest) - Date.parse(start), 0) / 60_000, 7 * 1440);
@@ -120,10 +121,16 @@ export async function findTwin({ facility, start, latest_start: latest = start, 
   } catch (error) {
     return { doubt: `The console cannot tell whether ${load} has a door at that time already. ${explain(error)}` };
   }
-  const twins = days.flatMap((day) => day.appointments).filter((each) => !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
+  const twins = days.flatMap((day) => day.appointments).filter((each) => each.id !== id && !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
   const here = twins.find((each) => isSame(each.facility, facility));
-  if (here) return { doubt: `${here.load} already has an appointment at ${where(here)}.` };
+  if (here) return { here, doubt: `${here.load} already has an appointment at ${where(here)}.` };
   return { warning: twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.` };
+}
+
+/** A colleague may have booked the same load after this page looked. Whichever of the two was saved later sees the other now. */
+async function warnOfTwin(booked) {
+  const { here } = await findTwin(booked);
+  if (here) notify("wary", [h("b", booked.load), ` now has two doors: ${where(booked)}, and ${where(here)}. Cancel one, unless it needs both.`], { open: () => openAppointment(booked) });
 }
 
 export function openMove(appointment) {

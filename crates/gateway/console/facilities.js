@@ -66,7 +66,7 @@ function closureRow({ start = "", end = "", door = "" } = {}) {
 }
 
 function offerToStrand(answer, box, insist) {
-  if (answer?.status !== 409 || !answer.message.includes("would strand")) return;
+  if (answer?.kind !== "would_strand") return;
   fill(box, h("p", "Stranded appointments keep their doors, and their holders are shown that they must move."), h("div.row", actButton("Save, and strand them", insist)));
   box.scrollIntoView({ block: "nearest" });
 }

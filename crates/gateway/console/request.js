@@ -146,7 +146,7 @@ async function tryWrite(sent, bearer) {
   } catch (error) {
     // That this token may not make the write says nothing of the try that another token made.
     if (error.status === 403 && sent.scope !== session.scope) return { result: "unknown", message: "This token may not ask. Sign in as before to find out." };
-    return { result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status };
+    return { result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status, kind: error.body?.kind };
   }
 }
 
@@ -161,7 +161,7 @@ function abandon(sent) {
 }
 
 function conclude(answer, { path, words }) {
-  const [{ result, height, appointment, stranded }, isSaved] = [answer, ["booked", "done"].includes(answer.result)];
+  const [{ result, height, appointment, stranded }, isSaved] = [answer, ["booked", "done", "partial"].includes(answer.result)];
   if (isSaved && answer.current_appointments) {
     say("wary", `${words.done}, but some of it has been changed or given up since.`);
     announce(height ?? 0);

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, Request};
-use axum::http::StatusCode;
+use client::Kind;
 use freight::BatchRequest;
 use freight::typed::json;
 use futures::StreamExt;
@@ -92,7 +92,7 @@ pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
     }
     if len > BODY_BYTES_MAX {
         let advice = format!("a request's body has at most {} MiB: split it", BODY_BYTES_MAX >> 20);
-        return Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice));
+        return Err(Refusal(Kind::TooLarge, advice));
     }
     if bytes.len() < len {
         return Err(Refusal::too_many("long requests"));

@@ -1,8 +1,9 @@
 //! Where a stream resumes. A height alone cannot say: a recovery uses the heights of lost blocks again, and a restore
 //! starts again from 0. So in a log that follows another, an event's id also names the federation.
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::HeaderMap;
 use axum::response::sse::Event;
+use client::Kind;
 use proofs::{FederationId, Genesis, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -78,7 +79,7 @@ impl Start {
                 "event {height}{named} is not in this federation's log, since a recovery or a restore has left it out: read \
                  afresh what you follow, and go on from the height of that read"
             );
-            return Err(Refusal(StatusCode::CONFLICT, why));
+            return Err(Refusal(Kind::Mismatch, why));
         }
         gateway.reached(height).await?;
         // Even a height that was kept may have another block, if that was only notarized.
@@ -87,7 +88,7 @@ impl Start {
                 "this federation began with a recovery or an import. If height {height} is from before that and any \
                  block was lost, changes may be missed: read afresh what you follow"
             );
-            event("notice", Problem { error })
+            event("notice", Problem::new(None, error))
         };
         Ok((height, (!is_sure).then(doubt)))
     }

@@ -9,6 +9,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
+use client::Kind;
 use proofs::Height;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -93,10 +94,7 @@ pub async fn prove_and_date(
     let Query(wanted) = Query::<Wanted>::try_from_uri(request.uri())
         .map_err(|why| Refusal::bad(format!("{}: see {}", why.body_text(), super::DOCUMENT)))?;
     if wanted.fresh && wanted.height.is_some() {
-        return Err(Refusal(
-            StatusCode::CONFLICT,
-            "a read at one `height` cannot be `fresh`: give only one".into(),
-        ));
+        return Err(Refusal(Kind::Refused, "a read at one `height` cannot be `fresh`: give only one".into()));
     }
     // A read that names no height proves itself fresh. Any other is no lower than the floor, which this raises.
     let names_height = wanted.min_height.max(wanted.height) > Some(0);
@@ -109,7 +107,7 @@ pub async fn prove_and_date(
     let Some(client) = gateway.client.get().filter(|_| is_read) else {
         return Ok(Response::from_parts(parts, body));
     };
-    let unread = |why: axum::Error| Refusal(StatusCode::SERVICE_UNAVAILABLE, why.to_string());
+    let unread = |why: axum::Error| Refusal(Kind::Unavailable, why.to_string());
     let bytes = to_bytes(body, usize::MAX).await.map_err(unread)?;
     let is_json = parts.headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
     let json = str::from_utf8(&bytes).ok().filter(|_| is_json);

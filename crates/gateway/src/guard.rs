@@ -8,6 +8,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use client::Kind;
 use futures::{StreamExt, stream};
 
 use super::body::{BODIES_BYTES_MAX, Room};
@@ -32,7 +33,7 @@ pub async fn admit(
 ) -> Result<Response, Refusal> {
     let (headers, uri, path) = (request.headers(), request.uri(), request.uri().path());
     let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-    let forbid = |why: &str| Err(Refusal(StatusCode::FORBIDDEN, why.into()));
+    let forbid = |why: &str| Err(Refusal(Kind::Forbidden, why.into()));
 
     let find = |secret: &str| gateway.tokens.find(secret, caller.is_loopback);
     let subscriber = || {
@@ -70,13 +71,13 @@ pub async fn admit(
         let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create`. The token in \
             this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope calendar or read";
         let why = secret.and_then(|secret| sessions.why_refused(secret, caller.is_loopback));
-        return Err(Refusal(StatusCode::UNAUTHORIZED, why.unwrap_or(advice).into()));
+        return Err(Refusal(Kind::Unauthenticated, why.unwrap_or(advice).into()));
     };
     let must_be_checked = grant.is_from_disk && !WATCHED.contains(&path);
     if must_be_checked && !gateway.tokens.revocations.is_checked(gateway.config.patience).await {
         let why = "this peer has not been able to read the log since it started, so it cannot tell whether this token \
             has been revoked: try again, or ask /v1/health why";
-        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()));
+        return Err(Refusal(Kind::Unavailable, why.into()));
     }
     if grant.revoked.is_cancelled() {
         return Err(Refusal::revoked());
@@ -84,13 +85,12 @@ pub async fn admit(
     let (token, needed) = (&grant.token, Scope::needed_for(request.method(), path));
     if !token.scope.allows(request.method(), path) {
         let (name, scope) = (&token.name, token.scope);
-        return forbid(&format!(
-            "nothing changed: token {name} has scope {scope}. Use one of scope {needed}"
-        ));
+        let why = format!("nothing changed: token {name} has scope {scope}. Use one of scope {needed}");
+        return Err(Refusal(Kind::OutOfScope, why));
     }
     if gateway.drain.begun.is_cancelled() {
         let why = "nothing changed: this peer is stopping. Try again once it has started, or ask another";
-        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()));
+        return Err(Refusal(Kind::Unavailable, why.into()));
     }
     if !has_place {
         return Err(Refusal::too_many("connections"));
@@ -133,7 +133,7 @@ fn is_batch(path: &str) -> bool {
 fn cut_short() -> Refusal {
     let why = "this token was revoked while its request ran, so part of the request may have been saved. To finish it, \
         send it again with another token";
-    Refusal(StatusCode::GATEWAY_TIMEOUT, why.into())
+    Refusal(Kind::Unknown, why.into())
 }
 
 /// Charges a long answer to `share` until its caller has taken it. A writer must hear what became of its write, so its
@@ -145,7 +145,7 @@ async fn paid_until_read(response: Response, mut share: Share, is_read: bool) ->
         if share.is_overdrawn(BODIES_BYTES_MAX) {
             let why = "this write may have been saved, but its answer was dropped, since this token has left too many long \
                 answers unread. Read those, and then look at what the write would have changed";
-            return Err(Refusal(StatusCode::GATEWAY_TIMEOUT, why.into()));
+            return Err(Refusal(Kind::Unknown, why.into()));
         }
         share.take(length);
     } else if !share.grow(length, BODIES_BYTES_MAX) {
@@ -154,7 +154,7 @@ async fn paid_until_read(response: Response, mut share: Share, is_read: bool) ->
     let (mut parts, body) = response.into_parts();
     parts.headers.insert(CONTENT_LENGTH, length.into());
     let whole = to_bytes(body, length).await;
-    let whole = whole.map_err(|why| Refusal(StatusCode::GATEWAY_TIMEOUT, why.to_string()))?;
+    let whole = whole.map_err(|why| Refusal(Kind::Unknown, why.to_string()))?;
     // Each piece is a copy, since a slice would keep all of the answer after it had ceased to be paid for.
     let pieces = (0..length).step_by(PIECE_BYTES).map(move |start| {
         let _paid = &share;
@@ -175,7 +175,8 @@ async fn in_json(response: Response) -> Response {
         if words.is_empty() { "there is no such request".into() } else { String::from_utf8_lossy(&words) };
     parts.headers.remove(CONTENT_LENGTH);
     parts.headers.insert(CONTENT_TYPE, json);
-    (parts, axum::Json(Problem { error: format!("{words}: see {DOCUMENT}") })).into_response()
+    let kind = if parts.status == StatusCode::NOT_FOUND { Kind::NotFound } else { Kind::Malformed };
+    (parts, axum::Json(Problem::new(Some(kind), format!("{words}: see {DOCUMENT}")))).into_response()
 }
 
 impl Scope {
@@ -220,7 +221,7 @@ mod tests {
         held.take(BODIES_BYTES_MAX / 2 - 1);
         let (read, written) = (answer(true).await.unwrap(), answer(false).await.unwrap());
         for unread in [read, written] {
-            assert_eq!(answer(true).await.unwrap_err().0, StatusCode::SERVICE_UNAVAILABLE);
+            assert_eq!(answer(true).await.unwrap_err().0, Kind::Unavailable);
             assert_eq!(unread.headers()[CONTENT_LENGTH], long.len().to_string());
             assert!(to_bytes(unread.into_body(), usize::MAX).await.unwrap() == long);
         }
@@ -234,6 +235,6 @@ mod tests {
         let mut held = all.share(&own);
         held.take(BODIES_BYTES_MAX - 1);
         let _unread = answer().await.unwrap();
-        assert_eq!(answer().await.unwrap_err().0, StatusCode::GATEWAY_TIMEOUT);
+        assert_eq!(answer().await.unwrap_err().0, Kind::Unknown);
     }
 }

@@ -2,9 +2,9 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use client::Kind;
 use proofs::Height;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -141,10 +141,7 @@ pub async fn receipt(
 ) -> Result<impl IntoResponse, Refusal> {
     let (key, client) = (shapes::key(&key)?, gateway.client().await?);
     let none = || {
-        Refusal(
-            StatusCode::NOT_FOUND,
-            format!("no such write to {key} was made: its history shows those that were"),
-        )
+        Refusal(Kind::NotFound, format!("no such write to {key} was made: its history shows those that were"))
     };
     if !gateway.has_reached(Height(which.height.unwrap_or(0))).await? {
         return Err(none());
@@ -154,7 +151,7 @@ pub async fn receipt(
     if height == Height(0) {
         let why = "that is from before this federation was founded, so no receipt can be had for it: \
             read the key instead";
-        return Err(Refusal(StatusCode::NOT_FOUND, why.into()));
+        return Err(Refusal(Kind::NotFound, why.into()));
     }
     Ok((
         [(CONTENT_TYPE, "application/octet-stream")],
@@ -191,7 +188,7 @@ pub async fn proofs(
 ) -> Reply<Proofs> {
     let origin = gateway.config.genesis.federation().settings.origin;
     if !(origin.0..=under).contains(&height) {
-        return Err(Refusal(StatusCode::NOT_FOUND, format!("name a height from {origin} up to `under`")));
+        return Err(Refusal(Kind::NotFound, format!("name a height from {origin} up to `under`")));
     }
     gateway.reached(Height(under)).await?;
     let client = gateway.client().await?;

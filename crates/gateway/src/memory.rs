@@ -11,7 +11,7 @@ use client::count_fetched;
 use futures::{StreamExt, stream};
 
 use super::body::BODIES_BYTES_MAX;
-use super::refusal::{Problem, Refusal};
+use super::refusal::Refusal;
 use super::shares::Share;
 
 /// A connection may hold this much of an answer, whatever else its token holds.
@@ -58,11 +58,11 @@ pub fn paid_until_sent(events: Body, mut share: Share) -> Body {
         }
         fetched = if bytes > 0 && polled.is_ready() { bytes.max(fetched) } else { fetched + bytes };
         let unsent = if let Poll::Ready(Some(Ok(event))) = &polled { event.len() } else { 0 };
-        let Err(Refusal(_, error)) = hold(&mut share, fetched + unsent) else { return polled };
+        let Err(refusal) = hold(&mut share, fetched + unsent) else { return polled };
         events = None;
         Poll::Ready(Some(Ok(Bytes::from(format!(
             "event: error\ndata: {}\n\n",
-            serde_json::json!(Problem { error })
+            serde_json::json!(refusal.in_stream())
         )))))
     }))
 }

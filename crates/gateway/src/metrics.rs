@@ -8,6 +8,8 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use client::Kind;
+use freight::RowResult;
 use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -18,7 +20,7 @@ use serde::Deserialize;
 
 use super::Shared;
 use super::governance::Upgrade;
-use super::shapes::Status;
+use super::shapes::{Ending, Status};
 
 /// In seconds. A read takes milliseconds, a booking a block or two, and a write that is undecided half a minute.
 const BUCKETS: [f64; 12] = [0.005, 0.025, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 2.0, 5.0, 15.0, 60.0];
@@ -36,10 +38,63 @@ pub struct Metrics {
     pub webhooks: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
-/// The one field that every write's answer has.
-#[derive(Deserialize)]
+/// What a write's answer says of its ending. A batch has one for each row, and a plan that was saved has none.
+#[derive(Clone, Default, Deserialize)]
+#[serde(default)]
 struct Ended {
-    result: String,
+    result: Option<Ending>,
+    rows: Option<Vec<Row>>,
+}
+
+#[derive(Clone, Deserialize)]
+struct Row {
+    result: RowResult,
+}
+
+/// Marks the answer to a request that was never meant to write.
+#[derive(Clone)]
+pub struct DryRun;
+
+/// The label of a write that was refused for a mistake in it.
+const INVALID: &str = "invalid";
+
+fn label(result: Ending) -> &'static str {
+    match result {
+        Ending::Booked => "booked",
+        Ending::Done => "done",
+        Ending::Partial => "partial",
+        Ending::Taken => "taken",
+        Ending::Skipped => "skipped",
+        Ending::Denied => "denied",
+        Ending::Failed => "failed",
+        Ending::Unknown => "unknown",
+    }
+}
+
+impl Metrics {
+    /// Counts a write by its final `response`, or by the kind of refusal that its caller is told of.
+    pub fn count_write(&self, response: &Response, refused: Option<Kind>) {
+        let count = |result: Option<Ending>| {
+            self.writes.get_or_create(&[("result", result.map_or(INVALID, label).into())]).inc();
+        };
+        let of_row = |Row { result }: &Row| match result {
+            RowResult::Booked | RowResult::Already | RowResult::Free => Some(Ending::Booked),
+            RowResult::Taken => Some(Ending::Taken),
+            RowResult::Denied => Some(Ending::Denied),
+            RowResult::Invalid => None,
+            RowResult::Failed => Some(Ending::Failed),
+            RowResult::Unknown => Some(Ending::Unknown),
+        };
+        match (refused.map(Kind::ending), response.extensions().get()) {
+            _ if response.extensions().get::<DryRun>().is_some() => {}
+            (Some(client::Ending::Unknown), _) => count(Some(Ending::Unknown)),
+            (Some(client::Ending::Failed), _) => count(Some(Ending::Failed)),
+            (Some(client::Ending::Denied), _) => count(Some(Ending::Denied)),
+            (Some(client::Ending::Invalid), _) | (None, None) => count(None),
+            (None, Some(Ended { rows: Some(rows), .. })) => rows.iter().map(of_row).for_each(count),
+            (None, Some(Ended { result, .. })) => count(result.or(Some(Ending::Done))),
+        }
+    }
 }
 
 impl Default for Metrics {
@@ -55,14 +110,16 @@ impl Default for Metrics {
         registry.register("writes", "The gateway's writes, by how they ended", writes.clone());
         registry.register("webhook_attempts", "Calls to webhooks, by how they ended", webhooks.clone());
         // A rate of a counter that appears with its first event would miss that event.
-        for result in ["booked", "done", "taken", "skipped", "denied", "failed", "unknown"] {
+        for result in
+            ["booked", "done", "partial", "taken", "skipped", "denied", INVALID, "failed", "unknown"]
+        {
             drop(writes.get_or_create(&[("result", result.into())]));
         }
         all
     }
 }
 
-/// Times a request that has matched a route, and counts its `result` if it is a write.
+/// Times a request that has matched a route, and notes how it has [`Ended`] if it is a write.
 pub async fn measure(State(gateway): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
     let (began, method) = (Instant::now(), request.method().clone());
     let mut response = next.run(request).await;
@@ -71,13 +128,12 @@ pub async fn measure(State(gateway): Shared, route: MatchedPath, request: Reques
         return response;
     }
     let mut result = response.status().as_str().to_owned();
-    if !method.is_safe() {
-        let (head, body) = response.into_parts();
+    if !method.is_safe() && response.status().is_success() {
+        let (mut head, body) = response.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
-        if let Ok(ended) = serde_json::from_slice::<Ended>(&body) {
-            result = ended.result;
-            gateway.metrics.writes.get_or_create(&[("result", result.clone())]).inc();
-        }
+        let ended: Ended = serde_json::from_slice(&body).unwrap_or_default();
+        result = ended.result.map_or(result, |it| label(it).into());
+        head.extensions.insert(ended);
         response = (head, body).into_response();
     }
     let labels = [("route", format!("{method} {}", route.as_str().replace("{*", "{"))), ("result", result)];

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
-use client::{At, Client};
+use client::{At, Client, Kind};
 use proofs::seats::{QUORUM, SEATS};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
@@ -80,7 +79,7 @@ impl Gateway {
         };
         let wanted = self.soon(Height(exact)).await?;
         if height < min_height {
-            return Err(Refusal(StatusCode::CONFLICT, "height is below min_height: give only one".into()));
+            return Err(Refusal(Kind::Mismatch, "height is below min_height: give only one".into()));
         }
         let origin = self.config.genesis.federation().settings.origin;
         let is_kept = || wanted >= self.floor().minus(WINDOW_BLOCKS).max(origin);
@@ -92,7 +91,7 @@ impl Gateway {
                     "height {wanted} is not among the last {WINDOW_BLOCKS}, and will never be served again: read \
                      without `height`, or ask for a key's history"
                 );
-                Refusal(StatusCode::CONFLICT, why)
+                Refusal(Kind::Mismatch, why)
             }
             error => error.into(),
         })
@@ -101,13 +100,13 @@ impl Gateway {
     /// A read waits a moment for its height, which no answer can have given if the log is then proved to be below it.
     async fn soon(&self, height: Height) -> Result<Height, Refusal> {
         let advice = format!("the log is too far from height {height} to wait: name one that an answer gave");
-        if self.has_reached(height).await? { Ok(height) } else { Err(Refusal(StatusCode::CONFLICT, advice)) }
+        if self.has_reached(height).await? { Ok(height) } else { Err(Refusal(Kind::Mismatch, advice)) }
     }
 
     /// Refuses a height that the log has not reached, which would otherwise be waited for.
     pub async fn reached(&self, height: Height) -> Result<(), Refusal> {
         let advice = format!("the log has not reached height {height}: ask again later");
-        if self.has_reached(height).await? { Ok(()) } else { Err(Refusal(StatusCode::NOT_FOUND, advice)) }
+        if self.has_reached(height).await? { Ok(()) } else { Err(Refusal(Kind::NotFound, advice)) }
     }
 
     /// A gateway that is only behind cannot tell, and refuses.
@@ -301,10 +300,7 @@ pub async fn folder(
 ) -> Reply<Listing> {
     let (folder, after) = (Folder::new(&folder)?, page.after.as_deref().map(shapes::key).transpose()?);
     if after.as_ref().is_some_and(|after| !folder.holds(after)) {
-        return Err(Refusal(
-            StatusCode::CONFLICT,
-            format!("`after` is not in {folder}: give a page's `next`"),
-        ));
+        return Err(Refusal(Kind::Mismatch, format!("`after` is not in {folder}: give a page's `next`")));
     }
     let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
     let range = bounds.within(folder)?;
@@ -328,7 +324,7 @@ pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Blo
         _ if height < origin => {
             let words =
                 format!("block {height} is from before the recovery at height {origin}: ask for a later one");
-            return Err(Refusal(StatusCode::NOT_FOUND, words));
+            return Err(Refusal(Kind::NotFound, words));
         }
         _ if height == origin => (proofs::CertifiedHeader::genesis(&gateway.config.genesis), None),
         Some((header, pool)) => (header.clone(), Some(pool.committee(header.sealed().votes.statement.round))),

@@ -9,23 +9,36 @@ use proofs::BadKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-const NEEDS_ADMIN: &str = "says who owns a facility or a run. Edit that, or use a token of scope admin";
-
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// What is wrong, and what to change.
     pub error: String,
+    /// What a program should go by, since the words may change. A stream's `notice` has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub kind: Option<Kind>,
+    /// In a stream's `error` event, the status that goes with its `kind`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub status: Option<u16>,
+}
+
+impl Problem {
+    pub fn new(kind: Option<Kind>, error: String) -> Self {
+        Self { error, kind, status: None }
+    }
 }
 
 #[derive(Clone, Debug)]
-pub struct Refusal(pub StatusCode, pub String);
+pub struct Refusal(pub Kind, pub String);
 
 impl Refusal {
-    /// An error of the client's or of freight's.
-    pub fn of(kind: Kind, why: impl ToString) -> Self {
-        let status = match kind {
+    pub fn status(&self) -> StatusCode {
+        match self.0 {
+            Kind::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Kind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Kind::Unknown => StatusCode::GATEWAY_TIMEOUT,
-            Kind::Denied | Kind::Forbidden => StatusCode::FORBIDDEN,
+            Kind::Denied | Kind::Forbidden | Kind::OutOfScope => StatusCode::FORBIDDEN,
             Kind::Malformed | Kind::Declined => StatusCode::BAD_REQUEST,
             Kind::Invalid => StatusCode::UNPROCESSABLE_ENTITY,
             Kind::NotFound => StatusCode::NOT_FOUND,
@@ -35,31 +48,37 @@ impl Refusal {
             Kind::Contended | Kind::Unavailable | Kind::Lied | Kind::Diverged | Kind::Outdated => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
-        };
-        Self(status, why.to_string())
+        }
+    }
+
+    /// The data of the `error` event that ends a stream.
+    pub fn in_stream(self) -> Problem {
+        Problem { status: Some(self.status().as_u16()), kind: Some(self.0), error: self.1 }
     }
 
     pub fn revoked() -> Self {
-        Self(StatusCode::UNAUTHORIZED, "this token has been revoked: ask for a new one".into())
+        Self(Kind::Unauthenticated, "this token has been revoked: ask for a new one".into())
     }
 
     /// For a plain write to `key`, which says who owns a facility or a run.
     pub fn needs_admin(key: &proofs::Key) -> Self {
-        Self(StatusCode::FORBIDDEN, format!("{key} {NEEDS_ADMIN}"))
+        let why =
+            format!("{key} says who owns a facility or a run. Edit that, or use a token of scope admin");
+        Self(Kind::OutOfScope, why)
     }
 
     /// Whether a handler has refused the token, and so might have taken the same request under another.
     pub fn is_of_token(&self) -> bool {
-        self.0 == StatusCode::UNAUTHORIZED || self.0 == StatusCode::FORBIDDEN && self.1.ends_with(NEEDS_ADMIN)
+        matches!(self.0, Kind::Unauthenticated | Kind::OutOfScope)
     }
 
     pub fn too_many(what: &str) -> Self {
         let why = format!("this token has too many {what} at the gateway: try again with fewer");
-        Self(StatusCode::SERVICE_UNAVAILABLE, why)
+        Self(Kind::Unavailable, why)
     }
 
     pub fn bad(why: impl ToString) -> Self {
-        Self(StatusCode::BAD_REQUEST, why.to_string())
+        Self(Kind::Malformed, why.to_string())
     }
 }
 
@@ -71,13 +90,14 @@ impl From<BadKey> for Refusal {
 
 impl From<client::Error> for Refusal {
     fn from(error: client::Error) -> Self {
-        Self::of(error.kind(), error)
+        Self(error.kind(), error.to_string())
     }
 }
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let challenge = (self.0 == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
-        (self.0, challenge, Extension(self.clone()), axum::Json(Problem { error: self.1 })).into_response()
+        let challenge = (self.0 == Kind::Unauthenticated).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        let problem = Problem::new(Some(self.0), self.1.clone());
+        (self.status(), challenge, Extension(self), axum::Json(problem)).into_response()
     }
 }

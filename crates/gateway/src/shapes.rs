@@ -303,12 +303,13 @@ pub struct Answer {
     pub unmet: Option<String>,
 }
 
-/// Only `booked` and `done` saved anything, and only `unknown` still might.
+/// Only `booked`, `done` and `partial` saved anything, and only `unknown` still might. Only a bulk eviction can be `partial`.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Ending {
     Booked,
     Done,
+    Partial,
     Taken,
     Skipped,
     Denied,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use axum::http::StatusCode;
+use client::Kind;
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -50,7 +50,7 @@ impl<T: Clone + Serialize + DeserializeOwned> Stored<T> {
             let _turn = self.changing.lock();
             let mut changed = self.rows().clone();
             let result = change(&mut changed)?;
-            let unsaved = |why| Refusal(StatusCode::SERVICE_UNAVAILABLE, format!("nothing changed: {why:#}"));
+            let unsaved = |why| Refusal(Kind::Unavailable, format!("nothing changed: {why:#}"));
             home::write_toml(&self.file, &changed).map_err(unsaved)?;
             *self.rows() = changed;
             Ok(result)

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use axum::extract::{MatchedPath, Request};
-use axum::http::header::ACCEPT;
+use axum::http::header::{ACCEPT, RETRY_AFTER};
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response, Sse};
@@ -11,7 +11,6 @@ use futures::stream;
 
 use super::cursor::{self, event};
 use super::refusal::Refusal;
-use super::shapes::Problem;
 
 /// The routes that answer with a stream, as the OpenAPI document spells them.
 pub const PATHS: [&str; 4] = [
@@ -36,11 +35,13 @@ pub async fn keep_resumable(route: Option<MatchedPath>, request: Request, next: 
     let mut response = next.run(request).await;
     if reconnects
         && response.status().is_server_error()
-        && let Some(Refusal(_, error)) = response.extensions_mut().remove()
+        && let Some(refusal) = response.extensions_mut().remove::<Refusal>()
     {
         // By the standard, a stream's first event clears the reader's last id unless it has one.
-        let ending = last_id.into_iter().fold(event("error", Problem { error }), |ending, id| ending.id(id));
-        response = Sse::new(stream::iter([Ok::<_, Infallible>(ending)])).into_response();
+        let ending =
+            last_id.into_iter().fold(event("error", refusal.in_stream()), |ending, id| ending.id(id));
+        let wait = response.headers_mut().remove(RETRY_AFTER).map(|wait| [(RETRY_AFTER, wait)]);
+        response = (wait, Sse::new(stream::iter([Ok::<_, Infallible>(ending)]))).into_response();
     }
     // nginx would otherwise hold events back until they fill a buffer.
     response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));

@@ -3,9 +3,10 @@
 use axum::Json;
 use axum::extract::{Extension, Request};
 use axum::http::header::RETRY_AFTER;
-use axum::http::{HeaderValue, Method, StatusCode};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use client::{Ending, Kind};
 use serde_json::json;
 
 use super::door::Caller;
@@ -35,7 +36,7 @@ pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request,
     } else {
         StatusCode::OK
     };
-    let work = client::with_retry_after(guard::admit(gateway, caller, request, next));
+    let work = client::with_retry_after(guard::admit(gateway.clone(), caller, request, next));
     let ((admitted, retry_after), has_sent) = client::with_has_sent(work).await;
     let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
     let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));
@@ -46,21 +47,29 @@ pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request,
             response.headers_mut().insert(SENT, HeaderValue::from_static("nothing"));
         }
     }
-    let Some(key) = key else { return response };
-    response.headers_mut().insert(HEADER, key);
-    let words = match response.extensions_mut().remove::<Refusal>() {
-        Some(Refusal(StatusCode::GATEWAY_TIMEOUT, words)) => words,
-        Some(Refusal(status, why)) if status.is_server_error() || !was_admitted => {
-            client::Error::unsettled(why).to_string()
+    let refusal = response.extensions().get::<Refusal>().cloned();
+    let doubt = match refusal.clone().filter(|_| key.is_some()) {
+        Some(Refusal(Kind::Unknown, words)) => Some(words),
+        Some(Refusal(kind, why)) if kind.ending() == Ending::Failed || !was_admitted => {
+            Some(client::Error::unsettled(why).to_string())
         }
-        _ => return response,
+        _ => None,
     };
+    if writes_log {
+        // Anyone can send a bad token, and must not set off an alert by that.
+        let told = |Refusal(kind, _)| {
+            if doubt.is_some() && kind.ending() != Ending::Denied { Kind::Unknown } else { kind }
+        };
+        gateway.metrics.count_write(&response, refusal.map(told));
+    }
+    response.headers_mut().extend(key.map(|key| (HeaderName::from_static(HEADER), key)));
+    let Some(words) = doubt else { return response };
     let mut body = json!(Answer::unknown(words.clone()));
     if was_admitted {
         *response.status_mut() = status;
     }
     if !response.status().is_success() {
-        body["error"] = words.into();
+        (body["error"], body["kind"]) = (words.into(), json!(Kind::Unknown));
     }
     response.map(|_| Json(body).into_response().into_body())
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Extension, Path, Query, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use client::{At, Client, NameRange};
+use client::{At, Client, Kind, NameRange};
 use futures::{Stream, StreamExt, stream};
 use proofs::row::Row;
 use proofs::transaction::WINDOW_BLOCKS;
@@ -79,7 +79,7 @@ pub async fn watch(
         Watched::Key(shapes::key(&path)?)
     } else {
         let why = "a prefix, a start or an end needs a folder: end the path with a slash";
-        return Err(Refusal(StatusCode::CONFLICT, why.into()));
+        return Err(Refusal(Kind::Refused, why.into()));
     };
     let (client, (from, doubt)) = (gateway.client().await?, start.height(&gateway, &headers).await?);
 
@@ -108,7 +108,7 @@ pub async fn watch(
         let mut follower = follower?;
         Some(match follower.next().await {
             Ok(events) => (events, Some(follower)),
-            Err(Refusal(_, error)) => (vec![event("error", Problem { error })], None),
+            Err(refusal) => (vec![event("error", refusal.in_stream())], None),
         })
     });
     let events = stream::iter(doubt).chain(stream::iter([first])).chain(later.flat_map(stream::iter));
@@ -217,7 +217,7 @@ impl Follower {
                 Err(client::Error::NotHeld) => {
                     let error =
                         format!("no peer can say who held {key} before this change: check whether you did");
-                    notices.push(event("notice", Problem { error }));
+                    notices.push(event("notice", Problem::new(None, error)));
                 }
                 Err(error) => return Err(error.into()),
             }

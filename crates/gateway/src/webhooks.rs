@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Extension, Path, State};
-use axum::http::{StatusCode, Uri};
+use axum::http::Uri;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use client::Kind;
 use freight::{AppointmentChange, AppointmentChanges, StrandedSpace};
 use jiff::Timestamp;
 use proofs::{BlockId, Height, Protocol};
@@ -412,7 +413,7 @@ impl Sender {
 }
 
 fn no_webhook(name: &str) -> Refusal {
-    Refusal(StatusCode::NOT_FOUND, format!("there is no webhook named {name}: list them to see their names"))
+    Refusal(Kind::NotFound, format!("there is no webhook named {name}: list them to see their names"))
 }
 
 /// Changes the webhook `name`, on disk too, and returns it as it then is.
@@ -457,7 +458,7 @@ pub async fn add_webhook(
         // A release of version 1 could take the file back, and would post the broker's own loads to this receiver.
         if client.tip().protocol < Protocol::V2 {
             return Err(Refusal(
-                StatusCode::CONFLICT,
+                Kind::Refused,
                 "a facility's webhook needs protocol version 2: finish the upgrade".into(),
             ));
         }
@@ -473,7 +474,7 @@ pub async fn add_webhook(
             let why = format!(
                 "there is a webhook named {name} already, or {WEBHOOKS_MAX} in all: remove one first"
             );
-            return Err(Refusal(StatusCode::CONFLICT, why));
+            return Err(Refusal(Kind::Refused, why));
         }
         Ok(())
     })?;

@@ -2,9 +2,9 @@
 
 use axum::Json;
 use axum::extract::{Extension, Path, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::HeaderMap;
 use client::{
-    Attempt, BadTicket, Booked, Broker, Conditional, Done, Error, Fate, Place, Request, Ticket, Won,
+    Attempt, BadTicket, Booked, Broker, Conditional, Done, Error, Fate, Kind, Place, Request, Ticket, Won,
 };
 use proofs::outcome::{Denial, Receipt, Searched, Verdict};
 use proofs::transaction::Read;
@@ -198,7 +198,7 @@ pub async fn release(
 pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Reply<Answer> {
     let ticket: Ticket = ticket.parse().map_err(|why| match why {
         BadTicket::Malformed => Refusal::bad(why),
-        BadTicket::Mistyped => Refusal(StatusCode::CONFLICT, why.to_string()),
+        BadTicket::Mistyped => Refusal(Kind::Mismatch, why.to_string()),
     })?;
     if !ticket.is_of(&gateway.config.genesis) {
         let words = "Not known: that ticket is of another federation, such as one that this was restored from. \
@@ -298,7 +298,7 @@ fn lost(height: Height, is_keyed: bool) -> Refusal {
         "nothing changed: height {height} may be of another log, such as one that this was recovered or restored from. \
          Read afresh, and send that read's `federation` with its height{advice}"
     );
-    Refusal(StatusCode::CONFLICT, why)
+    Refusal(Kind::Mismatch, why)
 }
 
 fn won(by: &Grant, held: Held) -> Result<Won, Refusal> {

@@ -13,6 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
+use client::Ending;
 use testbed::{demo, dev, torture};
 use tokio::runtime::Runtime;
 
@@ -133,11 +134,10 @@ fn run(command: Command) -> Result<ExitCode> {
 
 fn fail(error: &anyhow::Error) -> ExitCode {
     warn!("error: {error:#}");
-    let is_undecided = |cause: &client::Error| cause.ending() == client::Ending::Unknown;
-    ExitCode::from(match error {
-        _ if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_undecided) => 4,
-        _ if error.is::<operator::remote::Unsettled>() => 4,
+    ExitCode::from(match operator::remote::kind_of(error).map(client::Kind::ending) {
+        Some(Ending::Unknown) => 4,
         _ if error.is::<operator::Unfinished>() => 6,
-        _ => 1,
+        Some(Ending::Denied) => 5,
+        Some(Ending::Invalid | Ending::Failed) | None => 1,
     })
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use client::Kind;
 use gateway::dates;
 use gateway::shapes::{Answer, Ending};
 use home::Home;
@@ -55,6 +56,8 @@ pub struct Unsettled(pub String);
 #[derive(Debug)]
 pub struct Refused {
     pub status: StatusCode,
+    /// A gateway of release 9647447a names none.
+    pub kind: Option<Kind>,
     pub words: String,
 }
 
@@ -63,6 +66,16 @@ pub fn under_key(trouble: anyhow::Error, request_key: Option<&str>) -> anyhow::E
     match request_key {
         Some(_) => Unsettled(client::Error::unsettled(format!("{trouble:#}")).to_string()).into(),
         None => trouble,
+    }
+}
+
+/// Why a request did not succeed, if the gateway or the client library has said so.
+pub fn kind_of(error: &anyhow::Error) -> Option<Kind> {
+    let of_client = || error.chain().find_map(|cause| cause.downcast_ref().map(client::Error::kind));
+    match error.downcast_ref::<Refused>() {
+        _ if error.is::<Unsettled>() => Some(Kind::Unknown),
+        Some(refused) => refused.kind,
+        None => of_client(),
     }
 }
 
@@ -238,11 +251,14 @@ fn refusal(response: Response<Body>, request_key: Option<&str>) -> anyhow::Error
     struct Said {
         error: String,
         result: Option<Ending>,
+        kind: Option<Kind>,
     }
     let status = response.status();
     match serde_json::from_reader(response.into_body().into_reader()) {
-        Ok(Said { error, result: Some(Ending::Unknown) }) if request_key.is_some() => Unsettled(error).into(),
-        Ok(Said { error, .. }) => anyhow::Error::msg(Refused { status, words: error }),
+        Ok(Said { error, result: Some(Ending::Unknown), .. }) if request_key.is_some() => {
+            Unsettled(error).into()
+        }
+        Ok(Said { error, kind, .. }) => anyhow::Error::msg(Refused { status, kind, words: error }),
         Err(why) => under_key(anyhow!("the peer said {status}: {why}"), request_key),
     }
 }

@@ -1,6 +1,7 @@
 //! Durable names, positioned reads and writes, advisory locks, and telling a file from its copies.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
 
 /// Reads and writes at an offset. They may move the file's cursor.
@@ -26,4 +27,16 @@ pub use crate::types::Identity;
 /// Makes the name of the file at `path` durable.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     sync_folder(&std::path::absolute(path)?.with_file_name(""))
+}
+
+/// Makes a durable file that is never seen without `contents`, unless there is one at `path` already.
+pub fn create_whole(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let folder = std::path::absolute(path)?.with_file_name("");
+    let mut draft = tempfile::Builder::new().make_in(&folder, |name| File::create_new(name))?;
+    draft.write_all(contents)?;
+    draft.as_file().sync_all()?;
+    match draft.persist_noclobber(path) {
+        Err(refused) if refused.error.kind() != io::ErrorKind::AlreadyExists => Err(refused.error),
+        _ => sync_folder(&folder),
+    }
 }

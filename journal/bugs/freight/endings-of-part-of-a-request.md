@@ -10,7 +10,7 @@ Found by separate tests of the clients, of membership and of clients' records, a
 | A `dispatch` token made a bar do nothing | It could write the bar's intent as a plain key | The gateway refuses that key |
 
 Errors were also sorted in several places, and a wildcard made any new variant claim that nothing was written. `client::Kind` is now the one exhaustive classification behind HTTP statuses, rows' results and Python's exceptions.
-It is not yet sent in `Problem` or in a stream's `error` event, so exit codes, TypeScript and the metrics do not use it.
+[It later reached the other interfaces](../gateway/one-ending-everywhere.md).
 
 Tests: `crates/client/tests/federation/endings.rs` and `tests/test_batch_steps.py`. The refused key has no test yet.
 

@@ -28,6 +28,8 @@ const LOCK_GAP: Duration = Duration::from_millis(5);
 /// How often a lock is tried before its file is read without it, and how often all are before a write fails.
 pub const READ_TRIES: usize = 40;
 const WRITE_TRIES: usize = 1000;
+/// All that a file holds until its first header. An empty file may have lost one, and so counts as damaged.
+const BLANK: &[u8] = b"no header yet\n";
 /// Neither slot is sound.
 const DAMAGED: ErrorKind = ErrorKind::InvalidData;
 const FOREIGN: &str = "it is of another federation, so name another file";
@@ -126,10 +128,10 @@ pub struct Shared {
 
 impl Shared {
     pub fn open(path: &Path, lock_tries: usize) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        if file.metadata()?.len() == 0 {
-            system::fs::sync_name(path)?;
+        if !path.try_exists()? {
+            system::fs::create_whole(path, BLANK)?;
         }
+        let file = File::options().read(true).write(true).open(path)?;
         for left in (0..lock_tries).rev() {
             match system::fs::try_lock(&file) {
                 Ok(()) => return Ok(Self { file, is_locked: true }),
@@ -160,7 +162,7 @@ impl Shared {
                 return Err(refused(BadSuccession::Drops(height)));
             }
         }
-        if !bytes.is_empty() && slots.iter().all(Option::is_none) {
+        if bytes != BLANK && slots.iter().all(Option::is_none) {
             return Err(io::Error::new(DAMAGED, "it is damaged, so remove it to start again from genesis"));
         }
         Ok(slots.map(|slot| slot.map(|(federation, sealed)| (federation, CertifiedHeader::trust(sealed)))))

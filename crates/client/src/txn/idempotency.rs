@@ -121,9 +121,7 @@ impl Request<'_> {
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let earlier = async {
                 let markers = match namer {
-                    Some(namer) => {
-                        Vec::from_iter(namer(tx.clone()).await?.into_iter().map(MarkerPlace::marker))
-                    }
+                    Some(namer) => Vec::from_iter(namer(tx.clone()).await?.iter().map(MarkerPlace::marker)),
                     None => {
                         let places = marker_keys(&broker.client, broker_name, name)?;
                         places.into_iter().map(|place| Marker::new(place, forms)).collect()
@@ -395,13 +393,29 @@ impl MarkerPlace {
         Ok(places.into_iter().next().filter(|_| is_unused))
     }
 
+    /// A request's `own` places, and any of an `alias` where the same request has ended. The transaction conflicts with a call
+    /// under that alias, and learns nothing of another request that has used it.
+    pub async fn with_alias(tx: &Tx, mut own: Vec<Self>, alias: Vec<Self>) -> Result<Vec<Self>, Error> {
+        let keys = Vec::from_iter(own.iter().chain(&alias).map(|place| place.key.clone()));
+        tx.fetch(keys.iter()).await?;
+        if are_unused(tx, &keys[..own.len()]) {
+            let has_ended = |(nth, place): &(usize, Self)| {
+                let ending =
+                    marker_row(tx, *nth, &place.key).map(|row| place.marker().stored_in::<Vec<u8>>(&row));
+                matches!(ending, Some(Ended::Earlier(..) | Ended::Refused(_)))
+            };
+            own.extend(alias.into_iter().enumerate().find(has_ended).map(|(_, place)| place));
+        }
+        Ok(own)
+    }
+
     /// Ends the request with `result`, if `tx` commits. The same `tx` must have found this place [unused](Self::unused).
     pub fn store(self, tx: &Tx, result: &impl BorshSerialize) -> Result<(), Error> {
         store_result(tx, &self.key, &("offer", &self.forms[0]), result)
     }
 
-    fn marker(self) -> Marker {
-        Marker::new(self.key, &Vec::from_iter(self.forms.iter().map(|form| ("offer", form))))
+    fn marker(&self) -> Marker {
+        Marker::new(self.key.clone(), &Vec::from_iter(self.forms.iter().map(|form| ("offer", form))))
     }
 }
 

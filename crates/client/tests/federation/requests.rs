@@ -329,6 +329,35 @@ async fn what_an_overlapping_move_has_left_of_a_booking_cannot_be_moved() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the load has two slots")]
+async fn a_booking_that_a_move_has_lengthened_is_not_split_by_a_second_move() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    broker.request().book(&booking(&[A], "L1")).await.unwrap();
+    broker.request().move_to(won(A, "L1"), vec![vec![key(A), key(B)]]).await.unwrap();
+    let again = broker.request().move_to(won(A, "L1"), vec![vec![key("dock/d/1400")]]).await.unwrap();
+    assert!(again.value == Booked::Gone || holder(&broker, B).await.is_none(), "the load has two slots");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it took effect twice")]
+async fn a_plain_write_that_version_1_saved_under_a_padded_key_is_known_by_the_bare_key() {
+    let federation = Federation::for_freight_on_version_1().await;
+    let (broker, _) = federation.broker(0);
+    let (writes, marker) =
+        (&[(key(A), Some(value("L1")))], |name| harborline_client::marker_key("b0", name).unwrap());
+    broker.request().key("model").put(writes).await.unwrap();
+    let copy = async |tx: harborline_client::Tx| {
+        let stored = tx.rows(&[marker("model")]).await?.remove(0).unwrap().value.unwrap();
+        tx.put(marker("order 7 "), stored);
+        Ok(())
+    };
+    broker.request().transact(copy).await.unwrap();
+    assert!(broker.request().key("order 7 ").put(writes).await.unwrap().is_repeat);
+    assert!(broker.request().key("order 7").put(writes).await.unwrap().is_repeat, "it took effect twice");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_literal_request_goes_by_values_alone() {
     let (_federation, broker) = rebooked_by_a_rival().await;
     assert!(broker.request().literal().release(&won(A, "load 1001")).await.unwrap().value);

@@ -90,3 +90,17 @@ async fn a_recovery_is_held_to_the_highest_header_in_any_file_and_a_refusal_lose
         assert_eq!(start(old, &path), Ok(Height(3)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_header_file_is_damaged_and_one_that_was_never_written_is_not() {
+    let (federation, dir) = (Federation::start().await, tempfile::tempdir().unwrap());
+    let path = dir.path().join("header");
+    let connect = || {
+        Client::connect(Config { header_file: Some(path.clone()), ..Config::new(federation.genesis.clone()) })
+    };
+    for _ in 0..2 {
+        connect().unwrap();
+    }
+    std::fs::write(&path, "").unwrap();
+    assert!(matches!(connect(), Err(Error::HeaderFile { .. })));
+}

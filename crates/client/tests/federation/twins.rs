@@ -4,8 +4,11 @@ use RowResult::{Already, Booked, Free, Invalid, Taken};
 use freight::{
     AppointmentRequest, BatchRequest, Error, MoveRequest, PlanChanges, RowResult, Stranding, TripRequest,
 };
+use protocol::Message;
+use protocol::wire::Query;
 
-use crate::doors::{DAY, Dock, time};
+use crate::doors::{DAY, Dock, desk_of, time};
+use crate::harness::{key, value};
 
 async fn dock() -> Dock {
     let dock = Dock::open().await;
@@ -85,7 +88,7 @@ async fn a_moved_appointment_is_known_however_often_its_request_was_cancelled() 
         run(&dock, BatchRequest { appointments: vec![request.clone()], ..Default::default() }, None).await,
         [Already]
     );
-    assert!(matches!(book().await, Err(Error::Conflict(why)) if why.contains("was moved")));
+    assert!(!book().await.unwrap().is_repeat);
 }
 
 #[tokio::test(start_paused = true)]
@@ -128,4 +131,48 @@ async fn a_dry_run_counts_the_rows_before_its_offset_and_takes_no_block_for_each
     let before = height();
     assert_eq!(run(&dock, batch, None).await, [vec![Free], vec![Taken; 97]].concat());
     assert!(height() < before + 30, "from {before} to {}", height());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_group_of_limited_rows_takes_no_block_for_each_beside_many_small_groups() {
+    let dock = dock().await;
+    let limit = PlanChanges { limit_per_day: Some(Some(100)), ..Default::default() };
+    dock.desks[0].change_facility("F", &limit, Default::default(), Stranding::Refuse, None).await.unwrap();
+    let row = |day: String, hour: u32| {
+        AppointmentRequest::new("F", &format!("{day}T{hour:02}:00:00Z"), 60, &format!("{day} {hour}"))
+    };
+    let many = (1..=200).map(|nth| row(format!("1970-01-{:02}", 5 + nth / 24), nth % 24));
+    let pairs = (0..260).map(|nth| row(format!("{}-{:02}-05", 1971 + nth / 24, 1 + nth / 2 % 12), nth % 2));
+    // The pairs name no door of the plan, so they take no blocks themselves.
+    let pairs = pairs.map(|row| AppointmentRequest { door: Some("Z".into()), ..row });
+    let batch = BatchRequest { appointments: many.chain(pairs).collect(), ..Default::default() };
+    let before = dock.brokers[1].client().tip().height.0;
+    assert_eq!(run(&dock, batch, None).await, [vec![Booked; 200], vec![Invalid; 260]].concat());
+    let blocks = dock.brokers[1].client().tip().height.0 - before;
+    assert!(blocks < 200, "it took {blocks} blocks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_whose_block_cannot_be_fetched_is_not_taken_for_none() {
+    let dock = dock().await;
+    let id =
+        dock.desks[1].book(&AppointmentRequest::new("F", &time(480), 60, "L1"), None).await.unwrap().value.id;
+    let record = &key(&format!("@b1/.requests/{}/{}", &id[..2], &id[2..]));
+    let spoil = async |tx: harborline_client::Tx| {
+        tx.put(record.clone(), value("rubbish"));
+        Ok(())
+    };
+    dock.brokers[1].request().transact(spoil).await.unwrap();
+    let (client, wire) = dock.federation.client();
+    let desk = desk_of(&client, 1).await;
+    wire.tamper(|_, message| match message {
+        Message::Ask { query: Query::Share(_) | Query::Archive(_), .. } => Vec::new(),
+        message => vec![message],
+    });
+    let renaming = freight::LoadChanges { load: Some("L2".into()), ..Default::default() };
+    let search = freight::Search { load: Some("L1".into()), ..Default::default() };
+    assert!(matches!(Box::pin(desk.search(&search)).await, Err(Error::Client(_))));
+    assert!(matches!(Box::pin(desk.edit_load(&id, &renaming, None)).await, Err(Error::Client(_))));
+    wire.tamper(|_, message| vec![message]);
+    assert_eq!(Box::pin(desk.search(&search)).await.unwrap().appointments.len(), 1);
 }

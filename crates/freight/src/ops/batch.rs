@@ -2,6 +2,8 @@
 
 mod former;
 mod key;
+mod steps;
+mod unbound;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::OnceLock;
@@ -10,13 +12,16 @@ use client::{Ending, Kind, Tx};
 use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::tz::TimeZone;
+use proofs::Hash;
 use proofs::claims::Label;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::key::{BatchKey, Zones};
+use self::key::{BatchKey, Zones, digest_of};
+use self::steps::Steps;
 use crate::error::require;
 use crate::json::json;
+use crate::model::name::Name;
 use crate::model::zone;
 pub(crate) use crate::ops::batch_row::weeks_later;
 use crate::ops::batch_row::{
@@ -110,6 +115,33 @@ impl std::fmt::Display for RowResult {
 /// A row, and one of its weeks, from 1.
 type Origin<'a> = (&'a Row, u32);
 
+/// Each facility that a batch names.
+type Facilities = BTreeMap<Label, (Name, Zones)>;
+
+/// Each of `rows` in each week, by the clocks that `zone_of` gives it.
+fn each_week<'a>(
+    rows: &'a [Row],
+    weeks: u32,
+    zone_of: impl Fn(&Typed) -> Result<TimeZone, Error>,
+) -> impl Iterator<Item = (Origin<'a>, Result<Order, Error>)> {
+    let mut seen = HashMap::<(String, Hash), usize>::new();
+    let mut order = move |Row { number, typed, .. }: &Row, week| {
+        let typed = typed.as_ref().map_err(Error::clone)?;
+        let order = typed.order(week, &zone_of(typed)?)?;
+        let Order { facility, wanted, hold_seconds, .. } = &order;
+        let place = json(&(facility.folded(), wanted.canonical(), wanted.latest.since_epoch(), hold_seconds));
+        let first = *seen.entry((place, typed.load_digest)).or_insert(*number);
+        require!(first == *number, "row {first} asks for the very same appointment");
+        Ok(order)
+    };
+    let origins = rows.iter().flat_map(move |row| (1..=weeks).map(move |week| (row, week)));
+    origins.map(move |(row, week)| ((row, week), order(row, week - 1)))
+}
+
+fn present_zone(zones: &Zones) -> Result<TimeZone, Error> {
+    zone::named(zones.as_ref().map_err(Error::clone)?.last().expect("a plan has a zone"))
+}
+
 impl BatchRequest {
     fn rows(&self, weeks: u32, reading: Reading) -> Result<Vec<Row>, Error> {
         require!(self.csv.is_some() == self.appointments.is_empty(), "give either appointments or csv");
@@ -176,17 +208,19 @@ impl Freight {
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
-        let mut sheet = self.rows_of(batch, weeks, request_key).boxed().await?;
-        // `offset` counts by this order. It follows from the rows alone, so every call agrees on it.
-        sheet.sort_by_cached_key(|row| {
-            Some(row.typed.as_ref().ok()?.order(0, &TimeZone::UTC).ok()?.wanted.freedom())
-        });
+        let sheet = self.rows_of(batch, weeks, request_key).boxed().await?;
+        let steps = Steps::new(batch, weeks, &sheet);
+        let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
+        let (facilities, limited) = read.map_err(|it| it.under_key(request_key))?;
         let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
+        let (digest, begun) = (digest_of(&sheet), &self.known().batches);
+        let mut usable = steps.usable(begun, digest, &facilities);
         if let Some(key) = key {
-            key.bind(&sheet).boxed().await?;
+            usable = key.bind((&sheet, digest), &facilities, usable).boxed().await?;
         }
-        let (mut orders, limited) =
-            self.orders(&sheet, weeks, key).boxed().await.map_err(|it| it.under_key(request_key))?;
+        let mut orders = Self::orders(&sheet, weeks, &facilities, key).boxed().await;
+        steps.sort(&mut orders, &facilities, &usable);
+        steps.note(begun, digest, usable);
         let source = if batch.dry_run { Source::DryRun } else { Source::Batch };
         orders.iter_mut().flat_map(|(_, order)| order).for_each(|order| order.source = source);
         introduce(orders.iter_mut().flat_map(|(_, order)| order));
@@ -240,25 +274,16 @@ impl Freight {
         Ok(Batch { total, rows })
     }
 
-    /// Each row in each week, and the facilities that have a daily limit.
-    async fn orders<'a>(
-        &self,
-        rows: &'a [Row],
-        weeks: u32,
-        key: Option<BatchKey<'_>>,
-    ) -> Result<(Vec<(Origin<'a>, Result<Order, Error>)>, BTreeSet<Label>), Error> {
-        let needs_zone = |row: &Typed| weeks > 1 || row.needs_zone();
-        let mut facilities = BTreeMap::new();
-        for row in rows.iter().flat_map(|row| &row.typed) {
-            let unread = || (&row.facility, Zones::Err(no_facility(&row.facility)), Vec::new());
+    /// The facilities of both `readings` of a batch, and those of them that have a daily limit.
+    async fn facilities_of(&self, readings: [&[Row]; 2]) -> Result<(Facilities, BTreeSet<Label>), Error> {
+        let mut facilities = Facilities::new();
+        for Typed { facility, .. } in readings.into_iter().flatten().flat_map(|row| &row.typed) {
             facilities
-                .entry(row.facility.label())
-                .or_insert_with(unread)
-                .2
-                .extend(needs_zone(row).then_some(row));
+                .entry(facility.label())
+                .or_insert_with(|| (facility.clone(), Err(no_facility(facility))));
         }
         let (snapshot, mut limited) = (&self.snapshot().await?, BTreeSet::new());
-        let names = Vec::from_iter(facilities.values().map(|(name, ..)| (*name).clone()));
+        let names = Vec::from_iter(facilities.values().map(|(name, _)| name.clone()));
         let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
         for site in self.sites(snapshot, &titles).await? {
             let zones = self.published(&site).await.map(|it| {
@@ -267,33 +292,34 @@ impl Freight {
             });
             facilities.entry(site.id().label()).and_modify(|facility| facility.1 = zones);
         }
-        let mut reads = Vec::new();
-        for (label, (name, zones, local)) in facilities.iter().filter(|(_, (.., local))| !local.is_empty()) {
+        Ok((facilities, limited))
+    }
+
+    /// Each row in each week.
+    async fn orders<'a>(
+        rows: &'a [Row],
+        weeks: u32,
+        facilities: &Facilities,
+        key: Option<BatchKey<'_>>,
+    ) -> Vec<(Origin<'a>, Result<Order, Error>)> {
+        let needs_zone = |row: &Typed| weeks > 1 || row.needs_zone();
+        let (mut local, mut reads) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for row in rows.iter().flat_map(|row| &row.typed).filter(|row| needs_zone(row)) {
+            local.entry(row.facility.label()).or_default().push(row);
+        }
+        for (label, local) in &local {
+            let (name, zones) = &facilities[label];
             let zone = match key {
                 Some(key) => key.zone(name, zones, local).boxed(),
-                None => ready(zones.clone().and_then(|names| zone::named(&names[names.len() - 1]))).boxed(),
+                None => ready(present_zone(zones)).boxed(),
             };
             reads.push(async move { (label.clone(), zone.await) }.boxed());
         }
         let zones: BTreeMap<_, _> = stream::iter(reads).buffer_unordered(AT_ONCE).collect().await;
-
-        let (mut orders, mut seen) = (Vec::new(), HashMap::new());
-        let mut order = |Row { number, typed, .. }: &Row, week| {
-            let typed = typed.as_ref().map_err(Error::clone)?;
-            let zone =
-                if needs_zone(typed) { zones[&typed.facility.label()].clone()? } else { TimeZone::UTC };
-            let order = typed.order(week, &zone)?;
-            let Order { facility, wanted, hold_seconds, .. } = &order;
-            let place =
-                json(&(facility.folded(), wanted.canonical(), wanted.latest.since_epoch(), hold_seconds));
-            let first = *seen.entry((place, typed.load_digest)).or_insert(*number);
-            require!(first == *number, "row {first} asks for the very same appointment");
-            Ok(order)
+        let zone_of = |row: &Typed| {
+            if needs_zone(row) { zones[&row.facility.label()].clone() } else { Ok(TimeZone::UTC) }
         };
-        for row in rows {
-            orders.extend((0..weeks).map(|week| ((row, week + 1), order(row, week))));
-        }
-        Ok((orders, limited))
+        each_week(rows, weeks, zone_of).collect()
     }
 
     async fn book_row(&self, order: &Order, request_key: Option<&str>) -> Outcome {

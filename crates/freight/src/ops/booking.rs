@@ -9,12 +9,12 @@ use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
 use parking_lot::Mutex;
-use proofs::claims::{Against, Claim, Guard, Hold, Party};
-use proofs::{Hash, Time};
+use proofs::claims::{Against, Claim, Guard, Hold, Kind, Party};
+use proofs::{Hash, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::twin::{Siblings, likeness};
+use self::twin::{OtherDoors, Siblings, Twin, likeness};
 use crate::error::require;
 use crate::model::booked::Booked;
 use crate::model::keys;
@@ -110,8 +110,19 @@ impl Order {
             hold_seconds.is_none_or(|seconds| (1..=HOLD_SECONDS_MAX).contains(&seconds)),
             "hold_seconds is from 1 to {HOLD_SECONDS_MAX}"
         );
-        let (hold_seconds, likeness) = (*hold_seconds, OnceLock::new());
-        Ok(Self { facility, wanted, load, hold_seconds, source: Source::Alone, siblings: None, likeness })
+        Ok(Self::new(facility, wanted, load, *hold_seconds))
+    }
+
+    pub fn new(facility: Name, wanted: Wanted, load: Load, hold_seconds: Option<u32>) -> Self {
+        Self {
+            facility,
+            wanted,
+            load,
+            hold_seconds,
+            source: Source::Alone,
+            siblings: None,
+            likeness: OnceLock::new(),
+        }
     }
 
     pub fn likeness(&self) -> Hash {
@@ -135,6 +146,20 @@ pub enum Booking {
     Found(Box<Saved<Appointment>>),
 }
 
+impl Booking {
+    /// The marker names the twin just as it would name a new appointment, so that release 9647447a can answer a repeat too.
+    fn found(order: &Order, twin: Box<Saved<Appointment>>) -> Decision<Self> {
+        let id = Id::parse(&twin.value.id).expect("an appointment has an id");
+        if order.source != Source::Alone {
+            return Decision::storing(Self::Found(twin), &id.to_string());
+        }
+        let (name, sealed) =
+            (order.facility.of_kind(Kind::Facility), Value::new(Vec::new()).expect("it is empty"));
+        let stored = Booked { tag: id.tag(), name, pages: Default::default(), sealed }.to_result();
+        Decision { value: Self::Found(twin), stored }
+    }
+}
+
 /// The ids that `ask` may give an appointment that no key names, in order. Identical requests have the same, so of two that
 /// race, the later conflicts and then finds the earlier.
 pub fn unnamed_ids<'a>(ask: &'a Ask, secret: &'a SealingKey) -> impl Iterator<Item = Id> + 'a {
@@ -145,8 +170,7 @@ impl Freight {
     /// Books the door that is asked for, or else the first that is free. Fails with [`Error::Taken`] if none is.
     ///
     /// With a `request_key` the request takes effect once, however often and through whichever peer it is made. Without
-    /// one, an identical appointment that still stands is returned as a repeat. If that has been moved or stranded, the request
-    /// is refused.
+    /// one, an identical appointment that still stands is returned as a repeat. If that is stranded, the request is refused.
     pub async fn book(
         &self,
         request: &AppointmentRequest,
@@ -172,17 +196,15 @@ impl Freight {
                 placing.saved(receipt.as_deref(), 0, Some(load.clone()))
             }
             Written::Now(Booking::Found(found), _) => Ok(*found),
-            // A request that looks for its twin may have made no appointment, so its marker may have only an id.
-            Written::Earlier(stored, marker)
-                if order.source == Source::Batch || stored.starts_with(b"\"") =>
-            {
+            // A row may have made no appointment, so its marker has only an id.
+            Written::Earlier(stored, marker) if order.source == Source::Batch => {
                 let id: String = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;
                 let found = Box::pin(self.at_tip().at_least(marker.height).appointment(&id)).await;
                 Ok(Saved::earlier(found.map_err(|trouble| ask.unverified(trouble))?, marker.height))
             }
             Written::Earlier(stored, marker) => {
                 let first = match Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)) {
-                    Some(id) => repeat::Placement::Revision(id, 0),
+                    Some(id) => repeat::Placement::of_booking(ask, id),
                     None => repeat::Placement::of_version_1(ask, &stored)?,
                 };
                 Box::pin(self.placed_earlier(ask, first, wanted, marker.height, Some(load))).await
@@ -209,17 +231,21 @@ impl Freight {
         let (secret, mut survey) =
             try_join(secret, self.survey(snapshot, facility, wanted.span(), Doors::Named)).await?;
 
+        let mut other_doors = OtherDoors::default();
         if ask.looks_for_twins() || order.source != Source::Alone {
             survey = self.widened(tx, survey, wanted.window()).await?;
-            if let Some(found) = Box::pin(self.twin(tx, &survey, order)).await? {
-                if order.source != Source::DryRun {
-                    tx.require_fresh()?;
+            other_doors = match Box::pin(self.twin(tx, &survey, order)).await? {
+                Twin::Found(found) => {
+                    if order.source != Source::DryRun {
+                        tx.require_fresh()?;
+                    }
+                    return Ok(Booking::found(order, found));
                 }
-                let id = found.value.id.clone();
-                return Ok(Decision::storing(Booking::Found(found.into()), &id));
-            }
+                Twin::Absent(other_doors) => other_doors,
+            };
             if order.source == Source::DryRun {
                 let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, false)).await?;
+                other_doors.check(&placing)?;
                 return Ok(Decision::storing(Booking::New(placing.into()), &()));
             }
         }
@@ -239,6 +265,7 @@ impl Freight {
         // An identical appointment may have been booked, or moved here, since the read.
         let may_have_twin = ask.looks_for_twins() && !tx.is_fresh();
         let placing = self.place(tx, survey, (id, order), planned, may_have_twin).await?;
+        other_doors.check(&placing)?;
         tx.claim(placing.claims.clone());
         let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;
         let value = Booking::New(placing.into());

@@ -103,9 +103,30 @@ impl Wanted {
         (self.start.since_epoch(), self.minutes, self.door.as_ref().map(Name::folded))
     }
 
+    /// Each wish that may have got `door` at `span`: one for that very start, or one with this one's starts.
+    pub fn that_may_have_got(&self, door: &Name, span: Span) -> Vec<Self> {
+        let mut all = Vec::new();
+        for (start, latest) in BTreeSet::from([(span.start, span.start), (self.start, self.latest)]) {
+            for minutes in [Some(span.minutes()), None] {
+                all.extend([None, Some(door.clone())].map(|door| Self {
+                    start,
+                    latest,
+                    minutes,
+                    door,
+                    ..self.clone()
+                }));
+            }
+        }
+        all
+    }
+
+    pub fn is_window(&self) -> bool {
+        self.latest > self.start
+    }
+
     /// Of several requests, those with less freedom choose first.
     pub fn freedom(&self) -> (bool, bool, bool) {
-        (self.latest > self.start, self.door.is_none(), self.door.is_none() && self.load_type.is_none())
+        (self.is_window(), self.door.is_none(), self.door.is_none() && self.load_type.is_none())
     }
 
     /// The time to read first. A length that no plan allows is refused once the plan is known.

@@ -196,9 +196,11 @@ impl Freight {
         stranding: Stranding,
         request_key: Option<&str>,
     ) -> Result<Saved<Facility>, Error> {
-        let (name, whole) = (&Name::new("facility", id)?, changes.applied(id, None).ok());
+        let name = &Name::new("facility", id)?;
         let parsed = (replaces.qualify("change facility"), name.folded(), changes.canonical(), stranding);
         // Version 1's command line sent the same flags as a whole plan.
+        let whole =
+            changes.applied(id, None).ok().map(|plan| Plan { hours: plan.hours.split_at_dashes(), ..plan });
         let as_typed = (replaces.qualify("put facility"), name.folded(), &whole, stranding);
         let edit =
             Edit { id: name, plan: &|old| changes.tidied(id, old), replaces, stranding, is_blind: false };
@@ -250,12 +252,13 @@ impl Freight {
             Error::unfinished("the holders of some appointments that it strands have not been told")
         })?;
         if edit.stranding == Stranding::Allow {
-            let moment = dated.map(|dated| dated.moment(position, &survey.sheets)).unwrap_or_default();
-            let stranded = self
-                .stranded(&survey.replay(moment), &terms, None, dated.map_or(self.now(), Dated::minute))
-                .await;
-            facility.stranded =
-                stranded.map_err(|_| Error::unfinished("the holders that it strands could not be named"))?;
+            let stranded = async {
+                let then = Box::pin(since.as_edited(survey, dated, position)).await?;
+                self.stranded(&then, &terms, None, dated.map_or(self.now(), Dated::minute)).await
+            };
+            facility.stranded = stranded
+                .await
+                .map_err(|_| Error::unfinished("the holders that it strands could not be named"))?;
         }
         Ok(saved.with(facility))
     }

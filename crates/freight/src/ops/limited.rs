@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use client::{Ending, MarkerPlace, Tx};
 use futures::{FutureExt, StreamExt, stream};
 use proofs::claims::TAKES_MAX;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::model::time::{DAY_MINUTES, Span};
@@ -56,14 +57,14 @@ impl<'a> Limited<'a> {
     /// must be sent by themselves, which finds an earlier result or stores a refusal.
     pub async fn book(self, rows: Vec<Row<'a>>) -> BTreeMap<usize, Outcome> {
         let groups = neighbours(rows).into_iter().filter(|group| group.len() > 1);
-        let groups = Vec::from_iter(groups);
-        let at_once = (AT_ONCE / groups.len().max(1)).max(1);
-        let turns = Vec::from_iter(groups.into_iter().map(|group| self.book_in_turn(group, at_once).boxed()));
+        // Groups differ in size, so they share one bound on their reads.
+        let readers = &Semaphore::new(AT_ONCE);
+        let turns = Vec::from_iter(groups.map(|group| self.book_in_turn(group, readers).boxed()));
         stream::iter(turns).buffer_unordered(AT_ONCE).concat().await.into_iter().collect()
     }
 
-    async fn book_in_turn(self, rows: Vec<Row<'a>>, at_once: usize) -> Vec<(usize, Outcome)> {
-        let (mut left, mut outcomes) = (self.bookable(rows, at_once).await, Vec::new());
+    async fn book_in_turn(self, rows: Vec<Row<'a>>, readers: &Semaphore) -> Vec<(usize, Outcome)> {
+        let (mut left, mut outcomes) = (self.bookable(rows, readers).await, Vec::new());
         while !left.is_empty() {
             let turn = &Vec::from_iter(left.drain(..left.len().min(TAKES_MAX)));
             match outwait_overload(self.gives_up_at, || self.book_together(turn).boxed()).await {
@@ -79,19 +80,23 @@ impl<'a> Limited<'a> {
                     _ => {}
                 },
                 // A day has filled up, or another run is ahead, so many more rows may need no turn.
-                Err(_) => left = self.bookable(left, at_once).await,
+                Err(_) => left = self.bookable(left, readers).await,
             }
         }
         outcomes
     }
 
     /// Those of `rows` that would each be booked now, if no other were.
-    async fn bookable(self, rows: Vec<Row<'a>>, at_once: usize) -> Vec<Row<'a>> {
+    async fn bookable(self, rows: Vec<Row<'a>>, readers: &Semaphore) -> Vec<Row<'a>> {
         let mut looks = Vec::new();
         for &(_, order) in &rows {
-            looks.push(outwait_overload(self.gives_up_at, move || self.is_bookable(order).boxed()).boxed());
+            let look = async move {
+                let _turn = readers.acquire().await;
+                outwait_overload(self.gives_up_at, move || self.is_bookable(order).boxed()).await
+            };
+            looks.push(look.boxed());
         }
-        let answers: Vec<_> = stream::iter(looks).buffered(at_once).collect().await;
+        let answers: Vec<_> = stream::iter(looks).buffered(AT_ONCE).collect().await;
         rows.into_iter()
             .zip(answers)
             .filter(|(_, answer)| matches!(answer, Ok(true)))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::read::ProvenRow;
+use proofs::row::Row;
 use proofs::{BrokerId, Height, Key, PeerKey, Value};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -162,14 +162,12 @@ async fn open_each(
 }
 
 impl Freight {
-    /// The record that a key first held. A stolen key may have deleted it since, or written over it.
-    pub(crate) async fn booked(&self, record: &ProvenRow) -> Result<Option<Booked>, Error> {
-        let Some(newest) = record.row() else { return Ok(None) };
-        match Booked::parse(newest) {
-            None if newest.position.height > Height(0) => {
-                Ok(Box::pin(self.client().first_row(newest)).await?.as_ref().and_then(Booked::parse))
-            }
-            booked => Ok(booked),
+    /// The record that the key of `newest` first held. A stolen key may have deleted it since, or written over it. There is none if
+    /// the log proves that it is lost, as after an import. A block that cannot be fetched is an error.
+    pub(crate) async fn first_record(&self, newest: &Row) -> Result<Option<Booked>, Error> {
+        match Box::pin(self.client().first_row(newest)).await {
+            Err(client::Error::Unsettled { .. }) => Ok(None),
+            first => Ok(first?.as_ref().and_then(Booked::parse)),
         }
     }
 
@@ -214,13 +212,23 @@ impl Freight {
             let holder = self.client().broker_name(*holder).await?;
             places.extend([keys::record(&holder, *id), keys::load(&holder, *id)]);
         }
-        for [record, old] in self.client().get(&places, since).await?.rows.as_chunks().0 {
+        let rows = self.client().get(&places, since).await?.rows;
+        for ([record, old], (holder, _)) in rows.as_chunks().0.iter().zip(bookings) {
             let mut booked = record.row().and_then(Booked::parse);
-            if booked.is_none() && record.row().is_some() {
-                let deadline = *search_ends.get_or_insert_with(|| Instant::now() + SEARCH_TIME_MAX);
-                if Instant::now() < deadline {
-                    booked =
-                        timeout_at(deadline, self.booked(record)).await.ok().and_then(|found| found.ok()?);
+            if let Some(newest) =
+                record.row().filter(|row| booked.is_none() && row.position.height > Height(0))
+            {
+                if *holder == self.broker_id() {
+                    booked = self.first_record(newest).await?;
+                } else {
+                    // A rival must not be able to stop an owner's lists by writing over its own record.
+                    let deadline = *search_ends.get_or_insert_with(|| Instant::now() + SEARCH_TIME_MAX);
+                    if Instant::now() < deadline {
+                        booked = timeout_at(deadline, self.first_record(newest))
+                            .await
+                            .ok()
+                            .and_then(|found| found.ok()?);
+                    }
                 }
             }
             let old = old.value().map(|value| (old.key().clone(), value.clone()));

@@ -257,9 +257,7 @@ impl Freight {
         for (id, claims) in taken {
             // An import keeps no first value, and the appointment then has no load.
             let booked = match &spoilt[&id].record {
-                Record::Read(Some(newest)) => {
-                    self.client().first_row(newest).await.ok().flatten().as_ref().and_then(Booked::parse)
-                }
+                Record::Read(Some(newest)) => self.first_record(newest).await?,
                 record => record.booked(),
             };
             let old = spoilt[&id].old.clone();

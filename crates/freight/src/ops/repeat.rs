@@ -26,6 +26,8 @@ pub const PLACED: Evidence<Vec<u8>> = Evidence {
 pub enum Placement {
     /// A place among its revisions.
     Revision(Id, usize),
+    /// An appointment that the request booked, or found as it was at some revision.
+    Twin(Id),
     Recorded(Box<Recorded>),
 }
 
@@ -43,6 +45,10 @@ fn recorded(stored: &[u8]) -> Option<Recorded> {
 }
 
 impl Placement {
+    pub fn of_booking(ask: &Ask, id: Id) -> Self {
+        if ask.looks_for_twins() { Self::Twin(id) } else { Self::Revision(id, 0) }
+    }
+
     pub fn of_version_1(ask: &Ask, stored: &[u8]) -> Result<Self, Error> {
         if let Ok(Err(taken)) = serde_json::from_slice::<Result<Record, Taken>>(stored) {
             return Err(Error::Taken(taken));
@@ -105,12 +111,18 @@ impl Freight {
         load: Option<&Load>,
     ) -> Result<Saved<Appointment>, Error> {
         let id = match &first {
-            Placement::Revision(id, _) => *id,
+            Placement::Revision(id, _) | Placement::Twin(id) => *id,
             Placement::Recorded(old) => old.id,
         };
         let look_up = async {
             let snapshot = &self.snapshot().await?;
             let story = self.stories(snapshot, &[id]).await?.pop();
+            let is_wanted = |placed: &Placed| wanted.is_met_by(&placed.door, placed.span);
+            let show = |placed: Option<Placed>| async move {
+                let Some(placed) = placed else { return Ok::<_, Error>(None) };
+                let (placed, opened) = self.open_one(placed, snapshot).await?;
+                Ok(Some(placed.show(load.cloned().or(opened))))
+            };
             let value = match first {
                 Placement::Recorded(old) => {
                     let load = match load {
@@ -123,15 +135,15 @@ impl Freight {
                     wanted.is_met_by(&old.door, old.span).then(|| old.record.show(load))
                 }
                 Placement::Revision(_, nth) => {
-                    match story.as_ref().filter(|story| nth < story.moments().count()) {
-                        Some(story) => {
-                            let (placed, opened) = self.open_one(story.revision(nth), snapshot).await?;
-                            wanted
-                                .is_met_by(&placed.door, placed.span)
-                                .then(|| placed.show(load.cloned().or(opened)))
-                        }
-                        None => None,
-                    }
+                    let story = story.as_ref().filter(|story| nth < story.moments().count());
+                    show(story.map(|story| story.revision(nth)).filter(is_wanted)).await?
+                }
+                Placement::Twin(_) => {
+                    let answered = |story: &Story| {
+                        let mut all = (0..story.moments().count()).rev().map(|nth| story.revision(nth));
+                        all.find(|it| is_wanted(it) && self.height_of(it.moment) <= Some(height))
+                    };
+                    show(story.as_ref().and_then(answered)).await?
                 }
             };
             let Some(story) = story else { return Ok((value, None)) };

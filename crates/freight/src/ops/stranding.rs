@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::{Snapshot, Tx};
-use proofs::claims::{Amendment, Change, Claims, Edit, Entry, Page, Party};
+use proofs::claims::{Amendment, Change, Claims, Edit, Entry, Fact, Page, Party, Sheet};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Height, Time};
+use proofs::{Height, Position, Time};
 
 use crate::model::name::Name;
 use crate::model::notice::Notice;
@@ -18,6 +18,7 @@ use crate::ops::holding::{Stretch, page_of};
 use crate::ops::repeat::Dated;
 use crate::ops::site::no_facility;
 use crate::ops::survey::{Doors, Survey, header_of};
+use crate::ops::swept::rows_ever;
 use crate::ops::taking::{amend, list};
 use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Error, Freight, Holding, Plan};
@@ -114,6 +115,30 @@ impl Freight {
             dated.map_or(self.now(), Dated::minute),
         )
         .await
+    }
+
+    /// The surveyed pages as they were when an edit committed at `position`, with the claims that have been swept since.
+    pub(crate) async fn as_edited(
+        &self,
+        mut survey: Survey,
+        dated: Option<Dated>,
+        position: Position,
+    ) -> Result<Survey, Error> {
+        let moment = |sheets: &[Sheet]| dated.map(|dated| dated.moment(position, sheets)).unwrap_or_default();
+        let (edit, resource) = (moment(&survey.sheets), survey.site.resource().clone());
+        for sheet in &mut survey.sheets {
+            let sweeps = sheet.counted().iter().filter(|it| it.fact == Fact::Eviction && it.moment() > edit);
+            let holders = BTreeSet::from_iter(sweeps.map(|it| it.holder));
+            for holder in holders {
+                let snapshot = &self.at_least(survey.header.height).snapshot().await?;
+                let old = sheet.old().iter().filter(|it| it.holder == holder).count();
+                let swept = rows_ever(snapshot, (&resource, sheet.page()), holder, old).await?;
+                let entries = sheet.counted().iter().cloned().chain(swept);
+                *sheet = Sheet::new(resource.owner, sheet.page(), entries, sheet.old().to_vec());
+            }
+        }
+        let edit = moment(&survey.sheets);
+        Ok(survey.replay(edit))
     }
 
     /// The surveyed appointments, less those of brokers that have been expelled.

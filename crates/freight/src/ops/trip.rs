@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use client::Tx;
 use futures::future::{try_join, try_join_all};
 use proofs::Height;
-use proofs::claims::TAKES_MAX;
+use proofs::claims::{Position, TAKES_MAX, Target};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::require;
 use crate::model::name::Id;
 use crate::ops::booking::Order;
-use crate::ops::booking::twin::{introduce, likeness};
+use crate::ops::booking::twin::{Twin, introduce, likeness};
 use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::repeat::Placement;
@@ -192,15 +192,18 @@ impl Freight {
     ) -> Result<Option<Saved<Trip>>, Error> {
         let mut twins = Vec::new();
         for (index, (order, (_, survey))) in legs.orders.iter().zip(read).enumerate() {
-            twins.push(self.twin(tx, survey, order).await.map_err(about(index))?);
+            twins.push(match self.twin(tx, survey, order).await.map_err(about(index))? {
+                Twin::Found(twin) => Some(*twin),
+                Twin::Absent(_) => None,
+            });
         }
         let Some((index, first)) =
             twins.iter().enumerate().find_map(|(index, twin)| Some((index, twin.clone()?)))
         else {
-            return Ok(None);
+            return Box::pin(self.check_no_pallets_left(tx, legs, read)).await.map(|()| None);
         };
         let space = match &legs.pallets {
-            Some(pallets) => self.twin_space(tx, pallets).await?,
+            Some(pallets) => self.twin_space(tx, pallets, |_| true).await?,
             None => None,
         };
         let placed = twins.into_iter().collect::<Option<Vec<_>>>();
@@ -215,17 +218,41 @@ impl Freight {
         Ok(Some(together(placed, space.map(|space| Saved::earlier(space, height)), height)))
     }
 
-    /// This broker's booking of just so many pallets for that load.
+    /// Refuses a trip whose stops have all lapsed, moved or been cancelled, while the pallets that were booked with them stand.
+    async fn check_no_pallets_left(
+        &self,
+        tx: &Tx,
+        legs: &Legs,
+        read: &[(SealingKey, Survey)],
+    ) -> Result<(), Error> {
+        let Some(pallets) = &legs.pallets else { return Ok(()) };
+        let mut earlier = BTreeSet::new();
+        for (order, (_, survey)) in legs.orders.iter().zip(read) {
+            earlier.extend(
+                self.traces_near(tx, survey, order).await?.iter().filter_map(|it| transaction_of(it.claim)),
+            );
+        }
+        let came_with_a_stop = |claim| transaction_of(claim).is_some_and(|it| earlier.contains(&it));
+        let Some(left) = self.twin_space(tx, pallets, came_with_a_stop).await? else { return Ok(()) };
+        Err(Error::Conflict(format!(
+            "this trip's pallets are booked already, as {}, though its stops no longer stand. Book the stops without the \
+             pallets, or send the trip under a request key",
+            left.id.unwrap_or_default()
+        )))
+    }
+
+    /// This broker's booking of just so many pallets for that load, by a claim that `counts`.
     async fn twin_space(
         &self,
         tx: &Tx,
         (which, pallets, load): &(Which, u16, Load),
+        counts: impl Fn(Target) -> bool,
     ) -> Result<Option<Space>, Error> {
         let Some(survey) = self.run_survey(&tx.snapshot(), which).await? else { return Ok(None) };
         if self.why_stranded(&which.trailer, which.page, survey.title.resource.owner).await?.is_some() {
             return Ok(None);
         }
-        let own = survey.view.live().filter(|claim| claim.holder == self.broker_id());
+        let own = survey.view.live().filter(|claim| claim.holder == self.broker_id() && counts(claim.target));
         let bookings = Vec::from_iter(own.map(|claim| Some((claim.holder, Id::in_tag(claim.tag)?))));
         let (loads, wanted) = (self.loads(&bookings, survey.header.height).await?, likeness(load));
         let alike =
@@ -263,7 +290,7 @@ impl Freight {
         let id = |stored: Option<&String>| stored.and_then(|id| Id::parse(id)).ok_or_else(|| ask.planted());
         let mut looks = Vec::new();
         for (index, order) in legs.orders.iter().enumerate() {
-            let first = Placement::Revision(id(ids.get(index))?, 0);
+            let first = Placement::of_booking(ask, id(ids.get(index))?);
             looks.push(self.placed_earlier(ask, first, &order.wanted, height, Some(&order.load)));
         }
         let placed = try_join_all(looks).await?;
@@ -276,6 +303,11 @@ impl Freight {
         };
         Ok(together(placed, space, height))
     }
+}
+
+fn transaction_of(claim: Target) -> Option<Position> {
+    let Target::Claim(position) = claim else { return None };
+    Some(Position { row: 0, ..position })
 }
 
 /// The answer to a repeated trip, from the answers about its parts.

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join};
 use parking_lot::Mutex;
 use proofs::outcome::Receipt;
 use proofs::{Height, Position, Protocol};
@@ -41,6 +41,8 @@ pub struct Saved<T> {
 /// A request, as its key knows it. Rivals see only digests of these, which are keyed with the broker's secret.
 pub struct Ask<'a> {
     pub key: Option<RequestKey<'a>>,
+    /// Another key under which the same request may have been made. Any other request under that one is ignored.
+    pub alias: Option<RequestKey<'a>>,
     /// The same for every spelling of the request.
     pub parsed: String,
     /// What protocol version 1 digested.
@@ -95,6 +97,7 @@ impl<'a> Ask<'a> {
         let uses_sealing_key = key.is_some();
         Ok(Self {
             key,
+            alias: None,
             parsed: parsed.to_string(),
             as_typed: json(as_typed),
             uses_sealing_key,
@@ -219,7 +222,7 @@ impl Freight {
         let namer = |tx: Tx| -> BoxFuture<Result<Vec<MarkerPlace>, client::Error>> {
             Box::pin(async move {
                 let key = ask.key.as_ref().expect("only a request with a key is named");
-                self.marker_places(&tx, key, ask).await.map_err(|trouble| match trouble {
+                self.places_with_alias(&tx, key, ask).await.map_err(|trouble| match trouble {
                     Error::Client(trouble) => trouble,
                     trouble => client::Error::unsettled(trouble),
                 })
@@ -246,6 +249,18 @@ impl Freight {
                 Err(refusal.filter(|_| !may_be_overtaken).unwrap_or(trouble.into()))
             }
         }
+    }
+
+    async fn places_with_alias(
+        &self,
+        tx: &Tx,
+        key: &RequestKey<'_>,
+        ask: &Ask<'_>,
+    ) -> Result<Vec<MarkerPlace>, Error> {
+        let Some(alias) = &ask.alias else { return self.marker_places(tx, key, ask).await };
+        let both = try_join(self.marker_places(tx, key, ask), self.marker_places(tx, alias, ask));
+        let (own, others) = Box::pin(both).await?;
+        Ok(Box::pin(MarkerPlace::with_alias(tx, own, others)).await?)
     }
 
     /// Runs `body` as [`Self::write`] does, and sends nothing that it decides. A refusal is still stored under a request key.

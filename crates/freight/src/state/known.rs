@@ -55,7 +55,11 @@ pub struct Known {
     pub load_fingerprints: Cache<claims::Tag, u64, 262_144>,
     /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
     pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
+    pub batches: Batches,
 }
+
+/// By the next step of a batch: which of its facilities were usable at its first, and when the latest began.
+pub type Batches = Cache<proofs::Hash, (String, tokio::time::Instant), 256>;
 
 /// An appointment, with its sequence and the height of its facility's plan.
 pub type Occasion = (claims::Tag, u32, Option<proofs::Height>);

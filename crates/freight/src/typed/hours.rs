@@ -22,6 +22,13 @@ impl Hours {
         Ok(())
     }
 
+    /// With `06:00-18:00` as `06:00` and `18:00`, and otherwise as typed.
+    pub(crate) fn split_at_dashes(&self) -> Self {
+        let [mon, tue, wed, thu, fri, sat, sun] =
+            self.days().map(|times| times.iter().flat_map(|it| it.splitn(2, '-')).map(Into::into).collect());
+        Self { mon, tue, wed, thu, fri, sat, sun }
+    }
+
     /// Refuses hours that may lack an AM or a PM. A request key's digest is of [`Self::tidied`], which therefore reads them.
     pub(super) fn check_halves(&self) -> Result<(), Error> {
         for text in self.days().map(|times| times.join(" ")) {

@@ -22,6 +22,7 @@ use super::FreightAnswer;
 use crate::body::{Body, Room};
 use crate::cursor::{Ids, Start, event};
 use crate::memory::hold;
+use crate::metrics::DryRun;
 use crate::once::Once;
 use crate::reads::Since;
 use crate::refusal::Refusal;
@@ -114,9 +115,11 @@ pub async fn book_batch(
     State(gateway): Shared,
     headers: HeaderMap,
     Body(batch): Body<BatchRequest>,
-) -> Reply<Batch> {
+) -> Result<impl IntoResponse, Refusal> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    Ok(Json(freight.book_batch(&batch, once.key.as_deref()).await?))
+    let ended: Reply<Batch> =
+        freight.book_batch(&batch, once.key.as_deref()).await.map(Json).map_err(Into::into);
+    Ok((batch.dry_run.then_some(Extension(DryRun)), ended))
 }
 
 /// Make a held appointment permanent. One that has lapsed gets 409.
@@ -260,9 +263,9 @@ pub async fn follow(
     let later = stream::unfold(Some((feed, room)), async |feed| {
         let (mut feed, room) = feed?;
         let next = async {
-            let kept = feed.kept_bytes().await.map_err(|error| error.to_string())?;
-            hold(&mut room.lock(), kept).map_err(|refusal| refusal.1)?;
-            feed.next().await.map_err(|error| error.to_string())
+            let kept = feed.kept_bytes().await?;
+            hold(&mut room.lock(), kept)?;
+            feed.next().await.map_err(Refusal::from)
         };
         let next = next.await;
         let feed = next.is_ok().then_some((feed, room));
@@ -271,7 +274,7 @@ pub async fn follow(
     let (ids, first) = (Ids::of(&gateway), AppointmentChanges { height: from.0, ..Default::default() });
     let events = stream::iter([Ok(first)]).chain(later).map(move |next| match next {
         Ok(changes) => event("changes", &changes).id(ids.at(Height(changes.height))),
-        Err(error) => event("error", Problem { error }),
+        Err(refusal) => event("error", refusal.in_stream()),
     });
     Ok(Sse::new(stream::iter(doubt).chain(events).map(Ok)).keep_alive(KeepAlive::default()))
 }

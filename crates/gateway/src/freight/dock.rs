@@ -2,10 +2,10 @@
 
 use axum::Json;
 use axum::extract::{Extension, Path, Query, State};
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use client::RequestKey;
+use client::Kind;
 use freight::State::{Arrived, Completed, NoShow};
 use freight::{
     Appointment, Appointments, Barred, Evicted, EvictionRequest, Report, Ruling, Search, Whereabouts,
@@ -68,19 +68,19 @@ pub async fn set_state(
     headers: HeaderMap,
     Body(ruling): Body<Ruling>,
 ) -> Reply<FreightAnswer> {
-    let (Once { mut key }, freight) = gateway.freight_for(&headers).await?;
-    if by.token.scope == Scope::Gate {
+    let (Once { key }, freight) = gateway.freight_for(&headers).await?;
+    let ruled = if by.token.scope == Scope::Gate {
         if ![Arrived, Completed, NoShow].contains(&ruling.state) {
             let why = format!(
                 "token {} has scope gate, and can only mark arrived, completed or no_show",
                 by.token.name
             );
-            return Err(Refusal(StatusCode::FORBIDDEN, why));
+            return Err(Refusal(Kind::Forbidden, why));
         }
-        // A kiosk must not use up, or test for, the request keys of its firm's bookings.
-        key = key.as_deref().map(RequestKey::parse).transpose()?.map(|key| format!("gate\0{}", key.as_str()));
-    }
-    let ruled = freight.dock(&id)?.rule(&appointment, &ruling, key.as_deref()).await;
+        Box::pin(freight.dock(&id)?.rule_at_gate(&appointment, &ruling, key.as_deref())).await
+    } else {
+        Box::pin(freight.dock(&id)?.rule(&appointment, &ruling, key.as_deref())).await
+    };
     FreightAnswer::done(ruled, format!("Appointment {appointment} was set to {}", ruling.state))
 }
 
@@ -109,7 +109,7 @@ pub async fn evict_broker(
             FreightAnswer {
                 evicted: Some(evicted),
                 remaining: Some(remaining),
-                ..FreightAnswer::new(Ending::Done, message)
+                ..FreightAnswer::new(if remaining > 0 { Ending::Partial } else { Ending::Done }, message)
             }
         },
     )

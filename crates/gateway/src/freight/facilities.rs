@@ -184,7 +184,7 @@ pub async fn facility_changes(
     });
     let events = stream::iter([Ok(from)]).chain(later).map(move |next| match next {
         Ok(height) => event("changes", serde_json::json!({"height": height.0})).id(ids.at(height)),
-        Err(error) => event("error", Problem { error: error.to_string() }),
+        Err(error) => event("error", Refusal::from(error).in_stream()),
     });
     Ok(Sse::new(stream::iter(doubt).chain(events).map(Ok)).keep_alive(KeepAlive::default()))
 }

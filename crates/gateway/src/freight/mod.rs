@@ -156,7 +156,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
-        Self::of(error.kind(), error)
+        Self(error.kind(), error.to_string())
     }
 }
 

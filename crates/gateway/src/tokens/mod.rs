@@ -11,7 +11,6 @@ use std::path::PathBuf;
 
 use axum::Json;
 use axum::extract::{Extension, Path, State};
-use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -97,7 +96,7 @@ impl Tokens {
     pub(super) fn named(&self, name: &str) -> Result<Grant, Refusal> {
         let found = self.by_digest.rows().values().find(|grant| grant.token.name == name).cloned();
         let advice = format!("there is no token named {name}: list them to see their names");
-        found.ok_or(Refusal(StatusCode::NOT_FOUND, advice))
+        found.ok_or(Refusal(client::Kind::NotFound, advice))
     }
 
     pub(super) fn with_digest(&self, digest: &str, is_loopback: bool) -> Option<Grant> {
@@ -171,7 +170,7 @@ pub async fn create_token(
     gateway.tokens.revocations.check_room()?;
     let secret = new_secret(scope.prefix().unwrap_or(PREFIX));
     gateway.tokens.by_digest.change(|all| {
-        let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));
+        let refuse = |why| Err(Refusal(client::Kind::Refused, why));
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());
         }
@@ -211,7 +210,7 @@ pub async fn revoke_token(
             "{name} is refused for now, but a restart may bring it back, since neither this peer's disk nor the log has \
              taken the revocation. Mend the disk, restart the peer, and revoke {name} again"
         );
-        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why));
+        return Err(Refusal(client::Kind::Unavailable, why));
     }
     Ok(Json(Revoked { what: token, logged }))
 }

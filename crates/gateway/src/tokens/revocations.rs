@@ -12,7 +12,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::StatusCode;
 use parking_lot::Mutex;
 use proofs::registry::Topic;
 use proofs::{Hash, Key, Value};
@@ -90,7 +89,7 @@ impl Revocations {
         let why = format!(
             "nothing changed: this peer has {NOTED_MAX} revocations that it has not been able to log"
         );
-        (self.unlogged().len() < NOTED_MAX).then_some(()).ok_or(Refusal(StatusCode::SERVICE_UNAVAILABLE, why))
+        (self.unlogged().len() < NOTED_MAX).then_some(()).ok_or(Refusal(client::Kind::Unavailable, why))
     }
 
     /// Whether the log has the revocation of `digest` within the time that a log which moves would take.
@@ -117,7 +116,7 @@ pub async fn keep_logged(gateway: Arc<Gateway>, from_disk: Vec<String>) {
     let Revocations { was_noted, checked, .. } = &gateway.tokens.revocations;
     loop {
         let pause = match compare_with_log(&gateway, &from_disk).await {
-            Err(Refusal(status, why)) if status != StatusCode::FORBIDDEN => {
+            Err(Refusal(kind, why)) if kind != client::Kind::Denied => {
                 tracing::debug!("cannot compare the revocations with the log now: {why}");
                 PAUSE
             }

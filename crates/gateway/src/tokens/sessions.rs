@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Extension, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::HeaderMap;
+use client::Kind;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use system::since_boot;
@@ -157,7 +158,7 @@ pub async fn make_code(
 ) -> Reply<String> {
     let tokens = &gateway.tokens;
     if bearer(&headers).is_none_or(|secret| digest(secret) != tokens.owner.digest) {
-        return Err(Refusal(StatusCode::FORBIDDEN, "only `harborline console` makes sign-in codes".into()));
+        return Err(Refusal(Kind::Forbidden, "only `harborline console` makes sign-in codes".into()));
     }
     let token = name.map_or(Ok(tokens.owner.clone()), |name| tokens.named(&name))?;
     Ok(Json(tokens.sessions.issue(token.digest)))
@@ -171,10 +172,7 @@ pub async fn sign_in(
 ) -> Reply<String> {
     // The second would outlast the signing out of the first.
     if bearer(&headers).is_some_and(|secret| secret.starts_with(SESSION_PREFIX)) {
-        return Err(Refusal(
-            StatusCode::FORBIDDEN,
-            "a session cannot begin another: use a sign-in code".into(),
-        ));
+        return Err(Refusal(Kind::Forbidden, "a session cannot begin another: use a sign-in code".into()));
     }
     // A new session would reload the browser's other tabs, and lose what is typed there.
     if let Some(held) = headers.get(HELD).and_then(|held| held.to_str().ok())

@@ -114,6 +114,11 @@ impl Sheet {
         self.page
     }
 
+    /// The claims that protocol version 1 left.
+    pub fn old(&self) -> &[Old] {
+        &self.old
+    }
+
     /// The rows that count, by position.
     pub fn counted(&self) -> &[Entry] {
         &self.counted

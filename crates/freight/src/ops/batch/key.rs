@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use super::Facilities;
 use crate::model::name::Name;
 use crate::model::zone;
 use crate::ops::batch_row::{AT_ONCE, Row, Typed, ask_of_row, key_of_row, outwait_overload, weeks_later};
@@ -35,14 +36,34 @@ pub struct BatchKey<'a> {
     pub gives_up_at: &'a OnceLock<Instant>,
 }
 
+/// The same for the same rows in any order.
+pub fn digest_of(rows: &[Row]) -> Hash {
+    let mut digests = Vec::from_iter(rows.iter().flat_map(|row| &row.typed).map(Typed::digest));
+    digests.sort_unstable_by_key(|digest| digest.0);
+    Hash::of("rows", &digests)
+}
+
 impl BatchKey<'_> {
-    /// Fails if the key has been used for other rows. Their order does not count.
-    pub async fn bind(self, rows: &[Row]) -> Result<(), Error> {
-        let mut digests = Vec::from_iter(rows.iter().flat_map(|row| &row.typed).map(Typed::digest));
-        digests.sort_unstable_by_key(|digest| digest.0);
-        let (key, request) =
-            (self.of_part("")?, ("batch", self.weeks, Hash::of("rows", &digests).to_string()));
-        self.keep(&Ask::of(Some(&key), &request)?, &Ok(())).await
+    /// Fails if the key has been used for other rows. Gives what its first call had for [`usable`](super::Steps::usable).
+    pub async fn bind(
+        self,
+        (rows, digest): (&[Row], Hash),
+        facilities: &Facilities,
+        usable: String,
+    ) -> Result<String, Error> {
+        let key = self.of_part("")?;
+        let ask = &Ask::of(Some(&key), &("batch", self.weeks, digest.to_string()))?;
+        match self.kept(ask).await {
+            Ok(Some(stored)) => return serde_json::from_slice(&stored).map_err(|_| self.reused()),
+            Err(Error::Client(client::Error::KeyReused { .. })) => return Err(self.reused()),
+            unused => unused?,
+        };
+        let in_doubt = |trouble: Error| trouble.under_key(Some(self.key));
+        if !self.has_booked_others(rows, facilities).boxed().await.map_err(in_doubt)? {
+            return self.keep(ask, &Ok(usable)).await;
+        }
+        // Release 9647447a took several batches under one key, and each is owed its first answer.
+        if self.have_all_ended(rows, facilities).boxed().await? { Ok(usable) } else { Err(self.reused()) }
     }
 
     /// The zone by which `rows`, which are all that the batch has at `facility`, were first read. If there was no such facility

@@ -1,21 +1,22 @@
 //! Knowing a request again when no request key does: which standing appointment, if any, it has booked already.
 //!
 //! A single booking, a row of a batch and a stop of a trip all follow one rule. An appointment is a request's *twin* if it has a
-//! door, and is or was first booked as the request describes. Only the claims and the loads say so, so the answer outlasts moves,
-//! edits, new sealing keys and changes of the facility's clocks. The parts of one request are matched to twins one to one.
+//! door, and is or was first booked as the request describes. Only the claims and the loads say so, so the answer outlasts edits,
+//! new sealing keys, changes of the facility's clocks and, for a row, moves. The parts of one request are matched to twins one to one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::Tx;
 use proofs::Hash;
-use proofs::claims::{Copies, Entry, Fact};
+use proofs::claims::{Copies, Entry, Fact, Target};
 
 use crate::model::name::Id;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
 use crate::ops::booking::{Order, Source, unnamed_ids};
+use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
 use crate::ops::story::Placed;
@@ -32,7 +33,29 @@ pub type Siblings = (Arc<[Order]>, usize);
 /// Some time that one of this broker's appointments has, or has had.
 pub struct Trace {
     pub id: Id,
+    pub claim: Target,
     span: Span,
+}
+
+/// What the search for an order's twin came to.
+pub enum Twin {
+    Found(Box<Saved<Appointment>>),
+    Absent(OtherDoors),
+}
+
+/// The times at which a row's load has a door that is no row's twin, each with the refusal of a second door then.
+#[derive(Default)]
+pub struct OtherDoors(Vec<(Span, Error)>);
+
+impl OtherDoors {
+    /// A window may span the load's other visits, so only the start that it would get is held to those.
+    pub fn check(&self, placing: &Placing) -> Result<(), Error> {
+        let best = Span::of_claim(placing.claims.takes[0].wishes[0].span());
+        self.0
+            .iter()
+            .find(|(span, _)| span.overlaps(best))
+            .map_or(Ok(()), |(_, refusal)| Err(refusal.clone()))
+    }
 }
 
 /// An appointment at one revision.
@@ -123,9 +146,11 @@ impl Revision {
 impl Standing {
     fn is_twin_of(&self, order: &Order, now: Minute) -> bool {
         let Self { first, newest } = self;
-        // A sheet is run again to fill its gaps. Whoever asks anew for one load that has missed its time wants another door.
+        // A sheet is run again to fill its gaps. Whoever asks anew for one load that has left or missed its time wants another door.
         let is_spent = || {
-            newest.placed.state == State::NoShow || newest.placed.span.end <= now && now < order.wanted.latest
+            !newest.is_placed_for(order)
+                || newest.placed.state == State::NoShow
+                || newest.placed.span.end <= now && now < order.wanted.latest
         };
         newest.names_load_of(order)
             && (first.carries(order) || newest.carries(order))
@@ -134,11 +159,13 @@ impl Standing {
             && !(order.source == Source::Alone && is_spent())
     }
 
-    /// Whether the load of `order` has this door at some of the time that it asks for, or has handed it to another load.
+    /// Whether the load of `order` has or first had this door at the one time that it asks for, or has handed it to another load.
     fn is_in_way_of(&self, order: &Order) -> bool {
+        let is_then = |it: &Revision| it.spans.iter().any(|span| span.overlaps(order.wanted.span()));
         self.first.carries(order) && self.first.is_placed_for(order)
             || self.newest.names_load_of(order)
-                && self.newest.spans.iter().any(|it| it.overlaps(order.wanted.window()))
+                && !order.wanted.is_window()
+                && (is_then(&self.newest) || is_then(&self.first))
     }
 
     fn as_now(&self, now: Minute) -> Appointment {
@@ -189,12 +216,7 @@ fn augment(
 impl Freight {
     /// The twin of `order`, if it has one. It is refused if that twin is of no use. So is a row whose load has a door then that
     /// is no row's twin.
-    pub(crate) async fn twin(
-        &self,
-        tx: &Tx,
-        survey: &Survey,
-        order: &Order,
-    ) -> Result<Option<Saved<Appointment>>, Error> {
+    pub(crate) async fn twin(&self, tx: &Tx, survey: &Survey, order: &Order) -> Result<Twin, Error> {
         let (parts, own) =
             order.siblings.as_ref().map_or((std::slice::from_ref(order), 0), |(all, own)| (all, *own));
         let (mut standing, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
@@ -237,15 +259,20 @@ impl Freight {
             })
         };
         let Some((_, twin)) = owned_by(Some(own)).next() else {
-            let in_way =
-                owned_by(None).find(|(_, it)| order.source != Source::Alone && it.is_in_way_of(order));
-            return in_way.map_or(Ok(None), |(_, it)| Err(it.refusal(it.difference(order), now)));
+            let unmatched =
+                Vec::from_iter(owned_by(None).map(|(_, it)| it).filter(|_| order.source != Source::Alone));
+            let refusal = |it: &Standing| it.refusal(it.difference(order), now);
+            if let Some(it) =
+                unmatched.iter().find(|it| it.is_in_way_of(order) || self.had_window_of(it, order))
+            {
+                return Err(refusal(it));
+            }
+            let others = unmatched.into_iter().filter(|it| it.newest.names_load_of(order));
+            return Ok(Twin::Absent(OtherDoors(
+                others.map(|it| (it.newest.placed.span, refusal(it))).collect(),
+            )));
         };
-        // A row is answered with its appointment as it is now. Any other "booked" would be taken to mean the time that was asked for.
-        let has_moved = order.source == Source::Alone && !twin.newest.is_placed_for(order);
-        if let Some(flaw) =
-            twin.flaw(now).or_else(|| has_moved.then(|| "was moved there from this time or door".into()))
-        {
+        if let Some(flaw) = twin.flaw(now) {
             return Err(twin.refusal(&flaw, now));
         }
         let saved = |value, Placed { moment, old, .. }: &Placed| {
@@ -255,7 +282,7 @@ impl Freight {
             )
         };
         let Standing { first, newest } = twin;
-        Ok(Some(
+        Ok(Twin::Found(Box::new(
             match newest.carries(order) && order.wanted.is_met_by(&newest.placed.door, newest.placed.span) {
                 true => saved(twin.as_now(now), &newest.placed),
                 false => Saved {
@@ -263,22 +290,48 @@ impl Freight {
                     ..saved(first.placed.show(first.load.clone()), &first.placed)
                 },
             },
-        ))
+        )))
     }
 
     /// Whether the id of the appointment shows that `order` booked it. Under other clocks, the same instant was another row's.
     fn has_made(&self, order: &Order, Revision { placed, spans, .. }: &Revision) -> bool {
+        spans.len() == 1 && self.gives_id(order, placed.id)
+    }
+
+    fn gives_id(&self, order: &Order, id: Id) -> bool {
         let (Ok(ask), keyring) = (Ask::of(None, &order.canonical()), self.keyring()) else { return false };
-        let mut ids =
-            keyring.keys().iter().rev().flat_map(|key| unnamed_ids(&ask, key).take(IDS_COMPARED_MAX));
-        spans.len() == 1 && ids.any(|id| id == placed.id)
+        keyring
+            .keys()
+            .iter()
+            .rev()
+            .any(|key| unnamed_ids(&ask, key).take(IDS_COMPARED_MAX).any(|it| it == id))
+    }
+
+    /// The request that booked `first` for `load`, if its id shows that. Any window or hold that it had must be that of `like`.
+    pub(crate) fn request_that_made(&self, first: &Placed, load: &Load, like: &Order) -> Option<Order> {
+        let holds = BTreeSet::from([None, like.hold_seconds]);
+        like.wanted.that_may_have_got(&first.door, first.span).into_iter().find_map(|wanted| {
+            let order =
+                |hold: &Option<u32>| Order::new(like.facility.clone(), wanted.clone(), load.clone(), *hold);
+            holds.iter().map(order).find(|order| self.gives_id(order, first.id))
+        })
+    }
+
+    /// Whether the load of `order` got this appointment by asking for the same window.
+    fn had_window_of(&self, Standing { first, newest }: &Standing, order: &Order) -> bool {
+        let maker = || self.request_that_made(&first.placed, first.load.as_ref()?, order);
+        order.wanted.is_window()
+            && newest.names_load_of(order)
+            && maker().is_some_and(|it| it.wanted.is_window())
     }
 
     /// All that this broker has claimed in the pages of `survey`.
     pub(crate) async fn traces(&self, tx: &Tx, survey: &Survey) -> Result<Vec<Trace>, Error> {
         let (own, mut traces) = (self.broker_id(), Vec::new());
         for claim in survey.views.iter().flat_map(|view| view.claims()).filter(|claim| claim.holder == own) {
-            let trace = |span| Some(Trace { id: Id::in_tag(claim.tag)?, span: Span::of_claim(span) });
+            let trace = |span| {
+                Some(Trace { id: Id::in_tag(claim.tag)?, claim: claim.target, span: Span::of_claim(span) })
+            };
             traces.extend(claim.live.iter().chain([&claim.area]).filter_map(|area| trace(area.span)));
         }
         // A page is read without the rows that a bulk eviction has swept, but the holder's copies have them.
@@ -287,22 +340,24 @@ impl Freight {
             let rows = Box::pin(tx.snapshot().scan(&[unsieved(signed)])).await?.remove(0);
             for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
                 if let Fact::Claim { tag, area, .. } = entry.fact {
-                    traces.extend(Id::in_tag(tag).map(|id| Trace { id, span: Span::of_claim(area.span) }));
+                    traces.extend(Id::in_tag(tag).map(|id| Trace {
+                        id,
+                        claim: Target::Claim(entry.position),
+                        span: Span::of_claim(area.span),
+                    }));
                 }
             }
         }
         Ok(traces)
     }
 
-    /// This broker's standing appointments that have, or have had, the load of `order` at about its time. Those that have been
-    /// `seen` are left out.
-    async fn standing_near(
+    /// All that this broker has claimed at about the time of `order`.
+    pub(crate) async fn traces_near(
         &self,
         tx: &Tx,
         survey: &Survey,
         order: &Order,
-        seen: &mut BTreeSet<Id>,
-    ) -> Result<Vec<Standing>, Error> {
+    ) -> Result<Vec<Trace>, Error> {
         let (snapshot, window) = (&tx.snapshot(), order.wanted.window());
         let shifts = survey.site.published.iter().flat_map(|it| shifts(it, window.start));
         let shifts = BTreeSet::from_iter(shifts.chain([0]));
@@ -324,9 +379,20 @@ impl Freight {
             Source::Alone => (window.start..=order.wanted.latest).contains(&span.start),
             Source::Batch | Source::DryRun => span.overlaps(window),
         };
-        let near = traces.iter().filter(|it| shifts.iter().any(|by| is_near(shifted(it.span, -by))));
-        let ids = Vec::from_iter(near.map(|it| it.id).filter(|id| seen.insert(*id)));
+        Ok(traces.into_iter().filter(|it| shifts.iter().any(|by| is_near(shifted(it.span, -by)))).collect())
+    }
 
+    /// This broker's standing appointments that have, or have had, the load of `order` at about its time. Those that have been
+    /// `seen` are left out.
+    async fn standing_near(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        order: &Order,
+        seen: &mut BTreeSet<Id>,
+    ) -> Result<Vec<Standing>, Error> {
+        let (snapshot, near) = (&tx.snapshot(), self.traces_near(tx, survey, order).await?);
+        let ids = Vec::from_iter(near.iter().map(|it| it.id).filter(|id| seen.insert(*id)));
         if ids.is_empty() {
             return Ok(Vec::new());
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use client::{Snapshot, Tx};
+use client::{RequestKey, Snapshot, Tx};
 use jiff::civil::Date;
 use proofs::claims::{Claims, Edit, Target};
 use proofs::{BrokerId, Value};
@@ -42,13 +42,37 @@ pub struct Ruling {
     pub replaces: Option<u64>,
 }
 
+fn key_of_gate(request_key: Option<&str>) -> Result<Option<String>, Error> {
+    Ok(request_key.map(RequestKey::parse).transpose()?.map(|key| format!("gate\0{}", key.as_str())))
+}
+
 impl Dock {
     /// Approves, marks or evicts the appointment `id`. One that is in that state already is left as it is.
     pub async fn rule(
         &self,
         id: &str,
-        Ruling { state, reason, holder, day, replaces }: &Ruling,
+        ruling: &Ruling,
         request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
+        self.rule_under(id, ruling, [request_key, key_of_gate(request_key)?.as_deref()]).await
+    }
+
+    /// The same for a kiosk, which must not use up, or test for, the request keys of its firm's other requests. One ruling under
+    /// one key still takes effect once, whether a kiosk or the office sends it.
+    pub async fn rule_at_gate(
+        &self,
+        id: &str,
+        ruling: &Ruling,
+        request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
+        self.rule_under(id, ruling, [key_of_gate(request_key)?.as_deref(), request_key]).await
+    }
+
+    async fn rule_under(
+        &self,
+        id: &str,
+        Ruling { state, reason, holder, day, replaces }: &Ruling,
+        [request_key, alias]: [Option<&str>; 2],
     ) -> Result<Saved<()>, Error> {
         require!(
             RULED.contains(state),
@@ -57,10 +81,11 @@ impl Dock {
         let (id, reason) = (self.parse_id(id)?, &Load::of_reason(reason.as_deref())?);
         let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref());
         let verb = replaces.map_or(Replaces::Any, Replaces::Version).qualify("rule");
-        let ask = Ask::of(
+        let mut ask = Ask::of(
             request_key,
             &(verb, self.id.folded(), id.to_string(), state, reason, holder.map(Load::folded)),
         )?;
+        ask.alias = alias.map(RequestKey::parse).transpose()?;
         let ask = &if reason.is_some() { ask.sealing() } else { ask };
 
         // A rival can fill more pages than a transaction has time to search.

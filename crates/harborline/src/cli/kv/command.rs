@@ -15,7 +15,7 @@ Exit codes:
   3  taken, no longer yours to release or move, a condition unmet, a counter too low, or proved by `outcome` not to be saved
   4  undecided: it may still be saved, so look up its ticket, or run it again under its request key, before booking elsewhere
   5  denied; nothing was saved
-  6  done in part, as its message says: `book-csv` booked only some rows, or a later step of a command failed
+  6  done in part, as its message says: a sheet or a series booked only some rows, `evict-all` left some, or a later step of a command failed
   7  `export` wrote its file, which is not proved to have every confirmed booking";
 
 #[derive(Debug, clap::Args)]

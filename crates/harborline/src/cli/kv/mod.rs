@@ -18,7 +18,7 @@ use gateway::dates::with_block_time;
 use gateway::history::{History, Written};
 use gateway::range::Bounds;
 use gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
-use operator::remote::{Remote, Unsettled, Whose, under_key};
+use operator::remote::{Remote, Unsettled, Whose, kind_of, under_key};
 use operator::terminal::printable;
 use proofs::{Folder, Key, Time, Value};
 use serde::Serialize;
@@ -147,7 +147,7 @@ impl How {
             |error: anyhow::Error| self.answer(&Answer::unknown(error.downcast::<Unsettled>()?.0));
         ran.or_else(unsettled).unwrap_or_else(|error| {
             if self.json {
-                say!("{}", serde_json::json!(Problem { error: format!("{error:#}") }));
+                say!("{}", serde_json::json!(Problem::new(kind_of(&error), format!("{error:#}"))));
             }
             crate::fail(&error)
         })
@@ -181,6 +181,7 @@ impl How {
             Ending::Taken | Ending::Skipped => 3,
             Ending::Unknown => 4,
             Ending::Denied => 5,
+            Ending::Partial => 6,
         }))
     }
 }

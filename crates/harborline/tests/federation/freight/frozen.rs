@@ -259,8 +259,9 @@ fn no_one_is_told_that_a_door_is_freed_which_was_booked_with_an_earlier_owner() 
     owner.refuses(409, &super::ruling_on(&"1".repeat(20)), json!({"state": "evicted"}), "an earlier owner");
     has(
         &owner.post("/v1/facilities/F/evictions", json!({"broker": "b4"})),
-        json!({"evicted": 1, "remaining": 1}),
+        json!({"result": "partial", "evicted": 1, "remaining": 1}),
     );
+    federation.run("facility evict-all F b4").says(6, "it still has 1");
     acme.appoint(request("A", "10:00", 15));
     federation.resolve("--remove b4");
     has(&acme.post("/v1/appointments", request("A", "08:00", 15)), json!({"result": "taken"}));

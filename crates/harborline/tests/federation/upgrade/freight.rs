@@ -115,3 +115,10 @@ fn no_load_is_sealed_to_a_rival_that_took_a_deleted_name_before_the_switch() {
     has(&acme.post("/v1/appointments", over(&old, "rival")), json!({"result": "taken"}));
     has(&acme.post("/v1/appointments", over(&old, "cancelled")), json!({"result": "booked"}));
 }
+
+#[test]
+fn the_command_that_saved_a_plan_under_a_key_is_still_a_repeat() {
+    let old = Version1::open();
+    let flags = "--name Cross-dock --time-zone America/Chicago --doors 1,2 --hours mon=06:00-18:00";
+    old.federation.run(&format!("facility put ORD-17 {flags} --request-key plan")).says(0, "Saved");
+}

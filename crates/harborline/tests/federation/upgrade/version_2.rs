@@ -142,3 +142,17 @@ fn a_backup_that_was_saved_under_protocol_version_2_restores_its_peer() {
     check_reads(old);
     assert!(running.stop(Signal::TERM).success());
 }
+
+#[test]
+fn a_key_that_booked_a_batch_under_release_9647447a_takes_no_other_rows() {
+    let old = Version2::open();
+    let made = &old.made["requests"]["paged"];
+    let csv = made["body"]["csv"].as_str().unwrap();
+    for (was, is) in [("20:00", "22:00"), ("paged-", "other-")] {
+        let body = json!({"csv": csv.replace(was, is)}).to_string();
+        let (status, answer) =
+            peer_of(&old, made).ask("POST /v1/appointment-batches", &[("idempotency-key", "paged")], &body);
+        assert_eq!(status, 409, "{answer}");
+    }
+    assert_eq!(ids(&old.repeat("paged").1), ids(old.answer("paged")));
+}

@@ -12,6 +12,7 @@ mod when;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use client::Kind;
 use freight::typed::is_relative;
 use freight::{Details, Replaces};
 use gateway::freight::FreightAnswer;
@@ -151,11 +152,13 @@ impl HowOnce {
         }
     }
 
-    /// Whether the answer is that the request key has been used for another request.
+    /// Whether the answer is that the request key has been used for another request. A 409 that names no kind may be.
     fn is_reuse(&self, ran: &Result<ExitCode>) -> bool {
         let refused = ran.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refused>);
         self.request_key.is_some()
-            && refused.is_some_and(|refused| refused.words.contains("was used for a different request"))
+            && refused.is_some_and(|refused| {
+                refused.kind.map_or(refused.status == 409, |kind| kind == Kind::KeyReused)
+            })
     }
 
     /// If this very command may have been sent before with another time, a key that is in use is no refusal of it.

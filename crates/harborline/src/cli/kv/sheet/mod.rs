@@ -98,7 +98,7 @@ pub fn run(gateway: &Remote, file: &File, how: &How) -> Result<ExitCode> {
 pub fn exit_code(worst: Verdict, has_booked: bool) -> ExitCode {
     ExitCode::from(match worst {
         Verdict::Booked | Verdict::Already | Verdict::Free => 0,
-        Verdict::Invalid | Verdict::Failed | Verdict::Denied if has_booked => 6,
+        Verdict::Taken | Verdict::Invalid | Verdict::Failed | Verdict::Denied if has_booked => 6,
         Verdict::Invalid | Verdict::Failed => 1,
         Verdict::Taken => 3,
         Verdict::Unknown => 4,
@@ -157,7 +157,7 @@ impl Clerk<'_> {
             (Ending::Taken | Ending::Skipped, _) => Verdict::Taken,
             (Ending::Denied, _) => Verdict::Denied,
             (Ending::Failed, _) => Verdict::Failed,
-            (Ending::Unknown, _) => Verdict::Unknown,
+            (Ending::Unknown | Ending::Partial, _) => Verdict::Unknown,
         };
         Ok((verdict, answer.message))
     }

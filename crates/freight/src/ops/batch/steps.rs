@@ -1,0 +1,74 @@
+//! The order by which `offset` counts a batch's bookings.
+//!
+//! Steps of one batch may go to gateways of different releases, so the order is frozen as that of release 9647447a: first the
+//! bookings that it could not make at all, and then the rest by their freedom. That depends on which facilities have a usable
+//! plan, so later steps go by what the first one found.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use jiff::tz::TimeZone;
+use proofs::Hash;
+use tokio::time::Instant;
+
+use super::{Facilities, Origin, each_week, present_zone};
+use crate::BatchRequest;
+use crate::ops::batch_row::{Row, Typed};
+use crate::ops::site::no_facility;
+use crate::state::known::Batches;
+use crate::typed::Reading;
+
+/// A step that comes later than this after the one before it is taken for part of another run.
+const PAUSE_MAX: Duration = Duration::from_secs(300);
+
+pub struct Steps<'a> {
+    batch: &'a BatchRequest,
+    weeks: u32,
+    present: &'a [Row],
+    former: Option<Vec<Row>>,
+}
+
+impl<'a> Steps<'a> {
+    pub fn new(batch: &'a BatchRequest, weeks: u32, present: &'a [Row]) -> Self {
+        let is_step = batch.offset > 0 || batch.limit.is_some_and(|it| it < present.len() * weeks as usize);
+        let former = is_step.then(|| batch.rows(weeks, Reading::Former).ok()).flatten();
+        Self { batch, weeks, present, former }
+    }
+
+    /// The reading that decides the order.
+    pub fn rows(&self) -> &[Row] {
+        self.former.as_deref().unwrap_or(self.present)
+    }
+
+    /// A digit for each of `facilities`, which is 1 if its plan was usable when the run began.
+    pub fn usable(&self, begun: &Batches, digest: Hash, facilities: &Facilities) -> String {
+        match begun.get(&self.name(digest, self.batch.offset)) {
+            Some((usable, noted)) if noted.elapsed() < PAUSE_MAX => usable,
+            _ => facilities.values().map(|(_, zones)| if zones.is_ok() { '1' } else { '0' }).collect(),
+        }
+    }
+
+    /// Leaves `usable` for the next step.
+    pub fn note(self, begun: &Batches, digest: Hash, usable: String) {
+        if let Some(limit) = self.batch.limit {
+            begun.put(self.name(digest, self.batch.offset + limit), (usable, Instant::now()));
+        }
+    }
+
+    pub fn sort<T>(&self, bookings: &mut [(Origin, T)], facilities: &Facilities, usable: &str) {
+        let zones = facilities.iter().zip(usable.chars()).filter(|(_, digit)| *digit == '1');
+        let zones: BTreeMap<_, _> = zones
+            .map(|((label, (_, zones)), _)| (label, present_zone(zones).unwrap_or(TimeZone::UTC)))
+            .collect();
+        let zone_of =
+            |row: &Typed| zones.get(&row.facility.label()).cloned().ok_or_else(|| no_facility(&row.facility));
+        let ranks: HashMap<_, _> = each_week(self.rows(), self.weeks, zone_of)
+            .filter_map(|((row, week), order)| Some(((row.number, week), order.ok()?.wanted.freedom())))
+            .collect();
+        bookings.sort_by_key(|((row, week), _)| ranks.get(&(row.number, *week)));
+    }
+
+    fn name(&self, digest: Hash, offset: usize) -> Hash {
+        Hash::of("step of a batch", &(digest, self.weeks, self.batch.dry_run, offset as u64))
+    }
+}

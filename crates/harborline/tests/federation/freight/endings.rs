@@ -1,0 +1,60 @@
+//! A request ends the same way over HTTP, in an exit code and in the metrics.
+
+use serde_json::{Value, json};
+
+use super::{at, plan, wish, with};
+use crate::harness::{Federation, has};
+
+#[test]
+fn a_refusal_names_its_kind_and_its_exit_code_follows_from_that() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.once("k", "PUT /v1/facilities/F", &plan(&["A"]));
+    acme.appoint(wish("F", "08:00", 60, "L1"));
+    for words in ["facility put F --doors B", "facility evict-all F b0"] {
+        has(&federation.run(&format!("{words} --broker b1 --json")).json(5), json!({"kind": "forbidden"}));
+    }
+    has(&owner.expect(409, "PUT /v1/facilities/F", plan(&["B"])), json!({"kind": "would_strand"}));
+    has(&owner.expect(404, "GET /v1/nothing", Value::Null), json!({"kind": "not_found"}));
+    has(
+        &federation.run("facility put F --name Yard --request-key k --json").json(1),
+        json!({"kind": "key_reused"}),
+    );
+}
+
+#[test]
+fn a_sheet_that_booked_some_rows_and_found_others_taken_is_done_in_part() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let sheet = format!("facility,start,minutes,load\nF,{0},60,L1\nF,{0},60,L2\n", at("08:00"));
+    std::fs::write(federation.path("sheet.csv"), sheet).unwrap();
+    federation.run("appointment import sheet.csv").says(6, ",booked,");
+    federation.run("appointment import sheet.csv").says(3, ",already,");
+}
+
+#[test]
+fn every_ending_of_a_write_is_counted_and_a_streams_error_has_its_kind() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, other] = &federation.peers[..] else { panic!() };
+    let counts =
+        |results: [&str; 3]| results.map(|it| owner.metric(&format!("writes_total{{result=\"{it}\"}}")));
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let series = json!({"appointments": [wish("F", "08:00", 60, "L1")], "weeks": 3});
+    owner.post("/v1/appointment-batches", with(series.clone(), json!({"dry_run": true})));
+    owner.post("/v1/appointment-batches", series);
+    owner.expect(404, "POST /v1/appointments", wish("G", "08:00", 60, "L2"));
+    assert_eq!(counts(["done", "booked", "invalid"]), [1.0, 3.0, 1.0]);
+
+    other.kill();
+    owner.kill();
+    let _alone = owner.restart_hasty();
+    let request = wish("F", "12:00", 60, "L3");
+    has(&owner.once("k", "POST /v1/appointments", &request), json!({"result": "unknown"}));
+    has(&owner.expect(503, "POST /v1/appointments", request), json!({"kind": "unavailable"}));
+    owner.ask("POST /v1/appointments", &[("authorization", "Bearer wrong"), ("idempotency-key", "k")], "{}");
+    assert_eq!(counts(["unknown", "failed", "denied"]), [1.0; 3]);
+
+    let stream = owner.send("GET /v1/appointment-changes", &[("accept", "text/event-stream")], "");
+    let events = stream.into_body().read_to_string().unwrap();
+    assert!(events.contains(r#""kind":"unavailable","status":503"#), "{events}");
+}

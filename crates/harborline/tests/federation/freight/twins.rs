@@ -1,0 +1,156 @@
+//! Which requests are repeats, and which are new.
+
+use serde_json::{Value, json};
+
+use super::{DAY, at, columns, plan, ruling_on, wish, with};
+use crate::harness::{Federation, Peer, has};
+
+const BATCH: &str = "POST /v1/appointment-batches";
+
+/// The first peer's broker owns the facility F.
+fn federation() -> Federation {
+    let federation = Federation::start("--peers 2 --shards 2");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B", "C"]));
+    federation
+}
+
+impl Peer {
+    /// The result of a batch of one row, and the id of any appointment.
+    #[track_caller]
+    fn row(&self, row: Value) -> (String, String) {
+        let row = &self.expect(200, BATCH, json!({"appointments": [row]}))["rows"][0];
+        (row["result"].as_str().unwrap().into(), row["appointment"]["id"].as_str().unwrap_or_default().into())
+    }
+
+    #[track_caller]
+    fn shift(&self, id: &str, clock: &str) {
+        has(
+            &self.post(&format!("/v1/appointments/{id}/move"), json!({"start": at(clock)})),
+            json!({"result": "booked"}),
+        );
+    }
+}
+
+#[test]
+fn offset_counts_as_release_9647447a_did_though_a_facility_is_made_between_steps() {
+    let federation = federation();
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    for (late, key) in [("G", None), ("H", Some(("idempotency-key", "k")))] {
+        let rows = [
+            with(wish("F", "08:00", 60, "window"), json!({"latest_start": at("10:00")})),
+            wish("F", "12:00", 60, "any door"),
+            with(wish("F", "14:00", 60, "one door"), json!({"door": "A"})),
+            wish("F", "12:00", 60, "any door"),
+            wish(late, "12:00", 60, "no facility"),
+        ];
+        let step = |offset| {
+            let body = json!({"appointments": rows, "offset": offset, "limit": 1});
+            let (_, answer) = acme.ask(BATCH, key.as_slice(), &body.to_string());
+            if offset == 1 {
+                owner.expect(200, &format!("PUT /v1/facilities/{late}"), plan(&["A"]));
+            }
+            answer["rows"][0]["row"].clone()
+        };
+        assert_eq!((0..5).map(step).collect::<Value>(), json!([4, 5, 3, 2, 1]));
+    }
+}
+
+#[test]
+fn a_time_that_a_load_has_left_can_be_booked_for_it_anew() {
+    let federation = federation();
+    let acme = &federation.peers[1];
+    let first = acme.appoint(wish("F", "08:00", 60, "L1"));
+    acme.shift(&first, "12:00");
+    assert_ne!(acme.appoint(wish("F", "08:00", 60, "L1")), first);
+}
+
+#[test]
+fn a_rows_window_may_span_its_loads_other_visit_but_gets_no_second_door_then() {
+    let federation = federation();
+    let acme = &federation.peers[1];
+    acme.row(with(wish("F", "12:00", 60, "L1"), json!({"details": {"leg": "out"}})));
+    let leg = |clock| {
+        with(wish("F", clock, 60, "L1"), json!({"latest_start": at("16:00"), "details": {"leg": "in"}}))
+    };
+    assert_eq!(
+        ["12:00", "08:00", "08:00"].map(|clock| acme.row(leg(clock)).0),
+        ["invalid", "booked", "already"]
+    );
+}
+
+#[test]
+fn a_corrected_row_gets_no_second_door_though_its_appointment_was_moved() {
+    let federation = federation();
+    let acme = &federation.peers[1];
+    for (load, latest) in [("L1", None), ("L2", Some(at("10:00")))] {
+        let row = |driver| {
+            with(wish("F", "08:00", 60, load), json!({"latest_start": latest, "details": {"driver": driver}}))
+        };
+        acme.shift(&acme.row(row("Sam")).1, "15:00");
+        assert_eq!(["Samuel", "Sam"].map(|driver| acme.row(row(driver)).0), ["invalid", "already"], "{load}");
+    }
+}
+
+#[test]
+fn a_generated_key_keeps_its_answer_though_the_twin_was_moved_to_that_time() {
+    let federation = federation();
+    let acme = &federation.peers[1];
+    let (id, stop) = (acme.appoint(wish("F", "08:00", 60, "L1")), wish("F", "12:00", 60, "L1"));
+    acme.shift(&id, "12:00");
+    let book = || acme.once("harborline-generated:1", "POST /v1/appointments", &stop);
+    for _ in 0..2 {
+        let trip = acme.once("harborline-generated:2", "POST /v1/trips", &json!({"appointments": [stop]}));
+        assert_eq!(columns(&trip["appointments"], &["id", "start"]), json!([[id, at("12:00")]]));
+        has(&book()["appointment"], json!({"id": id, "start": at("12:00")}));
+    }
+    acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null);
+    has(&book()["current"], json!({"id": id, "state": "cancelled"}));
+}
+
+#[test]
+fn a_trip_whose_pallets_stand_does_not_book_them_again() {
+    let federation = federation();
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 20}));
+    let trip = |clock| json!({"appointments": [wish("F", clock, 60, "L1")], "space": {"trailer": "T", "day": DAY, "pallets": 4}});
+    let first = acme.post("/v1/trips", trip("08:00"));
+    has(&acme.post("/v1/trips", trip("08:00")), json!({"repeat": true, "space": first["space"]}));
+    acme.expect(
+        200,
+        &format!("DELETE /v1/appointments/{}", first["appointments"][0]["id"].as_str().unwrap()),
+        Value::Null,
+    );
+    acme.refuses(409, "POST /v1/trips", trip("08:00"), first["space"]["id"].as_str().unwrap());
+    has(&acme.post("/v1/trips", trip("12:00")), json!({"result": "booked", "repeat": false}));
+}
+
+#[test]
+fn a_mark_takes_effect_once_under_its_key_whether_a_kiosk_or_the_office_repeats_it() {
+    let federation = federation();
+    let (office, kiosk) = (&federation.peers[0], &federation.token("kiosk", "gate"));
+    for (key, first, second) in [("L1", kiosk, office), ("L2", office, kiosk)] {
+        let id = federation.peers[1].appoint(wish("F", "08:00", 60, key));
+        let mark = |token: &Peer| token.once(key, &ruling_on(&id), &json!({"state": "arrived"}));
+        let marked = mark(first);
+        office.rule(&id, "completed");
+        has(&mark(second), json!({"result": "done", "repeat": true, "height": marked["height"]}));
+    }
+    let booked = office.once("used", "POST /v1/appointments", &wish("F", "12:00", 60, "L3"));
+    let marked = kiosk.once(
+        "used",
+        &ruling_on(booked["appointment"]["id"].as_str().unwrap()),
+        &json!({"state": "arrived"}),
+    );
+    has(&marked, json!({"result": "done", "repeat": false}));
+}
+
+#[test]
+fn a_repeated_edit_lists_what_it_stranded_though_that_has_been_swept() {
+    let federation = federation();
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+    let edit = || owner.once("k", "PATCH /v1/facilities/F?strand=true", &json!({"doors": ["B"]}));
+    assert_eq!(columns(&edit()["stranded"], &["id"]), json!([[id]]));
+    has(&owner.post("/v1/facilities/F/evictions", json!({"broker": "b1"})), json!({"evicted": 1}));
+    assert_eq!(columns(&edit()["stranded"], &["id"]), json!([[id]]));
+}
