@@ -137,7 +137,8 @@ fn fail(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match operator::remote::kind_of(error).map(client::Kind::ending) {
         Some(Ending::Unknown) => 4,
         _ if error.is::<operator::Unfinished>() => 6,
-        Some(Ending::Denied) => 5,
-        Some(Ending::Invalid | Ending::Failed) | None => 1,
+        // The registry also denies a change for a name that is taken and the like, so commands that ask it directly exit with 1.
+        Some(Ending::Denied) if error.is::<operator::remote::Refused>() => 5,
+        Some(Ending::Denied | Ending::Invalid | Ending::Failed) | None => 1,
     })
 }

@@ -89,7 +89,7 @@ impl Booking {
                 (Err(row), Some(holder)) if row.value.as_ref() == Some(&self.value) => {
                     if held.iter().all(|key| keys.contains(key))
                         && self.is_own(tx, keys, holder).await?
-                        && let Some(is_made) = self.has_also(tx).await?
+                        && let Some(is_made) = Box::pin(self.has_also(tx, holder, row.position)).await?
                     {
                         // A fallback would be a second slot, and "booked" would say that `also` is written.
                         // It may have been released since the read.
@@ -162,12 +162,21 @@ impl Booking {
         Ok(held(tx, keys, &self.value, Some(holder)).await? == keys)
     }
 
-    /// Whether the keys of `also` are as this booking would leave them. There is no answer if one that it sets has never been
-    /// written: this booking has then never been made, and another has the same value.
-    async fn has_also(&self, tx: &Tx) -> Result<Option<bool>, Error> {
+    /// Whether the keys of `also` are as this booking would leave them. If not, there is an answer only if the transaction that
+    /// `booked` the slot made those very writes. Otherwise that was another booking with the same value.
+    async fn has_also(&self, tx: &Tx, holder: &Broker, booked: Position) -> Result<Option<bool>, Error> {
         let (others, values): (Vec<_>, Vec<_>) = self.also.iter().cloned().unzip();
-        let is_made = Box::pin(tx.get_all(&others)).await? == values;
-        Ok(self.also.iter().all(|(key, value)| value.is_none() || tx.row(key).is_some()).then_some(is_made))
+        if tx.get_all(&others).await? == values {
+            return Ok(Some(true));
+        }
+        // An import keeps no transactions.
+        let may_be_its = |key| tx.row(key).is_some_and(|row| row.position >= booked);
+        if booked.height == Height(0) || !others.iter().all(may_be_its) {
+            return Ok(None);
+        }
+        let block = holder.client().any_body(booked.height).await?;
+        let writes = Vec::from_iter(block.rows(booked.height).filter(|row| row.position == booked));
+        Ok(has_all(&writes, &self.also).then_some(false))
     }
 }
 

@@ -14,7 +14,7 @@ use proofs::{Hash, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::twin::{OtherDoors, Siblings, Twin, likeness};
+use self::twin::{OtherDoors, Siblings, Twin};
 use crate::error::require;
 use crate::model::booked::Booked;
 use crate::model::keys;
@@ -126,7 +126,7 @@ impl Order {
     }
 
     pub fn likeness(&self) -> Hash {
-        *self.likeness.get_or_init(|| likeness(&self.load))
+        *self.likeness.get_or_init(|| self.load.likeness())
     }
 
     /// The same for every spelling. Markers keep its digest, so what a request leaves out adds nothing.

@@ -120,6 +120,12 @@ impl Wanted {
         all
     }
 
+    /// The same, with the length that `plan` gives its type of load.
+    pub fn sized(&self, plan: Option<&Published>) -> Self {
+        let of_type = || Some(plan?.schedule.load_type(self.load_type.as_ref()?).ok()?.minutes);
+        Self { minutes: self.minutes.or_else(of_type), ..self.clone() }
+    }
+
     pub fn is_window(&self) -> bool {
         self.latest > self.start
     }

@@ -1,10 +1,11 @@
 //! A booking's load and details, which are sealed to its broker and to the owner of the facility or the trailer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, PeerKey, Value};
+use proofs::{BrokerId, Hash, Height, Key, PeerKey, Value};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use unicode_normalization::UnicodeNormalization;
@@ -53,7 +54,22 @@ fn may_be_rounded(value: &serde_json::Value) -> bool {
     }
 }
 
+/// Case does not count in the name of a column, and a space may stand for `_`.
+pub fn folded_column(name: &str) -> String {
+    name.trim().replace(' ', "_").to_lowercase()
+}
+
 impl Load {
+    /// The same for loads that differ only in the spelling of their names, or of the names of their details.
+    pub fn likeness(&self) -> Hash {
+        let mut details = serde_json::json!(self.details);
+        details.sort_all_objects();
+        let details = details.as_object().into_iter().flatten();
+        let details =
+            BTreeSet::from_iter(details.map(|(name, value)| (folded_column(name), value.to_string())));
+        Hash::of("likeness", &(Self::folded(&self.load), Vec::from_iter(details), &self.load_type))
+    }
+
     pub fn new(load: &str, details: Option<&Details>) -> Result<Self, Error> {
         let load = Self::within_limits(load, details)?;
         require!(

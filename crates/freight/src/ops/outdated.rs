@@ -14,6 +14,14 @@ pub struct Parsing {
     pub refusal: Option<Error>,
 }
 
+impl Ask<'_> {
+    /// With whatever the `parsing` of its fields has found outdated.
+    pub fn after(mut self, parsing: Parsing) -> Self {
+        self.refusal = parsing.refusal;
+        self
+    }
+}
+
 impl Parsing {
     /// What is `parsed` by today's rules, or else what `version_1` made of the same text.
     pub fn or<T>(

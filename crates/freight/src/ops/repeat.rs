@@ -118,11 +118,7 @@ impl Freight {
             let snapshot = &self.snapshot().await?;
             let story = self.stories(snapshot, &[id]).await?.pop();
             let is_wanted = |placed: &Placed| wanted.is_met_by(&placed.door, placed.span);
-            let show = |placed: Option<Placed>| async move {
-                let Some(placed) = placed else { return Ok::<_, Error>(None) };
-                let (placed, opened) = self.open_one(placed, snapshot).await?;
-                Ok(Some(placed.show(load.cloned().or(opened))))
-            };
+            let mut height = height;
             let value = match first {
                 Placement::Recorded(old) => {
                     let load = match load {
@@ -136,22 +132,42 @@ impl Freight {
                 }
                 Placement::Revision(_, nth) => {
                     let story = story.as_ref().filter(|story| nth < story.moments().count());
-                    show(story.map(|story| story.revision(nth)).filter(is_wanted)).await?
+                    match story.map(|story| story.revision(nth)).filter(is_wanted) {
+                        Some(placed) => {
+                            let (placed, opened) = self.open_one(placed, snapshot).await?;
+                            Some(placed.show(load.cloned().or(opened)))
+                        }
+                        None => None,
+                    }
                 }
                 Placement::Twin(_) => {
-                    let answered = |story: &Story| {
+                    // The first answer had the revision that stood then, or else the first one.
+                    let mut answers = Vec::new();
+                    if let Some(story) = &story {
                         let mut all = (0..story.moments().count()).rev().map(|nth| story.revision(nth));
-                        all.find(|it| is_wanted(it) && self.height_of(it.moment) <= Some(height))
+                        let then = all.find(|it| {
+                            self.height_of(it.moment) <= Some(height)
+                                && it.state.holds_door()
+                                && is_wanted(it)
+                        });
+                        answers.extend([story.revision(0)].into_iter().filter(is_wanted).chain(then));
+                    }
+                    let answers = self.open_all(answers, header_of(snapshot).height).await?;
+                    let is_alike = |(_, its): &(_, Option<Load>)| {
+                        its.as_ref().map(Load::likeness) == load.map(Load::likeness)
                     };
-                    show(story.as_ref().and_then(answered)).await?
+                    answers.into_iter().max_by_key(is_alike).map(|(placed, opened)| {
+                        height = self.height_of(placed.moment).unwrap_or(height);
+                        placed.show(opened.or(load.cloned()))
+                    })
                 }
             };
-            let Some(story) = story else { return Ok((value, None)) };
+            let Some(story) = story else { return Ok((value, height, None)) };
             let (newest, opened) = self.open_one(story.newest(), snapshot).await?;
             let load = load.filter(|_| newest.remarks.load.is_none()).cloned().or(opened);
-            Ok::<_, Error>((value, Some(newest.check(load, self.now()))))
+            Ok::<_, Error>((value, height, Some(newest.check(load, self.now()))))
         };
-        let (value, current) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let (value, height, current) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let value = value.ok_or_else(|| ask.planted())?;
         let current = current
             .filter(|now| now.version != value.version || now.stranded.is_some() || !now.state.holds_door());

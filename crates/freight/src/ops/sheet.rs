@@ -6,7 +6,7 @@ use csv::StringRecord;
 
 use crate::error::{quoted, require};
 use crate::ops::batch_row::{BOOKINGS_MAX, Row};
-use crate::ops::booking::twin::folded_column;
+use crate::ops::load::folded_column;
 use crate::typed::{Reading, Table, TypedTime, looks_like_a_time, parse_day};
 use crate::{AppointmentRequest, Details, Error};
 

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use crate::error::require;
 use crate::model::name::Id;
 use crate::ops::booking::Order;
-use crate::ops::booking::twin::{Twin, introduce, likeness};
+use crate::ops::booking::twin::{Twin, introduce};
 use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::repeat::Placement;
@@ -254,9 +254,11 @@ impl Freight {
         }
         let own = survey.view.live().filter(|claim| claim.holder == self.broker_id() && counts(claim.target));
         let bookings = Vec::from_iter(own.map(|claim| Some((claim.holder, Id::in_tag(claim.tag)?))));
-        let (loads, wanted) = (self.loads(&bookings, survey.header.height).await?, likeness(load));
-        let alike =
-            bookings.into_iter().zip(loads).filter(|(_, its)| its.as_ref().map(likeness) == Some(wanted));
+        let (loads, wanted) = (self.loads(&bookings, survey.header.height).await?, load.likeness());
+        let alike = bookings
+            .into_iter()
+            .zip(loads)
+            .filter(|(_, its)| its.as_ref().map(Load::likeness) == Some(wanted));
         let found = alike.filter_map(|(booking, _)| booking).find(|(holder, id)| {
             let its = survey.view.live().filter(|claim| (claim.holder, claim.tag) == (*holder, id.tag()));
             BTreeSet::from_iter(its.flat_map(|claim| &claim.live).flat_map(|area| area.lanes.iter())).len()
@@ -301,6 +303,7 @@ impl Freight {
             ),
             None => None,
         };
+        let height = placed[0].height.unwrap_or(height);
         Ok(together(placed, space, height))
     }
 }

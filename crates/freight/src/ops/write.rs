@@ -11,7 +11,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::json::json;
-use crate::ops::outdated::Parsing;
 use crate::{Error, Freight};
 
 const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
@@ -54,7 +53,7 @@ pub struct Ask<'a> {
     /// The key with the white space that version 1 saved around it, once that has been searched for.
     pub padded_key: OnceLock<Option<String>>,
     /// The answer, unless the request turns out to be a repeat.
-    refusal: Option<Error>,
+    pub refusal: Option<Error>,
 }
 
 /// What a body has decided.
@@ -110,11 +109,6 @@ impl<'a> Ask<'a> {
     /// A request of a kind that protocol version 1 did not have.
     pub fn of(request_key: Option<&'a str>, parsed: &impl Serialize) -> Result<Self, Error> {
         Self::new(request_key, parsed, parsed)
-    }
-
-    /// With whatever the `parsing` of its fields has found outdated.
-    pub fn after(self, parsing: Parsing) -> Self {
-        Self { refusal: parsing.refusal, ..self }
     }
 
     /// For a request that seals a load. An old announcement may name a stolen key, and even a transaction that conflicts

@@ -201,7 +201,7 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
             (answer == Err(Cannot::NotEnrolled)).then_some(())
         });
     }
-    federation.run(&format!("get {SLOT} --dir ann")).says(1, "revoked");
+    federation.run(&format!("get {SLOT} --dir ann")).says(5, "revoked");
     federation.run(&format!("get {SLOT} --dir kiosk")).says(0, LOAD);
 }
 

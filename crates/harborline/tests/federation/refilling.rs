@@ -283,7 +283,7 @@ fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
     federation.run("trailer book T 2100-01-04 --pallets 5 --load L1").says(0, "");
 
     let rival = "facility put H --time-zone UTC --doors A --hours mon=06:00-18:00 --broker b1";
-    federation.run(rival).says(1, "belongs to b0");
+    federation.run(rival).says(5, "belongs to b0");
     put_facility(&federation, "H");
     book_at(&federation, "H").says(0, "");
 }

@@ -97,7 +97,7 @@ fn a_revoked_peer_refuses_to_read_freight_without_speaking_of_saving() {
     federation.run("put dock/D/day/0900 mine --dir ann").says(5, "may not write");
     federation
         .run("facility list --dir ann")
-        .says(1, "Nothing changed: this signing key may not write or read");
+        .says(5, "Nothing changed: this signing key may not write or read");
 }
 
 #[test]

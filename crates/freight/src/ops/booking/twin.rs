@@ -27,6 +27,10 @@ use crate::{Appointment, Error, Freight, Saved, State};
 /// How many of a part's ids are compared with a twin that several parts fit.
 const IDS_COMPARED_MAX: usize = 64;
 
+/// Among more parts than this, a twin goes only to those whose start is nearest. Overlapping windows would otherwise chain all of a
+/// sheet's rows together, and each row would read them all.
+const FREELY_MATCHED_MAX: usize = 32;
+
 /// The parts of one request that name the same facility and load, and which of them one order is.
 pub type Siblings = (Arc<[Order]>, usize);
 
@@ -73,15 +77,6 @@ struct Standing {
     newest: Revision,
 }
 
-/// The same for loads that differ only in the spelling of their names, or of the names of their details.
-pub fn likeness(load: &Load) -> Hash {
-    let mut details = serde_json::json!(load.details);
-    details.sort_all_objects();
-    let details = details.as_object().into_iter().flatten();
-    let details = BTreeSet::from_iter(details.map(|(name, value)| (folded_column(name), value.to_string())));
-    Hash::of("likeness", &(Load::folded(&load.load), Vec::from_iter(details), &load.load_type))
-}
-
 /// Tells each of `orders`, which are the parts of one request, which others could have the same twin.
 pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -92,11 +87,6 @@ pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
         let all = Arc::<[Order]>::from_iter(group.iter().map(|order| Order::clone(order)));
         group.into_iter().enumerate().for_each(|(nth, order)| order.siblings = Some((all.clone(), nth)));
     }
-}
-
-/// Case does not count in the name of a column, and a space may stand for `_`.
-pub fn folded_column(name: &str) -> String {
-    name.trim().replace(' ', "_").to_lowercase()
 }
 
 fn is_load_of(order: &Order, load: Option<&Load>) -> bool {
@@ -127,11 +117,16 @@ impl Revision {
             .chain([0])
             .map(|later| shifted(*span, -later))
             .collect();
-        Self { likeness: load.as_ref().map(likeness), spans, placed, load }
+        Self { likeness: load.as_ref().map(Load::likeness), spans, placed, load }
     }
 
     fn is_placed_for(&self, order: &Order) -> bool {
         self.spans.iter().any(|span| order.wanted.is_met_by(&self.placed.door, *span))
+    }
+
+    /// The same by the present clocks alone.
+    fn meets(&self, order: &Order) -> bool {
+        order.wanted.is_met_by(&self.placed.door, self.placed.span)
     }
 
     fn carries(&self, order: &Order) -> bool {
@@ -149,19 +144,21 @@ impl Standing {
         // A sheet is run again to fill its gaps. Whoever asks anew for one load that has left or missed its time wants another door.
         let is_spent = || {
             !newest.is_placed_for(order)
+                || !newest.meets(order) && self.flaw(now).is_none()
                 || newest.placed.state == State::NoShow
                 || newest.placed.span.end <= now && now < order.wanted.latest
         };
-        newest.names_load_of(order)
+        (first.is_placed_for(order) || newest.is_placed_for(order))
             && (first.carries(order) || newest.carries(order))
-            && (first.is_placed_for(order) || newest.is_placed_for(order))
+            && newest.names_load_of(order)
             && (newest.placed.state != State::Held || order.hold_seconds.is_some())
             && !(order.source == Source::Alone && is_spent())
     }
 
     /// Whether the load of `order` has or first had this door at the one time that it asks for, or has handed it to another load.
-    fn is_in_way_of(&self, order: &Order) -> bool {
-        let is_then = |it: &Revision| it.spans.iter().any(|span| span.overlaps(order.wanted.span()));
+    fn is_in_way_of(&self, order: &Order, plan: Option<&Published>) -> bool {
+        let is_then =
+            |it: &Revision| it.spans.iter().any(|span| span.overlaps(order.wanted.sized(plan).span()));
         self.first.carries(order) && self.first.is_placed_for(order)
             || self.newest.names_load_of(order)
                 && !order.wanted.is_window()
@@ -219,34 +216,27 @@ impl Freight {
     pub(crate) async fn twin(&self, tx: &Tx, survey: &Survey, order: &Order) -> Result<Twin, Error> {
         let (parts, own) =
             order.siblings.as_ref().map_or((std::slice::from_ref(order), 0), |(all, own)| (all, *own));
-        let (mut standing, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
+        let (mut found, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
         // A rival for one twin may have another elsewhere, so each rival's own time is searched too.
         let (mut rivals, mut unsearched, mut searched) = (BTreeSet::from([own]), vec![own], BTreeSet::new());
-        while let Some(part) = unsearched.pop().map(|nth| &parts[nth]) {
-            if !searched.insert((part.wanted.window().start, part.wanted.latest)) {
-                continue;
+        while let Some(nth) = unsearched.pop() {
+            if searched.insert((parts[nth].wanted.window().start, parts[nth].wanted.latest)) {
+                let near = self.standing_near(tx, survey, &parts[nth], &mut seen).await?;
+                found.extend(near.into_iter().map(|it| (self.claimants(&it, parts, now), it)));
             }
-            for found in self.standing_near(tx, survey, part, &mut seen).await? {
-                unsearched.extend(
-                    (0..parts.len()).filter(|nth| found.is_twin_of(&parts[*nth], now) && rivals.insert(*nth)),
-                );
-                standing.push(found);
+            for (claimants, _) in found.iter().filter(|(claimants, _)| nth == own || claimants.contains(&nth))
+            {
+                unsearched.extend(claimants.iter().filter(|nth| rivals.insert(**nth)));
             }
         }
-        standing.sort_by_cached_key(|it| {
+        found.sort_by_cached_key(|(_, it)| {
             (it.flaw(now).is_some(), it.newest.placed.sequence > 0, it.newest.placed.id)
         });
-
-        let (mut twins, mut owners) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        for (twin, it) in standing.iter().enumerate() {
-            let fitting =
-                Vec::from_iter(rivals.iter().copied().filter(|nth| it.is_twin_of(&parts[*nth], now)));
-            // Parts are decided at different moments, so one must not take what another has just booked.
-            let made = |nth: &usize| fitting.len() > 1 && self.has_made(&parts[*nth], &it.first);
-            let makers = Vec::from_iter(fitting.iter().copied().filter(made));
-            for part in if makers.is_empty() { fitting } else { makers } {
-                twins.entry(part).or_default().push(twin);
-            }
+        let (mut standing, mut twins, mut owners) =
+            (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (twin, (claimants, it)) in found.into_iter().enumerate() {
+            claimants.into_iter().for_each(|part| twins.entry(part).or_default().push(twin));
+            standing.push(it);
         }
         for part in twins.keys() {
             augment(*part, &twins, &mut owners, &mut BTreeSet::new());
@@ -262,9 +252,9 @@ impl Freight {
             let unmatched =
                 Vec::from_iter(owned_by(None).map(|(_, it)| it).filter(|_| order.source != Source::Alone));
             let refusal = |it: &Standing| it.refusal(it.difference(order), now);
-            if let Some(it) =
-                unmatched.iter().find(|it| it.is_in_way_of(order) || self.had_window_of(it, order))
-            {
+            if let Some(it) = unmatched.iter().find(|it| {
+                it.is_in_way_of(order, survey.site.published.as_ref()) || self.had_window_of(it, order)
+            }) {
                 return Err(refusal(it));
             }
             let others = unmatched.into_iter().filter(|it| it.newest.names_load_of(order));
@@ -272,7 +262,11 @@ impl Freight {
                 others.map(|it| (it.newest.placed.span, refusal(it))).collect(),
             )));
         };
-        if let Some(flaw) = twin.flaw(now) {
+        // New clocks do not strand an owner's own appointments.
+        let Standing { first, newest } = twin;
+        let is_shifted = newest.is_placed_for(order) && !newest.meets(order) && !first.meets(order);
+        let shift = || is_shifted.then(|| "was booked for this time by the facility's earlier clocks".into());
+        if let Some(flaw) = twin.flaw(now).or_else(shift) {
             return Err(twin.refusal(&flaw, now));
         }
         let saved = |value, Placed { moment, old, .. }: &Placed| {
@@ -281,16 +275,28 @@ impl Freight {
                 self.height_of(*moment).or(old.as_ref().map(|old| old.written)).unwrap_or_default(),
             )
         };
-        let Standing { first, newest } = twin;
-        Ok(Twin::Found(Box::new(
-            match newest.carries(order) && order.wanted.is_met_by(&newest.placed.door, newest.placed.span) {
-                true => saved(twin.as_now(now), &newest.placed),
-                false => Saved {
-                    current: Some(twin.as_now(now)),
-                    ..saved(first.placed.show(first.load.clone()), &first.placed)
-                },
+        Ok(Twin::Found(Box::new(match newest.carries(order) && newest.meets(order) {
+            true => saved(twin.as_now(now), &newest.placed),
+            false => Saved {
+                current: Some(twin.as_now(now)),
+                ..saved(first.placed.show(first.load.clone()), &first.placed)
             },
-        )))
+        })))
+    }
+
+    /// Those of `parts` that may have `it` as their twin.
+    fn claimants(&self, it: &Standing, parts: &[Order], now: Minute) -> Vec<usize> {
+        let mut fitting = Vec::from_iter((0..parts.len()).filter(|nth| it.is_twin_of(&parts[*nth], now)));
+        // Parts are decided at different moments, so one must not take what another has just booked.
+        let made = |nth: &usize| fitting.len() > 1 && self.has_made(&parts[*nth], &it.first);
+        let makers = Vec::from_iter(fitting.iter().copied().filter(made));
+        if !makers.is_empty() {
+            return makers;
+        }
+        let start = |nth: &usize| parts[*nth].wanted.window().start;
+        let nearest = fitting.iter().map(start).max();
+        fitting.retain(|nth| parts.len() <= FREELY_MATCHED_MAX || Some(start(nth)) == nearest);
+        fitting
     }
 
     /// Whether the id of the appointment shows that `order` booked it. Under other clocks, the same instant was another row's.
@@ -358,7 +364,8 @@ impl Freight {
         survey: &Survey,
         order: &Order,
     ) -> Result<Vec<Trace>, Error> {
-        let (snapshot, window) = (&tx.snapshot(), order.wanted.window());
+        let (snapshot, window) =
+            (&tx.snapshot(), order.wanted.sized(survey.site.published.as_ref()).window());
         let shifts = survey.site.published.iter().flat_map(|it| shifts(it, window.start));
         let shifts = BTreeSet::from_iter(shifts.chain([0]));
         let widen = |all: Span, by: &i64| {

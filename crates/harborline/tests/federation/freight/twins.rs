@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::{DAY, at, columns, plan, ruling_on, wish, with};
+use super::{DAY, always_open, at, columns, plan, ruling_on, wish, with};
 use crate::harness::{Federation, Peer, has};
 
 const BATCH: &str = "POST /v1/appointment-batches";
@@ -103,7 +103,9 @@ fn a_generated_key_keeps_its_answer_though_the_twin_was_moved_to_that_time() {
         assert_eq!(columns(&trip["appointments"], &["id", "start"]), json!([[id, at("12:00")]]));
         has(&book()["appointment"], json!({"id": id, "start": at("12:00")}));
     }
+    let first = acme.once("harborline-generated:3", "POST /v1/appointments", &stop);
     acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null);
+    has(&book(), json!({"height": first["height"], "appointment": first["appointment"]}));
     has(&book()["current"], json!({"id": id, "state": "cancelled"}));
 }
 
@@ -153,4 +155,65 @@ fn a_repeated_edit_lists_what_it_stranded_though_that_has_been_swept() {
     assert_eq!(columns(&edit()["stranded"], &["id"]), json!([[id]]));
     has(&owner.post("/v1/facilities/F/evictions", json!({"broker": "b1"})), json!({"evicted": 1}));
     assert_eq!(columns(&edit()["stranded"], &["id"]), json!([[id]]));
+}
+
+#[test]
+fn a_row_whose_type_gives_its_length_gets_no_overlapping_door() {
+    let federation = federation();
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PATCH /v1/facilities/F", json!({"load_types": {"frozen": {"minutes": 90}}}));
+    let row = |clock| json!({"facility": "F", "start": at(clock), "load": "L1", "load_type": "frozen"});
+    assert_eq!(
+        ["08:30", "08:00", "07:00"].map(|clock| acme.row(row(clock)).0),
+        ["booked", "invalid", "booked"]
+    );
+}
+
+#[test]
+fn an_owner_is_not_told_that_it_has_a_time_which_new_clocks_have_shifted() {
+    let federation = federation();
+    let owner = &federation.peers[0];
+    let first = owner.appoint(wish("F", "10:00", 60, "L1"));
+    owner.expect(200, "PATCH /v1/facilities/F", json!({"time_zone": "America/Los_Angeles"}));
+    let again = with(wish("F", "10:00", 60, "L1"), json!({"start": format!("{DAY}T10:00:00-08:00")}));
+    assert_eq!(owner.row(again.clone()).0, "invalid");
+    assert_ne!(owner.appoint(again), first);
+}
+
+#[test]
+fn a_year_of_overlapping_windows_is_known_again_however_its_load_is_spelt() {
+    let federation = federation();
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/G", always_open("UTC", 30));
+    let on = |day: i64, hour: i64| {
+        (at("00:00").parse::<jiff::Timestamp>().unwrap() + jiff::SignedDuration::from_hours(24 * day + hour))
+            .to_string()
+    };
+    let mut peaks = Vec::new();
+    for (load, result) in [("MILK", "booked"), ("MILK", "already"), ("milk", "already")] {
+        let row = |day| json!({"facility": "G", "start": on(day, 8), "latest_start": on(day + 1, 16), "minutes": 60, "load": load});
+        let rows = acme.expect(200, BATCH, json!({"appointments": (2..367).map(row).collect::<Value>()}));
+        assert_eq!(columns(&rows["rows"], &["result"]), json!(vec![[result]; 365]));
+        peaks.push(acme.peak_megabytes());
+    }
+    assert!(peaks[2] < peaks[0] + 200, "each row has read all of the sheet's appointments: {peaks:?}");
+}
+
+#[test]
+fn another_load_with_the_same_value_gets_its_fallback_though_its_other_key_exists() {
+    let federation = federation();
+    let own = &federation.peers[0];
+    let book = |load| {
+        let any_of = ["0800", "0900", "1000", "1100"].map(|time| [format!("dock/F/{time}")]);
+        own.post(
+            "/v1/bookings",
+            json!({"any_of": any_of, "value": "reserved", "also": {format!("@b0/loads/{load}"): "booked"}}),
+        )
+    };
+    own.put(json!({"@b0/loads/L1": "new", "@b0/loads/L2": "new"}));
+    has(&book("L1"), json!({"choice": 0}));
+    has(&book("L2"), json!({"choice": 1}));
+    own.put(json!({"@b0/loads/L1": "dispatched", "@b0/loads/L3": "new"}));
+    has(&book("L3"), json!({"choice": 2}));
+    has(&book("L1"), json!({"result": "taken"}));
 }
