@@ -6,7 +6,7 @@ Found by a separate test of [the fixes for repeats](repeats-that-booked-twice.md
 | --- | --- | --- |
 | Steps of one batch through two gateways left rows out | 9647447a counts `offset` with unusable rows first: duplicates, times that the clocks skip, and rows at a missing facility. The new order did not | `ops/batch/steps.rs` keeps the old order. Which facilities were missing at the first step is kept in the batch's marker, and with no key in the gateway's memory |
 | A key that 9647447a had used for a batch booked other rows, and then refused the first ones | That release stored no marker for the batch itself | `ops/batch/unbound.rs` works out from their ids which requests made the broker's appointments nearby, and looks for those rows' markers |
-| A repeat under a key that TypeScript had generated was "a different request" | The first call had found a twin. A trip held the twin's first revision to the request, though it had been moved there. A single booking stored a result that 9647447a cannot read | A twin is stored as a new appointment is, and a repeat gives the revision that stood at the marker's height |
+| A repeat under a key that TypeScript had generated was "a different request", or said "Booked" of an evicted appointment | The first call had found a twin. A trip held the twin's first revision to the request, though it had been moved there. A single booking stored a result that 9647447a cannot read | A twin is stored as a new appointment is, and a repeat gives the revision that stood at the marker's height |
 | A keyed `facility put` of 882db9df was "a different request" | Its hours were digested as two times, and now come as one range | The range is split for that digest |
 
 The report named batches for the generated key. Bookings, trips and batches were each tried through both releases, and no batch was refused.

@@ -11,6 +11,7 @@ Found by a design review, and by separate tests of freight and of the fixes for 
 | A sheet that had booked rows exited with 3 if another was taken | `taken` was left out of the rule for 6 | It exits with 6 |
 
 A keyed write with a bad token is told `unknown`, and counted as `denied`, so that no stranger can set off the alert. Rust's and Python's `evict_all` return the two counts, and no result.
+Commands that change the registry still exit with 1 when it denies them, since it also does so for a name that is taken.
 
 Tests: `crates/harborline/tests/federation/freight/endings.rs`, `no_one_is_told_that_a_door_is_freed_which_was_booked_with_an_earlier_owner`, and "a stream throws an error that waiting cannot mend" in TypeScript.
 
