@@ -79,6 +79,7 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     $("panel").focus();
     fill(asked);
     const { answer, doubt } = await inTurn(`Booking ${load.value}`, attempt, content);
+    if (answer?.isSaved && !mayRepeat) warnOfTwin(answer.appointment);
     if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
 
     isSent = false;
@@ -122,8 +123,14 @@ export async function findTwin({ id, facility, start, latest_start: latest = sta
   }
   const twins = days.flatMap((day) => day.appointments).filter((each) => each.id !== id && !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
   const here = twins.find((each) => isSame(each.facility, facility));
-  if (here) return { doubt: `${here.load} already has an appointment at ${where(here)}.` };
+  if (here) return { here, doubt: `${here.load} already has an appointment at ${where(here)}.` };
   return { warning: twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.` };
+}
+
+/** A colleague may have booked the same load after this page looked. Whichever of the two was saved later sees the other now. */
+async function warnOfTwin(booked) {
+  const { here } = await findTwin(booked);
+  if (here) notify("wary", [h("b", booked.load), ` now has two doors: ${where(booked)}, and ${where(here)}. Cancel one, unless it needs both.`], { open: () => openAppointment(booked) });
 }
 
 export function openMove(appointment) {

@@ -103,9 +103,36 @@ impl Wanted {
         (self.start.since_epoch(), self.minutes, self.door.as_ref().map(Name::folded))
     }
 
+    /// Each wish that may have got `door` at `span`: one for that very start, or one with this one's starts.
+    pub fn that_may_have_got(&self, door: &Name, span: Span) -> Vec<Self> {
+        let mut all = Vec::new();
+        for (start, latest) in BTreeSet::from([(span.start, span.start), (self.start, self.latest)]) {
+            for minutes in [Some(span.minutes()), None] {
+                all.extend([None, Some(door.clone())].map(|door| Self {
+                    start,
+                    latest,
+                    minutes,
+                    door,
+                    ..self.clone()
+                }));
+            }
+        }
+        all
+    }
+
+    /// The same, with the length that `plan` gives its type of load.
+    pub fn sized(&self, plan: Option<&Published>) -> Self {
+        let of_type = || Some(plan?.schedule.load_type(self.load_type.as_ref()?).ok()?.minutes);
+        Self { minutes: self.minutes.or_else(of_type), ..self.clone() }
+    }
+
+    pub fn is_window(&self) -> bool {
+        self.latest > self.start
+    }
+
     /// Of several requests, those with less freedom choose first.
     pub fn freedom(&self) -> (bool, bool, bool) {
-        (self.latest > self.start, self.door.is_none(), self.door.is_none() && self.load_type.is_none())
+        (self.is_window(), self.door.is_none(), self.door.is_none() && self.load_type.is_none())
     }
 
     /// The time to read first. A length that no plan allows is refused once the plan is known.

@@ -26,6 +26,8 @@ pub const PLACED: Evidence<Vec<u8>> = Evidence {
 pub enum Placement {
     /// A place among its revisions.
     Revision(Id, usize),
+    /// An appointment that the request booked, or found as it was at some revision.
+    Twin(Id),
     Recorded(Box<Recorded>),
 }
 
@@ -43,6 +45,10 @@ fn recorded(stored: &[u8]) -> Option<Recorded> {
 }
 
 impl Placement {
+    pub fn of_booking(ask: &Ask, id: Id) -> Self {
+        if ask.looks_for_twins() { Self::Twin(id) } else { Self::Revision(id, 0) }
+    }
+
     pub fn of_version_1(ask: &Ask, stored: &[u8]) -> Result<Self, Error> {
         if let Ok(Err(taken)) = serde_json::from_slice::<Result<Record, Taken>>(stored) {
             return Err(Error::Taken(taken));
@@ -105,12 +111,14 @@ impl Freight {
         load: Option<&Load>,
     ) -> Result<Saved<Appointment>, Error> {
         let id = match &first {
-            Placement::Revision(id, _) => *id,
+            Placement::Revision(id, _) | Placement::Twin(id) => *id,
             Placement::Recorded(old) => old.id,
         };
         let look_up = async {
             let snapshot = &self.snapshot().await?;
             let story = self.stories(snapshot, &[id]).await?.pop();
+            let is_wanted = |placed: &Placed| wanted.is_met_by(&placed.door, placed.span);
+            let mut height = height;
             let value = match first {
                 Placement::Recorded(old) => {
                     let load = match load {
@@ -123,23 +131,43 @@ impl Freight {
                     wanted.is_met_by(&old.door, old.span).then(|| old.record.show(load))
                 }
                 Placement::Revision(_, nth) => {
-                    match story.as_ref().filter(|story| nth < story.moments().count()) {
-                        Some(story) => {
-                            let (placed, opened) = self.open_one(story.revision(nth), snapshot).await?;
-                            wanted
-                                .is_met_by(&placed.door, placed.span)
-                                .then(|| placed.show(load.cloned().or(opened)))
+                    let story = story.as_ref().filter(|story| nth < story.moments().count());
+                    match story.map(|story| story.revision(nth)).filter(is_wanted) {
+                        Some(placed) => {
+                            let (placed, opened) = self.open_one(placed, snapshot).await?;
+                            Some(placed.show(load.cloned().or(opened)))
                         }
                         None => None,
                     }
                 }
+                Placement::Twin(_) => {
+                    // The first answer had the revision that stood then, or else the first one.
+                    let mut answers = Vec::new();
+                    if let Some(story) = &story {
+                        let mut all = (0..story.moments().count()).rev().map(|nth| story.revision(nth));
+                        let then = all.find(|it| {
+                            self.height_of(it.moment) <= Some(height)
+                                && it.state.holds_door()
+                                && is_wanted(it)
+                        });
+                        answers.extend([story.revision(0)].into_iter().filter(is_wanted).chain(then));
+                    }
+                    let answers = self.open_all(answers, header_of(snapshot).height).await?;
+                    let is_alike = |(_, its): &(_, Option<Load>)| {
+                        its.as_ref().map(Load::likeness) == load.map(Load::likeness)
+                    };
+                    answers.into_iter().max_by_key(is_alike).map(|(placed, opened)| {
+                        height = self.height_of(placed.moment).unwrap_or(height);
+                        placed.show(opened.or(load.cloned()))
+                    })
+                }
             };
-            let Some(story) = story else { return Ok((value, None)) };
+            let Some(story) = story else { return Ok((value, height, None)) };
             let (newest, opened) = self.open_one(story.newest(), snapshot).await?;
             let load = load.filter(|_| newest.remarks.load.is_none()).cloned().or(opened);
-            Ok::<_, Error>((value, Some(newest.check(load, self.now()))))
+            Ok::<_, Error>((value, height, Some(newest.check(load, self.now()))))
         };
-        let (value, current) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let (value, height, current) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let value = value.ok_or_else(|| ask.planted())?;
         let current = current
             .filter(|now| now.version != value.version || now.stranded.is_some() || !now.state.holds_door());

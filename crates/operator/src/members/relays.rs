@@ -31,14 +31,18 @@ pub fn cut_off(brokers: &Brokers, changes: &Changes) -> BTreeSet<PeerKey> {
 /// Each peer, and whether `changes` take it away.
 fn peers<'a>(brokers: &'a Brokers, changes: &'a Changes) -> impl Iterator<Item = (&'a Peer, bool)> {
     brokers.iter().flat_map(move |(broker, own)| {
-        let goes = move |id| changes.iter().any(|(of, change)| of == broker && takes_away(change, id));
-        own.peers_of(*broker).map(move |(id, entry)| (&entry.peer, goes(id)))
+        let goes =
+            move |id, peer| changes.iter().any(|(of, change)| of == broker && takes_away(change, id, peer));
+        own.peers_of(*broker).map(move |(id, entry)| (&entry.peer, goes(id, &entry.peer)))
     })
 }
 
-fn takes_away(change: &SeatChange, peer: PeerId) -> bool {
+fn takes_away(change: &SeatChange, id: PeerId, peer: &Peer) -> bool {
     match change {
-        SeatChange::Unseat(id) => *id == peer,
+        SeatChange::Unseat(named) => *named == id,
+        SeatChange::Replace(named, card) => {
+            *named == id && card.address.is_some() && card.address != peer.address
+        }
         SeatChange::Resign | SeatChange::Stake(0) => true,
         SeatChange::Standby(..) | SeatChange::Stake(_) => false,
     }

@@ -1,21 +1,22 @@
 //! Knowing a request again when no request key does: which standing appointment, if any, it has booked already.
 //!
 //! A single booking, a row of a batch and a stop of a trip all follow one rule. An appointment is a request's *twin* if it has a
-//! door, and is or was first booked as the request describes. Only the claims and the loads say so, so the answer outlasts moves,
-//! edits, new sealing keys and changes of the facility's clocks. The parts of one request are matched to twins one to one.
+//! door, and is or was first booked as the request describes. Only the claims and the loads say so, so the answer outlasts edits,
+//! new sealing keys, changes of the facility's clocks and, for a row, moves. The parts of one request are matched to twins one to one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::Tx;
 use proofs::Hash;
-use proofs::claims::{Copies, Entry, Fact};
+use proofs::claims::{Copies, Entry, Fact, Target};
 
 use crate::model::name::Id;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
 use crate::ops::booking::{Order, Source, unnamed_ids};
+use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
 use crate::ops::story::Placed;
@@ -26,13 +27,39 @@ use crate::{Appointment, Error, Freight, Saved, State};
 /// How many of a part's ids are compared with a twin that several parts fit.
 const IDS_COMPARED_MAX: usize = 64;
 
+/// Among more parts than this, a twin goes only to those whose start is nearest. Overlapping windows would otherwise chain all of a
+/// sheet's rows together, and each row would read them all.
+const FREELY_MATCHED_MAX: usize = 32;
+
 /// The parts of one request that name the same facility and load, and which of them one order is.
 pub type Siblings = (Arc<[Order]>, usize);
 
 /// Some time that one of this broker's appointments has, or has had.
 pub struct Trace {
     pub id: Id,
+    pub claim: Target,
     span: Span,
+}
+
+/// What the search for an order's twin came to.
+pub enum Twin {
+    Found(Box<Saved<Appointment>>),
+    Absent(OtherDoors),
+}
+
+/// The times at which a row's load has a door that is no row's twin, each with the refusal of a second door then.
+#[derive(Default)]
+pub struct OtherDoors(Vec<(Span, Error)>);
+
+impl OtherDoors {
+    /// A window may span the load's other visits, so only the start that it would get is held to those.
+    pub fn check(&self, placing: &Placing) -> Result<(), Error> {
+        let best = Span::of_claim(placing.claims.takes[0].wishes[0].span());
+        self.0
+            .iter()
+            .find(|(span, _)| span.overlaps(best))
+            .map_or(Ok(()), |(_, refusal)| Err(refusal.clone()))
+    }
 }
 
 /// An appointment at one revision.
@@ -50,15 +77,6 @@ struct Standing {
     newest: Revision,
 }
 
-/// The same for loads that differ only in the spelling of their names, or of the names of their details.
-pub fn likeness(load: &Load) -> Hash {
-    let mut details = serde_json::json!(load.details);
-    details.sort_all_objects();
-    let details = details.as_object().into_iter().flatten();
-    let details = BTreeSet::from_iter(details.map(|(name, value)| (folded_column(name), value.to_string())));
-    Hash::of("likeness", &(Load::folded(&load.load), Vec::from_iter(details), &load.load_type))
-}
-
 /// Tells each of `orders`, which are the parts of one request, which others could have the same twin.
 pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -69,11 +87,6 @@ pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
         let all = Arc::<[Order]>::from_iter(group.iter().map(|order| Order::clone(order)));
         group.into_iter().enumerate().for_each(|(nth, order)| order.siblings = Some((all.clone(), nth)));
     }
-}
-
-/// Case does not count in the name of a column, and a space may stand for `_`.
-pub fn folded_column(name: &str) -> String {
-    name.trim().replace(' ', "_").to_lowercase()
 }
 
 fn is_load_of(order: &Order, load: Option<&Load>) -> bool {
@@ -104,11 +117,16 @@ impl Revision {
             .chain([0])
             .map(|later| shifted(*span, -later))
             .collect();
-        Self { likeness: load.as_ref().map(likeness), spans, placed, load }
+        Self { likeness: load.as_ref().map(Load::likeness), spans, placed, load }
     }
 
     fn is_placed_for(&self, order: &Order) -> bool {
         self.spans.iter().any(|span| order.wanted.is_met_by(&self.placed.door, *span))
+    }
+
+    /// The same by the present clocks alone.
+    fn meets(&self, order: &Order) -> bool {
+        order.wanted.is_met_by(&self.placed.door, self.placed.span)
     }
 
     fn carries(&self, order: &Order) -> bool {
@@ -123,22 +141,28 @@ impl Revision {
 impl Standing {
     fn is_twin_of(&self, order: &Order, now: Minute) -> bool {
         let Self { first, newest } = self;
-        // A sheet is run again to fill its gaps. Whoever asks anew for one load that has missed its time wants another door.
+        // A sheet is run again to fill its gaps. Whoever asks anew for one load that has left or missed its time wants another door.
         let is_spent = || {
-            newest.placed.state == State::NoShow || newest.placed.span.end <= now && now < order.wanted.latest
+            !newest.is_placed_for(order)
+                || !newest.meets(order) && self.flaw(now).is_none()
+                || newest.placed.state == State::NoShow
+                || newest.placed.span.end <= now && now < order.wanted.latest
         };
-        newest.names_load_of(order)
+        (first.is_placed_for(order) || newest.is_placed_for(order))
             && (first.carries(order) || newest.carries(order))
-            && (first.is_placed_for(order) || newest.is_placed_for(order))
+            && newest.names_load_of(order)
             && (newest.placed.state != State::Held || order.hold_seconds.is_some())
             && !(order.source == Source::Alone && is_spent())
     }
 
-    /// Whether the load of `order` has this door at some of the time that it asks for, or has handed it to another load.
-    fn is_in_way_of(&self, order: &Order) -> bool {
+    /// Whether the load of `order` has or first had this door at the one time that it asks for, or has handed it to another load.
+    fn is_in_way_of(&self, order: &Order, plan: Option<&Published>) -> bool {
+        let is_then =
+            |it: &Revision| it.spans.iter().any(|span| span.overlaps(order.wanted.sized(plan).span()));
         self.first.carries(order) && self.first.is_placed_for(order)
             || self.newest.names_load_of(order)
-                && self.newest.spans.iter().any(|it| it.overlaps(order.wanted.window()))
+                && !order.wanted.is_window()
+                && (is_then(&self.newest) || is_then(&self.first))
     }
 
     fn as_now(&self, now: Minute) -> Appointment {
@@ -189,42 +213,30 @@ fn augment(
 impl Freight {
     /// The twin of `order`, if it has one. It is refused if that twin is of no use. So is a row whose load has a door then that
     /// is no row's twin.
-    pub(crate) async fn twin(
-        &self,
-        tx: &Tx,
-        survey: &Survey,
-        order: &Order,
-    ) -> Result<Option<Saved<Appointment>>, Error> {
+    pub(crate) async fn twin(&self, tx: &Tx, survey: &Survey, order: &Order) -> Result<Twin, Error> {
         let (parts, own) =
             order.siblings.as_ref().map_or((std::slice::from_ref(order), 0), |(all, own)| (all, *own));
-        let (mut standing, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
+        let (mut found, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
         // A rival for one twin may have another elsewhere, so each rival's own time is searched too.
         let (mut rivals, mut unsearched, mut searched) = (BTreeSet::from([own]), vec![own], BTreeSet::new());
-        while let Some(part) = unsearched.pop().map(|nth| &parts[nth]) {
-            if !searched.insert((part.wanted.window().start, part.wanted.latest)) {
-                continue;
+        while let Some(nth) = unsearched.pop() {
+            if searched.insert((parts[nth].wanted.window().start, parts[nth].wanted.latest)) {
+                let near = self.standing_near(tx, survey, &parts[nth], &mut seen).await?;
+                found.extend(near.into_iter().map(|it| (self.claimants(&it, parts, now), it)));
             }
-            for found in self.standing_near(tx, survey, part, &mut seen).await? {
-                unsearched.extend(
-                    (0..parts.len()).filter(|nth| found.is_twin_of(&parts[*nth], now) && rivals.insert(*nth)),
-                );
-                standing.push(found);
+            for (claimants, _) in found.iter().filter(|(claimants, _)| nth == own || claimants.contains(&nth))
+            {
+                unsearched.extend(claimants.iter().filter(|nth| rivals.insert(**nth)));
             }
         }
-        standing.sort_by_cached_key(|it| {
+        found.sort_by_cached_key(|(_, it)| {
             (it.flaw(now).is_some(), it.newest.placed.sequence > 0, it.newest.placed.id)
         });
-
-        let (mut twins, mut owners) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        for (twin, it) in standing.iter().enumerate() {
-            let fitting =
-                Vec::from_iter(rivals.iter().copied().filter(|nth| it.is_twin_of(&parts[*nth], now)));
-            // Parts are decided at different moments, so one must not take what another has just booked.
-            let made = |nth: &usize| fitting.len() > 1 && self.has_made(&parts[*nth], &it.first);
-            let makers = Vec::from_iter(fitting.iter().copied().filter(made));
-            for part in if makers.is_empty() { fitting } else { makers } {
-                twins.entry(part).or_default().push(twin);
-            }
+        let (mut standing, mut twins, mut owners) =
+            (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (twin, (claimants, it)) in found.into_iter().enumerate() {
+            claimants.into_iter().for_each(|part| twins.entry(part).or_default().push(twin));
+            standing.push(it);
         }
         for part in twins.keys() {
             augment(*part, &twins, &mut owners, &mut BTreeSet::new());
@@ -237,15 +249,24 @@ impl Freight {
             })
         };
         let Some((_, twin)) = owned_by(Some(own)).next() else {
-            let in_way =
-                owned_by(None).find(|(_, it)| order.source != Source::Alone && it.is_in_way_of(order));
-            return in_way.map_or(Ok(None), |(_, it)| Err(it.refusal(it.difference(order), now)));
+            let unmatched =
+                Vec::from_iter(owned_by(None).map(|(_, it)| it).filter(|_| order.source != Source::Alone));
+            let refusal = |it: &Standing| it.refusal(it.difference(order), now);
+            if let Some(it) = unmatched.iter().find(|it| {
+                it.is_in_way_of(order, survey.site.published.as_ref()) || self.had_window_of(it, order)
+            }) {
+                return Err(refusal(it));
+            }
+            let others = unmatched.into_iter().filter(|it| it.newest.names_load_of(order));
+            return Ok(Twin::Absent(OtherDoors(
+                others.map(|it| (it.newest.placed.span, refusal(it))).collect(),
+            )));
         };
-        // A row is answered with its appointment as it is now. Any other "booked" would be taken to mean the time that was asked for.
-        let has_moved = order.source == Source::Alone && !twin.newest.is_placed_for(order);
-        if let Some(flaw) =
-            twin.flaw(now).or_else(|| has_moved.then(|| "was moved there from this time or door".into()))
-        {
+        // New clocks do not strand an owner's own appointments.
+        let Standing { first, newest } = twin;
+        let is_shifted = newest.is_placed_for(order) && !newest.meets(order) && !first.meets(order);
+        let shift = || is_shifted.then(|| "was booked for this time by the facility's earlier clocks".into());
+        if let Some(flaw) = twin.flaw(now).or_else(shift) {
             return Err(twin.refusal(&flaw, now));
         }
         let saved = |value, Placed { moment, old, .. }: &Placed| {
@@ -254,31 +275,69 @@ impl Freight {
                 self.height_of(*moment).or(old.as_ref().map(|old| old.written)).unwrap_or_default(),
             )
         };
-        let Standing { first, newest } = twin;
-        Ok(Some(
-            match newest.carries(order) && order.wanted.is_met_by(&newest.placed.door, newest.placed.span) {
-                true => saved(twin.as_now(now), &newest.placed),
-                false => Saved {
-                    current: Some(twin.as_now(now)),
-                    ..saved(first.placed.show(first.load.clone()), &first.placed)
-                },
+        Ok(Twin::Found(Box::new(match newest.carries(order) && newest.meets(order) {
+            true => saved(twin.as_now(now), &newest.placed),
+            false => Saved {
+                current: Some(twin.as_now(now)),
+                ..saved(first.placed.show(first.load.clone()), &first.placed)
             },
-        ))
+        })))
+    }
+
+    /// Those of `parts` that may have `it` as their twin.
+    fn claimants(&self, it: &Standing, parts: &[Order], now: Minute) -> Vec<usize> {
+        let mut fitting = Vec::from_iter((0..parts.len()).filter(|nth| it.is_twin_of(&parts[*nth], now)));
+        // Parts are decided at different moments, so one must not take what another has just booked.
+        let made = |nth: &usize| fitting.len() > 1 && self.has_made(&parts[*nth], &it.first);
+        let makers = Vec::from_iter(fitting.iter().copied().filter(made));
+        if !makers.is_empty() {
+            return makers;
+        }
+        let start = |nth: &usize| parts[*nth].wanted.window().start;
+        let nearest = fitting.iter().map(start).max();
+        fitting.retain(|nth| parts.len() <= FREELY_MATCHED_MAX || Some(start(nth)) == nearest);
+        fitting
     }
 
     /// Whether the id of the appointment shows that `order` booked it. Under other clocks, the same instant was another row's.
     fn has_made(&self, order: &Order, Revision { placed, spans, .. }: &Revision) -> bool {
+        spans.len() == 1 && self.gives_id(order, placed.id)
+    }
+
+    fn gives_id(&self, order: &Order, id: Id) -> bool {
         let (Ok(ask), keyring) = (Ask::of(None, &order.canonical()), self.keyring()) else { return false };
-        let mut ids =
-            keyring.keys().iter().rev().flat_map(|key| unnamed_ids(&ask, key).take(IDS_COMPARED_MAX));
-        spans.len() == 1 && ids.any(|id| id == placed.id)
+        keyring
+            .keys()
+            .iter()
+            .rev()
+            .any(|key| unnamed_ids(&ask, key).take(IDS_COMPARED_MAX).any(|it| it == id))
+    }
+
+    /// The request that booked `first` for `load`, if its id shows that. Any window or hold that it had must be that of `like`.
+    pub(crate) fn request_that_made(&self, first: &Placed, load: &Load, like: &Order) -> Option<Order> {
+        let holds = BTreeSet::from([None, like.hold_seconds]);
+        like.wanted.that_may_have_got(&first.door, first.span).into_iter().find_map(|wanted| {
+            let order =
+                |hold: &Option<u32>| Order::new(like.facility.clone(), wanted.clone(), load.clone(), *hold);
+            holds.iter().map(order).find(|order| self.gives_id(order, first.id))
+        })
+    }
+
+    /// Whether the load of `order` got this appointment by asking for the same window.
+    fn had_window_of(&self, Standing { first, newest }: &Standing, order: &Order) -> bool {
+        let maker = || self.request_that_made(&first.placed, first.load.as_ref()?, order);
+        order.wanted.is_window()
+            && newest.names_load_of(order)
+            && maker().is_some_and(|it| it.wanted.is_window())
     }
 
     /// All that this broker has claimed in the pages of `survey`.
     pub(crate) async fn traces(&self, tx: &Tx, survey: &Survey) -> Result<Vec<Trace>, Error> {
         let (own, mut traces) = (self.broker_id(), Vec::new());
         for claim in survey.views.iter().flat_map(|view| view.claims()).filter(|claim| claim.holder == own) {
-            let trace = |span| Some(Trace { id: Id::in_tag(claim.tag)?, span: Span::of_claim(span) });
+            let trace = |span| {
+                Some(Trace { id: Id::in_tag(claim.tag)?, claim: claim.target, span: Span::of_claim(span) })
+            };
             traces.extend(claim.live.iter().chain([&claim.area]).filter_map(|area| trace(area.span)));
         }
         // A page is read without the rows that a bulk eviction has swept, but the holder's copies have them.
@@ -287,23 +346,26 @@ impl Freight {
             let rows = Box::pin(tx.snapshot().scan(&[unsieved(signed)])).await?.remove(0);
             for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
                 if let Fact::Claim { tag, area, .. } = entry.fact {
-                    traces.extend(Id::in_tag(tag).map(|id| Trace { id, span: Span::of_claim(area.span) }));
+                    traces.extend(Id::in_tag(tag).map(|id| Trace {
+                        id,
+                        claim: Target::Claim(entry.position),
+                        span: Span::of_claim(area.span),
+                    }));
                 }
             }
         }
         Ok(traces)
     }
 
-    /// This broker's standing appointments that have, or have had, the load of `order` at about its time. Those that have been
-    /// `seen` are left out.
-    async fn standing_near(
+    /// All that this broker has claimed at about the time of `order`.
+    pub(crate) async fn traces_near(
         &self,
         tx: &Tx,
         survey: &Survey,
         order: &Order,
-        seen: &mut BTreeSet<Id>,
-    ) -> Result<Vec<Standing>, Error> {
-        let (snapshot, window) = (&tx.snapshot(), order.wanted.window());
+    ) -> Result<Vec<Trace>, Error> {
+        let (snapshot, window) =
+            (&tx.snapshot(), order.wanted.sized(survey.site.published.as_ref()).window());
         let shifts = survey.site.published.iter().flat_map(|it| shifts(it, window.start));
         let shifts = BTreeSet::from_iter(shifts.chain([0]));
         let widen = |all: Span, by: &i64| {
@@ -324,9 +386,20 @@ impl Freight {
             Source::Alone => (window.start..=order.wanted.latest).contains(&span.start),
             Source::Batch | Source::DryRun => span.overlaps(window),
         };
-        let near = traces.iter().filter(|it| shifts.iter().any(|by| is_near(shifted(it.span, -by))));
-        let ids = Vec::from_iter(near.map(|it| it.id).filter(|id| seen.insert(*id)));
+        Ok(traces.into_iter().filter(|it| shifts.iter().any(|by| is_near(shifted(it.span, -by)))).collect())
+    }
 
+    /// This broker's standing appointments that have, or have had, the load of `order` at about its time. Those that have been
+    /// `seen` are left out.
+    async fn standing_near(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        order: &Order,
+        seen: &mut BTreeSet<Id>,
+    ) -> Result<Vec<Standing>, Error> {
+        let (snapshot, near) = (&tx.snapshot(), self.traces_near(tx, survey, order).await?);
+        let ids = Vec::from_iter(near.iter().map(|it| it.id).filter(|id| seen.insert(*id)));
         if ids.is_empty() {
             return Ok(Vec::new());
         }
