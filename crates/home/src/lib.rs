@@ -34,6 +34,8 @@ const NEVER_VOTED: &str = "never-voted";
 
 /// An operator makes this file where the folder may go back in time unnoticed, as in a virtual machine's snapshot.
 const MAY_ROLL_BACK: &str = "may-roll-back";
+/// Vouches for the gateway's list of revocations. An empty one says that the list may be old.
+pub const REVOKED_STAMP: &str = "revoked.stamp";
 
 /// How the name of a folder begins that has what is left of an earlier federation.
 const RETIRED: &str = "retired-";
@@ -332,9 +334,13 @@ impl Home {
         self.0.join(MAY_ROLL_BACK).try_exists().unwrap_or(true)
     }
 
-    /// Comes before anything takes the word of a stopped peer's WAL.
+    /// Comes before anything takes the word of a stopped peer's WAL, or of its list of revocations.
     pub fn heed_may_roll_back(&self) -> Result<()> {
-        if self.may_roll_back() { self.doubt_disk() } else { Ok(()) }
+        if self.may_roll_back() {
+            self.doubt_disk()?;
+            write_private(&self.0.join(REVOKED_STAMP), &[])?;
+        }
+        Ok(())
     }
 
     /// Has a stopped peer take its folder for a copy, which may lack its last votes. The peer then votes only once the

@@ -84,6 +84,20 @@ fn a_backup_with_no_stamp_revives_no_token_whose_revocation_could_not_be_logged(
 }
 
 #[test]
+fn a_peer_that_may_roll_back_and_cannot_log_revocations_trusts_no_token_on_its_disk() {
+    let mut federation = Federation::start("--shards 1");
+    let token = federation.out("token create old --scope read --dir p0");
+    fs::write(federation.path("p0/may-roll-back"), "").unwrap();
+    federation.stop(Signal::TERM);
+    federation.resume();
+    assert_eq!(status_for(&federation.peers[0], &token), 200);
+    federation.close();
+    federation.stop(Signal::TERM);
+    federation.resume();
+    assert_eq!(status_for(&federation.peers[0], &token), 401);
+}
+
+#[test]
 fn a_backup_that_another_has_made_in_a_peers_name_is_not_restored() {
     let federation = Federation::start("--peers 2 --brokers 1 --shards 1");
     let key = federation.key_of("p0").to_string();

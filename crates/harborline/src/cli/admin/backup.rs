@@ -25,7 +25,7 @@ const FORMAT: &[u8] = b"harborline backup 1\n";
 const PURPOSE: &str = "@/backup";
 /// The passphrase is 256 random bits, so it needs no stretching.
 const WORK: u8 = 1;
-const STAMP: &str = "revoked.stamp";
+const STAMP: &str = home::REVOKED_STAMP;
 const SECRETS: &str = "secrets.toml";
 const SETTINGS: &str = "settings.toml";
 
