@@ -153,7 +153,11 @@ impl Freight {
             return Ok(Decision::storing(Decided::Found(trip.into()), &stored));
         }
         let mut read = Vec::from_iter(read.into_iter().enumerate());
-        read.sort_by_key(|(index, _)| legs.orders[*index].wanted.freedom());
+        // Of two windows, the one that ends first has less choice.
+        read.sort_by_key(|(index, _)| {
+            let wanted = &legs.orders[*index].wanted;
+            (wanted.freedom(), wanted.is_window().then_some(wanted.latest))
+        });
         let (mut indexes, mut planned) = (Vec::new(), Vec::new());
         for (index, (secret, survey)) in read {
             let (order, title) = (&legs.orders[index], survey.site.title.clone());

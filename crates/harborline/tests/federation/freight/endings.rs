@@ -58,3 +58,12 @@ fn every_ending_of_a_write_is_counted_and_a_streams_error_has_its_kind() {
     let events = stream.into_body().read_to_string().unwrap();
     assert!(events.contains(r#""kind":"unavailable","status":503"#), "{events}");
 }
+
+#[test]
+fn a_trip_is_not_taken_because_a_wide_window_is_listed_before_a_narrow_one() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let stops = ["12:00", "08:30"]
+        .map(|latest| with(wish("F", "08:00", 60, latest), json!({"latest_start": at(latest)})));
+    has(&federation.peers[1].post("/v1/trips", json!({"appointments": stops})), json!({"result": "booked"}));
+}
