@@ -172,7 +172,7 @@ impl Data {
         Ok((store, wal))
     }
 
-    pub fn rows(&self) -> Result<Arc<dyn keeper::Disk>, CannotStart> {
+    pub fn rows(&self) -> Result<Arc<RowFile>, CannotStart> {
         Ok(Arc::new(RowFile::open(rows_file(&self.path)).map_err(|error| unusable(&self.path, error))?))
     }
 

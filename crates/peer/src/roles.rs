@@ -19,6 +19,7 @@ use protocol::node::{self, Effect, Effects, Job, Node};
 use protocol::runtime::{Disk, Now, Tick, Urgency};
 use protocol::wire::Message;
 use store::Store;
+use store::rows::RowFile;
 
 use crate::cores::Helpers;
 use crate::data::{Data, open_retired};
@@ -42,7 +43,7 @@ const ARCHIVE_NICENESS: i32 = 8;
 /// While more reads wait, a keeper holds its answers for up to this long. Answers that are sent together share their
 /// wake-ups and their write, which cost more than a proof does.
 const ANSWERS_HELD_MAX: Duration = Duration::from_micros(500);
-/// The archive's files are looked over so often that it takes one part in this many of a thread, within these bounds.
+/// The files of blocks, rows and the archive are looked over so often that it takes one part in this many of a thread, within these bounds.
 const STOCK_TIME_SHARE: u32 = 500;
 const STOCK_PERIOD_MIN: Duration = Duration::from_secs(10);
 const STOCK_PERIOD_MAX: Duration = Duration::from_secs(600);
@@ -74,6 +75,7 @@ pub struct Machines {
     effects: Effects,
     keepers: Vec<Keeper>,
     store: Store,
+    rows: Arc<RowFile>,
     workers: usize,
 }
 
@@ -147,7 +149,7 @@ impl Roles {
             liar,
         };
         let keepers = (0..count).map(keeper).collect();
-        Ok((roles, Machines { node, effects, keepers, store, workers: config.threads.max(1) }))
+        Ok((roles, Machines { node, effects, keepers, store, rows, workers: config.threads.max(1) }))
     }
 
     pub fn since(&self, tick: Tick) -> Duration {
@@ -160,7 +162,7 @@ impl Roles {
 
     /// Runs the node on this thread until [`Self::stop`], or until the disk fails. Panics if any thread does.
     pub fn run(&self, machines: Machines) -> io::Result<()> {
-        let Machines { node, effects, keepers, store, workers } = machines;
+        let Machines { node, effects, keepers, store, rows, workers } = machines;
         let mut written = Ok(());
         thread::scope(|scope| {
             let _stop = OnExit(|| self.stop());
@@ -170,7 +172,7 @@ impl Roles {
                 self.work_for_node(|| self.node_jobs.take(Rank::Own, None))
             });
             // Each thread that has had a stripe keeps the memory, so only one ever does.
-            self.spawn(scope, "archivist", || self.work_for_archivist());
+            self.spawn(scope, "archivist", || self.work_for_archivist(&rows));
             // The next block is decided while the payload after it is checked.
             for _ in 0..workers.max(2) {
                 self.spawn(scope, "node worker", move || {
@@ -385,7 +387,7 @@ impl Roles {
         }
     }
 
-    fn work_for_archivist(&self) {
+    fn work_for_archivist(&self, rows: &RowFile) {
         yield_to_the_round(ARCHIVE_NICENESS);
         let mut stock_at = Instant::now() + STOCK_PERIOD_MIN;
         loop {
@@ -399,9 +401,12 @@ impl Roles {
             }
             let began = Instant::now();
             if began >= stock_at {
-                self.stored.block_store.archive().take_stock();
+                self.stored.block_store.take_stock();
                 stock_at =
                     began + (STOCK_TIME_SHARE * began.elapsed()).clamp(STOCK_PERIOD_MIN, STOCK_PERIOD_MAX);
+                if let Err(error) = rows.take_stock() {
+                    tracing::warn!(%error, "the file `rows` cannot be found in this peer's data, or put back there");
+                }
             }
         }
     }

@@ -203,6 +203,29 @@ async fn a_peer_whose_disk_fails_says_so_and_votes_again_once_it_is_mended() {
     stop(&peers).await;
 }
 
+/// The peer writes no more to this file, so only taking stock finds the loss.
+#[tokio::test]
+async fn a_running_peer_fetches_an_old_file_of_its_block_store_again() {
+    let federation = Federation::found();
+    let peers = federation.start();
+    while advance(&peers, 1).await < Height(66) {}
+    until(|| peers[1].status().node.mending.is_none()).await;
+    std::fs::remove_file(federation.data(1).join("rosters-0")).unwrap();
+    until(|| (1..66).all(|height| peers[1].block(Height(height)).is_some())).await;
+    stop(&peers).await;
+}
+
+#[tokio::test]
+async fn a_running_peer_puts_back_its_file_of_rows() {
+    let federation = Federation::found();
+    let (peers, file) = (federation.start(), harborline_peer::rows_file(&federation.data(1)));
+    advance(&peers, 1).await;
+    std::fs::remove_file(&file).unwrap();
+    until(|| file.exists()).await;
+    advance(&peers, 1).await;
+    stop(&peers).await;
+}
+
 #[tokio::test]
 async fn a_peer_stops_even_if_its_disk_is_mended_at_that_very_moment() {
     let federation = Federation::found();

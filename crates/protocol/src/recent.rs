@@ -35,6 +35,10 @@ impl Recent {
         self.0.get(height.0.checked_sub(self.0[0].height.0)?.try_into().ok()?)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &CertifiedHeader> {
+        self.0.iter()
+    }
+
     pub fn subtree(&self, subtree: Subtree) -> Option<Hash> {
         // One that ends before the oldest header may still be on that header's edge.
         self.get(Height(subtree.end).previous()).unwrap_or(&self.0[0]).leaf().subtree(subtree)

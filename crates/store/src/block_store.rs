@@ -2,20 +2,23 @@
 //!
 //! Each range of heights, or of epochs, has a file of sealed items and a small file that says where each is.
 //! Both only grow, so no crash can harm what was synced, and a flipped bit costs one item. A reader believes
-//! only the item's checksum, and so needs no lock against the writer.
+//! only the item's checksum, and so needs no lock against the writer. A file that is shorter than it was has been
+//! harmed from outside, which is reported as a loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Range, RangeInclusive};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{BlockId, CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
 use protocol::Stored;
 use protocol::ledger::Snapshot;
+use protocol::storage::archive::Disk as _;
 use protocol::storage::{BlockStore, BlockStoreItem};
 
 use crate::archive::Volumes;
@@ -79,6 +82,11 @@ pub struct Reader {
     pub files: Arc<dyn Files>,
     pub federation: FederationId,
     tip: AtomicU64,
+    /// The greatest height of any pieces that were put. It may be above the tip.
+    last_share: AtomicU64,
+    /// The least lengths that each file and its index should have. It is held while they are measured.
+    lens: Mutex<BTreeMap<String, [u64; 2]>>,
+    has_lost: AtomicBool,
     archive: Volumes,
     /// With whether there are more, which could not be opened.
     pub retired: OnceLock<(Vec<Stored>, bool)>,
@@ -87,6 +95,20 @@ pub struct Reader {
 impl Reader {
     fn digest(&self, title: Title) -> [u8; 32] {
         Hash::of("shelved", &(self.federation, title)).0
+    }
+
+    /// The lengths of `file` and its index. Notes a loss if either is shorter than it was.
+    fn measure(&self, file: &str) -> io::Result<[u64; 2]> {
+        let mut known = self.lens.lock();
+        let lens = [self.files.len(file)?, self.files.len(&index_of(file))?];
+        if let Some(least) = known.get_mut(file).filter(|least| lens[0] < least[0] || lens[1] < least[1]) {
+            tracing::warn!(
+                "{file} or its index has gone or was cut short, so this peer fetches what it held again"
+            );
+            *least = lens;
+            self.has_lost.store(true, Ordering::Release);
+        }
+        Ok(lens)
     }
 
     /// The items of `file` whose lines are `wanted`, newest first and still sealed.
@@ -138,6 +160,18 @@ impl BlockStore for Reader {
         } else {
             None
         }
+    }
+
+    fn take_stock(&self) {
+        let all = Vec::from_iter(self.lens.lock().keys().cloned());
+        // An error shows no loss, and the file is measured again next time.
+        all.iter().for_each(|file| _ = self.measure(file));
+        self.archive.take_stock();
+    }
+
+    fn take_loss(&self) -> Option<Height> {
+        let last = || self.tip().max(Height(self.last_share.load(Ordering::Acquire)));
+        self.has_lost.swap(false, Ordering::AcqRel).then(last)
     }
 
     fn archive(&self) -> &dyn protocol::storage::archive::Disk {
@@ -197,6 +231,9 @@ impl Writer {
             files: files.clone(),
             federation,
             tip: AtomicU64::new(0),
+            last_share: AtomicU64::new(0),
+            lens: Mutex::default(),
+            has_lost: AtomicBool::new(false),
             archive,
             retired: OnceLock::new(),
         });
@@ -218,6 +255,10 @@ impl Writer {
         // The last files need not be the ones that were written last, if a checkpoint sync was cut short.
         for series in ["blocks-", "rosters-"] {
             writer.unsynced.extend(ranges(series).iter().map(|range| format!("{series}{range}")));
+        }
+        for file in &writer.unsynced {
+            let lens = reader.measure(file)?;
+            reader.lens.lock().insert(file.clone(), lens);
         }
         let landings = files.read(LANDING, 0, u64::MAX)?;
         // The last process may have died between noting one and syncing it.
@@ -247,10 +288,18 @@ impl Writer {
     pub fn put(&mut self, title: Title, encoded: Vec<u8>) -> io::Result<()> {
         let (files, file, digest) = (&self.reader.files, title.file(), self.reader.digest(title));
         let (index, sealed) = (index_of(&file), seal(&digest, encoded));
-        let (offset, index_len) = (files.len(&file)?, files.len(&index)?);
+        if let Title::Share(block) = title {
+            self.reader.last_share.fetch_max(block.height.0, Ordering::Release);
+        }
+        let [offset, index_len] = self.reader.measure(&file)?;
+        let line = index_len.next_multiple_of(PLACE_BYTES as u64);
         let place = Place { title: std::array::from_fn(|i| digest[i]), len: sealed.len() as u32, offset };
         files.write(&file, offset, &sealed)?;
-        files.write(&index, index_len.next_multiple_of(PLACE_BYTES as u64), &codec::encode(&place))?;
+        files.write(&index, line, &codec::encode(&place))?;
+        self.reader
+            .lens
+            .lock()
+            .insert(file.clone(), [offset + sealed.len() as u64, line + PLACE_BYTES as u64]);
         self.has_new_files |= offset == 0 || index_len == 0;
         self.unsynced.insert(file);
         if let Title::Header(height) = title
@@ -275,6 +324,7 @@ impl Writer {
                 || range("rosters-").is_some_and(|range| rosters.contains(&range))
         };
         self.unsynced.retain(|name| !is_old(name));
+        self.reader.lens.lock().retain(|name, _| !is_old(name));
         let files = &self.reader.files;
         files.names()?.into_iter().filter(is_old).try_for_each(|name| files.remove(&name))
     }
@@ -312,6 +362,29 @@ mod tests {
             assert_eq!(open().reader.tip(), Height(3));
             disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
             assert_eq!(open().reader.tip(), Height(3));
+        }
+    }
+
+    #[test]
+    fn a_lost_file_is_reported_once_whatever_comes_upon_it_and_a_pruned_one_never() {
+        let put = |writer: &mut Writer, height| writer.put(Title::Header(Height(height)), vec![7]).unwrap();
+        let finders: [&dyn Fn(&mut Writer); 2] =
+            [&|writer| writer.reader.take_stock(), &|writer| put(writer, 2)];
+        for (find, name) in finders.into_iter().flat_map(|it| [(it, "blocks-0"), (it, "blocks-0.index")]) {
+            let disk = Simulated::default();
+            let open =
+                || Writer::open(Arc::new(disk.clone()), FederationId(Hash::ZERO), &[], Height(0)).unwrap();
+            put(&mut open(), 1);
+            let mut writer = open();
+            put(&mut writer, 4000);
+            disk.remove(name).unwrap();
+            for expected in [Some(Height(4000)), None] {
+                find(&mut writer);
+                assert_eq!(writer.reader.take_loss(), expected);
+            }
+            writer.prune(Height(0)..Height(2000), Epoch(0)..Epoch(0)).unwrap();
+            writer.reader.take_stock();
+            assert_eq!((disk.len("blocks-0").unwrap(), writer.reader.take_loss()), (0, None));
         }
     }
 

@@ -7,7 +7,7 @@ use harborline_store::rows::RowFile;
 use proofs::row::Row;
 use proofs::tree::{BadRows, Tree};
 use proofs::{Hash, Shard};
-use protocol::keeper::{Disk, import, in_order};
+use protocol::keeper::{Change, Disk, import, in_order};
 
 const SHARD: Shard = Shard(0);
 
@@ -41,6 +41,25 @@ fn a_damaged_shard_keeps_its_space_while_others_are_written() {
     assert_eq!(root_of(&RowFile::open(&path).unwrap()), Err(BadRows::Damaged));
     flip(&path, 10_000);
     assert_eq!(root_of(&RowFile::open(&path).unwrap()), Ok(root));
+}
+
+#[test]
+fn a_file_that_is_deleted_while_open_is_put_back_with_what_was_written_before_and_after() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("rows");
+    let [root, ..] = [SHARD, Shard(1), Shard(2)].map(|shard| fill(&path, shard));
+    let file = RowFile::open(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    file.write(&[Change::Clear(Shard(1))]).unwrap();
+    let reading = file.rows(SHARD).unwrap();
+    file.take_stock().unwrap();
+    file.write(&[Change::Clear(Shard(2))]).unwrap();
+    assert_eq!(Tree::over(&*reading).unwrap().root(), root);
+    assert!(RowFile::open(&path).is_err(), "the copy is not locked");
+    drop(reading);
+    drop(file);
+    let file = RowFile::open(&path).unwrap();
+    assert_eq!((file.shards(), root_of(&file)), (Ok(vec![SHARD]), Ok(root)));
 }
 
 #[test]

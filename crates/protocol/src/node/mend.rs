@@ -1,9 +1,11 @@
-//! Mending the block store after a start, since the disk may be old, empty or damaged.
+//! Mending the block store after a start, since the disk may be old, empty or damaged, and again whenever the peer skips
+//! blocks or loses a file.
 //!
 //! Until it has its pieces of the blocks that it held seats for, a peer counts as a faulty seat of theirs.
-//! No clock can say where those blocks end, so it goes on to the one that has its heartbeat.
+//! No clock can say where those blocks end, so after a start it goes on to the one that has its heartbeat.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use proofs::pool::{MemberId, Pool, Roster};
@@ -55,8 +57,12 @@ enum Lack {
 }
 
 pub struct Mender {
-    /// Everything below this is whole. It is `None` once there is no more to check.
+    /// Everything below this is whole, but for `gap`. It is `None` while there is no more to check.
     next: Option<Height>,
+    /// Spans the gaps that `next` has not been put back for yet.
+    gap: Option<Range<Height>>,
+    /// Where the last of the other gaps ends.
+    gaps_end: Height,
     is_scanning: bool,
     scan_at: Tick,
     /// Who was asked last, and whether that helped. Every epoch takes queries, and one that fails costs a long wait.
@@ -74,6 +80,8 @@ impl Default for Mender {
     fn default() -> Self {
         Self {
             next: Some(Height(1)),
+            gap: None,
+            gaps_end: Height(0),
             is_scanning: false,
             scan_at: Tick::default(),
             source: None,
@@ -91,6 +99,14 @@ impl Mender {
         self.next
     }
 
+    /// The block store may lack these blocks, even if they have been checked.
+    pub fn note_gap(&mut self, gap: Range<Height>) {
+        if !gap.is_empty() {
+            let known = self.gap.take().unwrap_or(gap.clone());
+            self.gap = Some(known.start.min(gap.start)..known.end.max(gap.end));
+        }
+    }
+
     /// A closed epoch whose headers or roster no member gives. All who had them may have left the pool.
     pub fn stuck_in(&self, cx: &Context) -> Option<Epoch> {
         let epoch = cx.federation().settings.epoch_of(self.next?);
@@ -98,7 +114,7 @@ impl Mender {
     }
 
     /// A peer can have held no seats before it was first present, and owes nothing of the blocks that may be pruned.
-    /// Nothing can have been lost from `fresh` on, which is a block that was made after we started.
+    /// Outside the gaps, nothing can have been lost from `fresh` on, which is a block that was made after we started.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -106,11 +122,22 @@ impl Mender {
         Enrolled { id, entry: own, .. }: &Enrolled,
         (pruner, fresh): (&Pruner, Option<Height>),
     ) {
+        let was_present = own.presence != Presence::Never;
+        let first_owed = |from: Height| pruner.owed(from.max(own.arrived)).start;
+        // A scan that is under way will set `next`.
+        if let Some(gap) = self.gap.take_if(|_| was_present && !self.is_scanning)
+            && first_owed(gap.start) < gap.end
+        {
+            self.next = Some(self.next.map_or(gap.start, |next| next.min(gap.start)));
+            self.gaps_end = self.gaps_end.max(gap.end);
+        }
+        let end = fresh.map(|fresh| fresh.max(self.gaps_end));
         self.next = self
             .next
-            .filter(|_| own.presence != Presence::Never)
-            .map(|next| pruner.owed(next.max(own.arrived)).start)
-            .filter(|next| self.is_scanning || fresh.is_none_or(|fresh| *next < fresh));
+            .filter(|_| was_present)
+            .map(first_owed)
+            .filter(|next| self.is_scanning || end.is_none_or(|end| *next < end));
+        self.has_lost &= self.next.is_some();
         let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {

@@ -508,6 +508,7 @@ impl Roles {
         for (height, wanted) in self.rebuilder.hand_over(cx, archived) {
             self.archivist.rebuild(height, wanted);
         }
+        cx.chain.take_gaps(cx.out).into_iter().for_each(|gap| self.mender.note_gap(gap));
         if let Some(own) = &self.place.enrolled {
             let fresh = self.seat.fresh_height();
             self.mender.advance(cx, &self.rebuilder, own, (&self.pruner, fresh));

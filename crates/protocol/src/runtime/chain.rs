@@ -1,9 +1,10 @@
 //! The certified log, as every peer follows it: header after header, and each epoch's pool.
 //!
 //! Headers come from this peer's own seat or from the seat that feeds it. When they stop, it asks around. One
-//! that is far behind skips ahead instead, and has no headers from before it landed.
+//! that is far behind skips ahead instead, and leaves a gap in its block store to be mended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ pub struct Chain {
     pools: BTreeMap<Epoch, Arc<Pool>>,
     /// Headers that the other roles have not been told of yet.
     fresh: Vec<CertifiedHeader>,
+    /// Likewise, the blocks that were skipped.
+    skipped: Vec<Range<Height>>,
     pub moved_at: Tick,
     asked: BTreeMap<PeerKey, Tick>,
     /// The headers that were skipped and are wanted after all, each with when it was last asked for.
@@ -87,6 +90,7 @@ impl Chain {
             me,
             pools: BTreeMap::new(),
             fresh: vec![tip.clone()],
+            skipped: Vec::new(),
             moved_at: now,
             asked: BTreeMap::new(),
             sought: BTreeMap::new(),
@@ -190,6 +194,27 @@ impl Chain {
         std::mem::take(&mut self.fresh)
     }
 
+    /// Where the block store may have come to lack blocks since the last call, because they were skipped or its files were lost.
+    pub fn take_gaps(&mut self, out: &mut Effects<impl Host>) -> Vec<Range<Height>> {
+        let mut gaps = std::mem::take(&mut self.skipped);
+        if let Some(last) = self.stored.block_store.take_loss() {
+            self.persist_again(out);
+            gaps.push(Height(1)..last.next());
+        }
+        gaps
+    }
+
+    /// What is in memory may be the last copy, and [`Self::vouch_for`] takes no other copy of it.
+    fn persist_again(&self, out: &mut Effects<impl Host>) {
+        for pool in self.pools.values().filter(|pool| self.stored.pool(pool.epoch()).is_none()) {
+            out.disk(Disk::Persist(BlockStoreItem::Roster(Box::new(pool.roster().clone()))));
+        }
+        let anchor = self.anchor.iter().filter(|anchor| self.recent.get(anchor.height).is_none());
+        for header in anchor.chain(self.recent.iter()).filter(|it| self.stored.header(it.height).is_none()) {
+            out.disk(Disk::Persist(header.into()));
+        }
+    }
+
     pub fn extend(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects<impl Host>) {
         if header.height != self.tip().height.next() || header.height <= self.floor {
             return;
@@ -222,6 +247,7 @@ impl Chain {
             self.note(pool, out);
         }
         self.anchor = Some(anchor);
+        self.skipped.push(self.tip().height.next()..header.height);
         self.move_to(now, header, out);
         self.poll_at = now;
     }

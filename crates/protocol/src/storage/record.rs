@@ -88,6 +88,13 @@ pub trait BlockStore: Send + Sync {
     fn may_have_share(&self, _heights: RangeInclusive<Height>) -> bool {
         true
     }
+    /// Looks for files that have gone, or have been cut short, behind this peer's back. That includes the archive's.
+    fn take_stock(&self) {}
+    /// If it has found such a loss of headers, rosters or pieces since the last call, the last height that it can touch.
+    /// This does not read the disk.
+    fn take_loss(&self) -> Option<Height> {
+        None
+    }
     /// Where the archivist's jobs read and write, without going through the WAL.
     fn archive(&self) -> &dyn archive::Disk;
     /// Fails if any read has so far. What seemed to be missing may then be there.

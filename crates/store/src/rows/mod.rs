@@ -11,7 +11,7 @@ mod sstable;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +23,7 @@ use proofs::tree::{BadRows, Rows};
 use proofs::trie::{Span, start_of};
 use proofs::{Height, Shard};
 use protocol::keeper::{Change, Disk, Mark, Save};
+use system::fs::FileExt;
 
 use self::format::Line;
 use self::levels::Levels;
@@ -31,8 +32,12 @@ use self::sstable::SsTable;
 use crate::files::set_aside;
 use crate::{Directory, Files};
 
+const COPIED_BYTES_MAX: usize = 1 << 20;
+
 pub struct RowFile {
-    file: File,
+    path: PathBuf,
+    /// It may be swapped for a copy, which alone gets later writes. So a reader takes it after the shard's [`Slot`].
+    file: RwLock<Arc<File>>,
     /// Held for the whole of a write.
     space: Mutex<Space>,
     /// Its encoding is the file's root.
@@ -127,6 +132,23 @@ impl Stored {
     }
 }
 
+/// A durable, locked copy. It is not begun without room, since a full disk stops the peer.
+fn copy_to(file: &File, path: &Path) -> io::Result<File> {
+    let copy = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+    copy.try_lock()?;
+    let len = file.metadata()?.len();
+    if system::fs::free_bytes(&path.with_file_name(""))? < len {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    let mut bytes = vec![0; COPIED_BYTES_MAX];
+    for offset in (0..len).step_by(COPIED_BYTES_MAX) {
+        bytes.truncate((len - offset).min(COPIED_BYTES_MAX as u64) as usize);
+        file.read_exact_at(&mut bytes, offset)?;
+        copy.write_all_at(&bytes, offset)?;
+    }
+    copy.sync_data().map(|()| copy)
+}
+
 fn fault(error: io::Error) -> BadRows {
     if is_damage(&error) { BadRows::Damaged } else { BadRows::Unreadable }
 }
@@ -163,8 +185,13 @@ impl RowFile {
         folder.sync_names()?;
         // A kill may have left the newest root unsynced, and the next write uses the space of the one before.
         file.sync_data()?;
-        let mut rows = Self { file, space: Mutex::default(), shards: RwLock::default() };
-        let Some((space, shards)) = read_root(&rows.file)? else {
+        let mut rows = Self {
+            path: std::path::absolute(path)?,
+            file: RwLock::new(file.into()),
+            space: Mutex::default(),
+            shards: RwLock::default(),
+        };
+        let Some((space, shards)) = read_root(&rows.file())? else {
             drop(rows);
             let kept = set_aside(&folder, &path.file_name().unwrap_or_default().to_string_lossy())?;
             tracing::warn!(
@@ -178,15 +205,32 @@ impl RowFile {
         Ok(rows)
     }
 
+    /// Puts the file back if it has been deleted. Until it is closed it still has every row, and may be their last copy.
+    pub fn take_stock(&self) -> io::Result<()> {
+        if self.path.try_exists()? {
+            return Ok(());
+        }
+        let (_no_writes, next) = (self.space.lock(), self.path.with_added_extension("next"));
+        let copy = copy_to(&self.file(), &next).inspect_err(|_| _ = std::fs::remove_file(&next))?;
+        system::fs::rename(&next, &self.path)?;
+        *self.file.write() = Arc::new(copy);
+        tracing::warn!("{} had gone, and this peer has put it back", self.path.display());
+        system::fs::sync_name(&self.path)
+    }
+
+    fn file(&self) -> Arc<File> {
+        self.file.read().clone()
+    }
+
     fn stored(&self, shard: Shard) -> Result<Option<Arc<Stored>>, BadRows> {
         let slot = self.shards.read().get(&shard).cloned();
-        slot.map(|slot| slot.open(&self.file).map_err(fault)).transpose()
+        slot.map(|slot| slot.open(&self.file()).map_err(fault)).transpose()
     }
 
     /// `slot` with `save` made to it.
     fn saved(&self, space: &mut Space, slot: Option<Slot>, save: &Save) -> io::Result<Slot> {
-        let mut stored = slot.map(|slot| slot.open(&self.file)).transpose()?.unwrap_or_default();
-        Arc::make_mut(&mut stored).save(&self.file, space, save)?;
+        let mut stored = slot.map(|slot| slot.open(&self.file())).transpose()?.unwrap_or_default();
+        Arc::make_mut(&mut stored).save(&self.file(), space, save)?;
         Ok(Slot::Written(stored))
     }
 }
@@ -194,7 +238,7 @@ impl RowFile {
 /// Closing it is not enough: a child process that is just being started shares the lock for a moment.
 impl Drop for RowFile {
     fn drop(&mut self) {
-        _ = self.file.unlock();
+        _ = self.file().unlock();
     }
 }
 
@@ -208,7 +252,7 @@ impl Disk for RowFile {
         let mut by_height = BTreeMap::new();
         for Runs { extent, dropped, .. } in &stored.runs {
             let runs: Vec<Run> =
-                decode(&extent.read(&self.file).map_err(fault)?).map_err(|_| BadRows::Damaged)?;
+                decode(&extent.read(&self.file()).map_err(fault)?).map_err(|_| BadRows::Damaged)?;
             by_height.extend(
                 runs.into_iter().map(|run| (run.height(), run)).filter(|(height, _)| height > dropped),
             );
@@ -217,12 +261,13 @@ impl Disk for RowFile {
     }
 
     fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows> {
-        Ok(Box::new(Snapshot { file: &self.file, stored: self.stored(shard)?.unwrap_or_default() }))
+        let stored = self.stored(shard)?.unwrap_or_default();
+        Ok(Box::new(Snapshot { file: self.file(), stored }))
     }
 
     fn write(&self, changes: &[Change]) -> io::Result<()> {
         let space = &mut *self.space.lock();
-        space.sweep(&self.file)?;
+        space.sweep(&self.file())?;
         let mut shards = self.shards.read().clone();
         for change in changes {
             match change {
@@ -239,20 +284,20 @@ impl Disk for RowFile {
                 }
             }
         }
-        space.commit(&self.file, encode(&shards))?;
+        space.commit(&self.file(), encode(&shards))?;
         std::mem::swap(&mut *self.shards.write(), &mut shards);
         Ok(())
     }
 }
 
 /// A shard's rows as they were when it was taken. Their space is not used again while it lasts.
-struct Snapshot<'a> {
-    file: &'a File,
+struct Snapshot {
+    file: Arc<File>,
     stored: Arc<Stored>,
 }
 
-impl Rows for Snapshot<'_> {
+impl Rows for Snapshot {
     fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows> {
-        self.stored.levels.lend(self.file, span, visit).map_err(fault)
+        self.stored.levels.lend(&self.file, span, visit).map_err(fault)
     }
 }

@@ -53,6 +53,10 @@ impl BlockStore for Bare {
         self.keeps(block.height).and_then(|()| self.0.share(block))
     }
 
+    fn take_loss(&self) -> Option<Height> {
+        self.0.take_loss()
+    }
+
     fn spare_snapshots(&self) -> Vec<protocol::ledger::Snapshot> {
         self.0.spare_snapshots()
     }

@@ -4,6 +4,7 @@ mod claims;
 mod deeds;
 mod draining;
 mod false_folds;
+mod gaps;
 mod hogs;
 mod large_pools;
 mod lost_journals;
