@@ -143,8 +143,8 @@ async fn a_large_group_of_limited_rows_takes_no_block_for_each_beside_many_small
     };
     let many = (1..=200).map(|nth| row(format!("1970-01-{:02}", 5 + nth / 24), nth % 24));
     let pairs = (0..260).map(|nth| row(format!("{}-{:02}-05", 1971 + nth / 24, 1 + nth / 2 % 12), nth % 2));
-    // The pairs name no door of the plan, so they take no blocks themselves.
-    let pairs = pairs.map(|row| AppointmentRequest { door: Some("Z".into()), ..row });
+    // The pairs are too long for any plan, so they take no blocks themselves.
+    let pairs = pairs.map(|row| AppointmentRequest { minutes: 2000, ..row });
     let batch = BatchRequest { appointments: many.chain(pairs).collect(), ..Default::default() };
     let before = dock.brokers[1].client().tip().height.0;
     assert_eq!(run(&dock, batch, None).await, [vec![Booked; 200], vec![Invalid; 260]].concat());
