@@ -163,6 +163,13 @@ class StrandedSpace:
     evicted: bool = False
 
 
+class Appointments(Listed[Appointment]):
+    """A list across facilities."""
+
+    unread: Sequence[str] = ()
+    """The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any."""
+
+
 class Revisions(Listed[Revision]):
     """One step of a feed. It may have only `stranded_spaces`, of which a new feed tells again."""
 
@@ -462,10 +469,22 @@ class Freight:
         return _one(Appointment, self._core.appointment(id))
 
     def appointments(
-        self, day: Day | None = None, *, load: str | None = None, state: State | None = None, cancelled: bool = False
-    ) -> Listed[Appointment]:
-        """This broker's appointments that start on that day or carry that load, at every facility."""
-        return _all(Appointment, self._core.search(_search(day, load, state, cancelled)), "appointments")
+        self,
+        day: Day | None = None,
+        *,
+        load: str | None = None,
+        state: State | None = None,
+        cancelled: bool = False,
+        partial: bool = False,
+    ) -> Appointments:
+        """This broker's appointments that start on that day or carry that load, at every facility.
+
+        It fails if a facility cannot be read. A `partial` list names that in `unread` instead, and has the rest.
+        """
+        found = json.loads(self._core.search(_search(day, load, state, cancelled, partial)))
+        listed = Appointments(_make(Appointment, each) for each in found["appointments"])
+        listed.unread = found.get("unread", [])
+        return dated(listed, found.get("block_time"))
 
     def history(self, id: str) -> Listed[Revision]:
         """Every state that the appointment has been in, oldest first."""
@@ -563,8 +582,8 @@ class Dock:
         return str(json.loads(self._core.report(self._facility, str(first), str(last)))["csv"])
 
 
-def _search(day: Day | None, load: str | None, state: State | None, cancelled: bool) -> str:
-    return _json(day=None if day is None else str(day), load=load, state=state, cancelled=cancelled)
+def _search(day: Day | None, load: str | None, state: State | None, cancelled: bool, partial: bool = False) -> str:
+    return _json(day=None if day is None else str(day), load=load, state=state, cancelled=cancelled, partial=partial)
 
 
 def _is_skipped(time: datetime) -> bool:

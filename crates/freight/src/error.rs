@@ -17,6 +17,10 @@ pub enum Error {
     #[error(transparent)]
     #[serde(skip)]
     Client(#[from] client::Error),
+    /// A list would lack the appointments at these facilities.
+    #[error("The list is not complete, since {} cannot be read. Ask for a `partial` one to see the rest. {trouble}", names.join(", "))]
+    #[serde(skip)]
+    Unread { names: Vec<String>, trouble: client::Error },
     #[error("{0}")]
     Taken(Taken),
     /// The request is malformed, or names a time or a door that the facility does not offer.
@@ -42,7 +46,7 @@ impl Error {
     /// No arm is a wildcard, so that a new variant cannot claim by default that nothing was written.
     pub fn kind(&self) -> Kind {
         match self {
-            Self::Client(trouble) => trouble.kind(),
+            Self::Client(trouble) | Self::Unread { trouble, .. } => trouble.kind(),
             Self::Taken(_) => Kind::Taken,
             Self::Invalid(_) => Kind::Invalid,
             Self::NotFound(_) => Kind::NotFound,

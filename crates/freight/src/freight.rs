@@ -5,9 +5,11 @@ use std::sync::Arc;
 use client::{Broker, Client};
 use parking_lot::Mutex;
 use proofs::claims::{Kind, Resource};
-use proofs::{BrokerId, Height, Value};
+use proofs::row::Row;
+use proofs::{BrokerId, Hash, Height, Value};
 use serde::Serialize;
 
+use crate::cache::Cache;
 use crate::json::json;
 use crate::model::name::Name;
 use crate::model::time::Minute;
@@ -23,6 +25,11 @@ pub struct Freight {
     floor: Height,
 }
 
+/// The records of what each broker cancelled under protocol version 1, once those are frozen.
+type OldCancellations = Cache<BrokerId, Arc<[Row]>, 4096>;
+/// Whether an owner has barred this broker, by the registry with that digest.
+type Bars = Cache<(BrokerId, Hash), bool, 1024>;
+
 struct Shared {
     broker: Broker,
     id: BrokerId,
@@ -31,6 +38,8 @@ struct Shared {
     keyring: Mutex<Arc<Keyring>>,
     known: Known,
     plans: FormerPlans,
+    cancellations: OldCancellations,
+    bars: Bars,
     markers: Mutex<Option<Arc<EarlierMarkers>>>,
 }
 
@@ -40,8 +49,19 @@ impl Freight {
         let (client, id) = (broker.client(), broker.id().await?);
         let name = client.broker_name(id).await?.to_string();
         let keyring = Mutex::new(Arc::new(secret.keyring(client, &name).await?));
-        let (known, plans, markers) = Default::default();
-        let shared = Arc::new(Shared { broker, id, name, secret, keyring, known, plans, markers });
+        let (known, plans, cancellations, bars, markers) = Default::default();
+        let shared = Arc::new(Shared {
+            broker,
+            id,
+            name,
+            secret,
+            keyring,
+            known,
+            plans,
+            cancellations,
+            bars,
+            markers,
+        });
         Ok(Self { shared, floor: Height(0) })
     }
 
@@ -106,6 +126,14 @@ impl Freight {
 
     pub(crate) fn kept_plans(&self) -> &FormerPlans {
         &self.shared.plans
+    }
+
+    pub(crate) fn kept_cancellations(&self) -> &OldCancellations {
+        &self.shared.cancellations
+    }
+
+    pub(crate) fn kept_bars(&self) -> &Bars {
+        &self.shared.bars
     }
 
     pub(crate) fn floor(&self) -> Height {

@@ -177,6 +177,11 @@ impl Subscription {
     }
 }
 
+/// The `pause` after an attempt that `took` so long, cut so that attempts begin at most [`PAUSE_MAX`] apart.
+fn pause_after(pause: Duration, took: Duration) -> Duration {
+    pause.min(PAUSE_MAX.saturating_sub(took))
+}
+
 async fn block_at(gateway: &Gateway, height: Height) -> Result<BlockId, Refusal> {
     Ok(gateway.client().await?.header(height).await?.id())
 }
@@ -327,7 +332,10 @@ impl Sender {
 
     /// Waits for at `least` so long, unless the webhook is resumed.
     async fn rest(&mut self, why: String, least: Duration) {
-        let pause = self.pause.max(least);
+        self.rest_for(why, self.pause.max(least)).await;
+    }
+
+    async fn rest_for(&mut self, why: String, pause: Duration) {
         tracing::warn!(webhook = self.name, retry_in_ms = pause.as_millis() as u64, "{why}");
         let resumed = self.to.resumed.notified();
         if let Some(own) = self.own(&mut self.gateway.webhooks.rows()) {
@@ -350,12 +358,15 @@ impl Sender {
                 is_resumed.await;
                 continue;
             };
+            let began = tokio::time::Instant::now();
             let posted = message.post(&self.agent, &self.to.url, &secrets).await;
             let result = if posted.is_ok() { "delivered" } else { "failed" };
             self.gateway.metrics.webhooks.get_or_create(&[("result", result)]).inc();
             match posted {
                 Ok(()) => return,
-                Err(Failure::Passing(why, least)) => self.rest(why, least).await,
+                Err(Failure::Passing(why, least)) => {
+                    self.rest_for(why, pause_after(self.pause, began.elapsed()).max(least)).await
+                }
                 Err(Failure::Gone) => match self.store(|own| own.is_stopped = true) {
                     Ok(()) => tracing::warn!(webhook = self.name, "{GONE}"),
                     Err(Refusal(_, why)) => {
@@ -386,7 +397,7 @@ impl Sender {
 
     async fn message(
         &self,
-        AppointmentChange { kind, height, appointment, unsaved, .. }: &AppointmentChange,
+        AppointmentChange { kind, height, appointment, unsaved, since, .. }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
         let timestamp = self.timestamp(Height(*height)).await?;
         let mut body = serde_json::json!({
@@ -402,7 +413,7 @@ impl Sender {
         let genesis = &self.gateway.config.genesis;
         let tag = tag(genesis, genesis.id_at(Height(*height)));
         // An unsaved change has the sequence of the revision before it, and must not be dropped as a repeat of that.
-        let suffix = if *unsaved { format!("-{kind}-{height}") } else { String::new() };
+        let suffix = if *unsaved { format!("-{kind}-{since}") } else { String::new() };
         let visit = appointment.holder.as_ref().map(|name| format!("{name}-")).unwrap_or_default();
         Ok(Message {
             id: format!("{visit}{}-{}{suffix}{tag}", appointment.id, appointment.sequence),
@@ -526,6 +537,13 @@ mod tests {
 
     use super::*;
     use crate::tokens::{Tokens, open_webhooks};
+
+    #[test]
+    fn attempts_at_a_silent_receiver_begin_at_most_a_minute_apart() {
+        let silence = Duration::from_secs(15);
+        assert_eq!(silence + pause_after(PAUSE_MAX, silence), Duration::from_secs(60));
+        assert_eq!(pause_after(PAUSE_MIN, silence), PAUSE_MIN);
+    }
 
     #[test]
     fn a_replaced_secret_signs_for_a_day_and_the_webhook_keeps_its_digest() {

@@ -190,9 +190,10 @@ fn form(deltas: &[(Key, i64)]) -> (&str, &[(Key, i64)]) {
     ("add", deltas)
 }
 
-/// There is no count for a key that holds anything but a whole number.
+/// There is no count for a key that holds anything but digits.
 async fn read_counts(tx: &Tx, keys: &[Key]) -> Result<Vec<Option<i64>>, Error> {
-    let count = |value: Option<Value>| value.map_or(Some(0), |value| value.to_string().parse().ok());
+    let parse = |text: String| text.parse().ok().filter(|_| !text.starts_with(['+', '-']));
+    let count = |value: Option<Value>| value.map_or(Some(0), |value| parse(value.to_string()));
     Ok(tx.get_all(keys).await?.into_iter().map(count).collect())
 }
 

@@ -37,6 +37,15 @@ async fn thousands_of_adds_take_a_few_transactions_and_each_gets_its_own_count()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_number_with_a_sign_is_no_counter() {
+    let (broker, _) = Federation::start().await.broker(0);
+    for text in ["-5", "+5", "-0"] {
+        put(&broker, COUNT, text).await;
+        assert_eq!(add(&broker, None, 10).await.err(), Some(Error::NotACounter { key: key(COUNT) }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_is_sent_twice_through_each_of_two_clients_counts_once() {
     let federation = Federation::start().await;
     let brokers = [federation.broker(0).0, federation.broker(0).0];

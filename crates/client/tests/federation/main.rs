@@ -19,6 +19,7 @@ mod lagging;
 mod lateness;
 mod lists;
 mod odd_rows;
+mod offers;
 mod ranges;
 mod reads;
 mod referrals;

@@ -214,6 +214,28 @@ async fn pallets_that_an_owner_takes_back_for_part_of_a_day_are_lost_and_not_sol
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_claim_beyond_a_runs_size_is_no_booking_after_the_run_is_saved_again() {
+    let dock = Dock::open().await;
+    let offer = async |size| dock.desks[0].put_trailer("T", DAY, size, freight::Replaces::Any, None).await;
+    offer(10).await.unwrap();
+    let first = dock.desks[1].book_space("T", DAY, &pallets(6), None).await.unwrap().value.id.unwrap();
+    dock.desks[1].book_space("T", DAY, &pallets(4), None).await.unwrap();
+    dock.desks[1].release_space("T", DAY, &first, None).await.unwrap();
+    dock.takes(2, [Take { resource: trailer(), ..take(1, wide(100..103, 0, 1440), None) }]).await;
+    for size in [10, 4, 6] {
+        for run in [offer(size).await.unwrap().value, dock.desks[1].trailer("T", DAY).await.unwrap()] {
+            assert_eq!(
+                (Vec::from_iter(run.bookings.iter().map(|it| it.pallets)), run.free),
+                (vec![4], size - 4)
+            );
+        }
+    }
+    assert!(offer(3).await.is_err());
+    dock.desks[1].book_space("T", DAY, &pallets(2), None).await.unwrap();
+    assert_eq!(dock.desks[0].trailer("T", DAY).await.unwrap().bookings.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rival_cannot_close_a_trailer() {
     let dock = Dock::open().await;
     let offer = async || dock.desks[0].put_trailer("T", DAY, 26, freight::Replaces::Any, None).await;

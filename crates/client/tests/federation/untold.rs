@@ -2,6 +2,7 @@
 
 mod crowds;
 mod cursors;
+mod former_plans;
 mod hidden;
 mod old_reads;
 
@@ -120,15 +121,39 @@ async fn a_feed_misses_nothing_of_an_owner_whose_first_claim_is_in_the_same_step
     assert_eq!(heard(&mut feed).await, ["booked 0", "stranded 1"]);
 }
 
+/// A program of `broker`'s that may not write, and has no sealing key.
+async fn kiosk_of(dock: &Dock, broker: u32) -> Freight {
+    let (key, client) = (SecretKey::from_seed([7 + broker as u8; 32]), dock.federation.client().0);
+    let card = Card::sign(
+        (dock.federation.genesis.id(), BrokerId(broker)),
+        &key,
+        format!("kiosk{broker}").parse().unwrap(),
+        None,
+        None,
+    );
+    let root = dock.federation.client().0.broker(root_of(broker));
+    root.order(BrokerId(broker), BrokerOp::Enrol { card, may_write: false }).await.unwrap();
+    Freight::open(client.broker(key.clone()), Secret::new(&key, None)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kiosk_that_can_open_no_load_refuses_a_search_by_load() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let (holders, owners) = (kiosk_of(&dock, 1).await, kiosk_of(&dock, 0).await.dock("F").unwrap());
+    let load = dock.desks[1].appointment(&id).await.unwrap().load;
+    for day in [None, Some(crate::doors::DAY.into())] {
+        let search = freight::Search { day, load: load.clone(), ..Default::default() };
+        for found in [holders.search(&search).await, owners.visits(&search).await] {
+            assert!(found.unwrap_err().to_string().contains("harborline grant"));
+        }
+    }
+    assert_eq!(holders.appointments(crate::doors::DAY).await.unwrap().appointments.len(), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_kiosk_that_may_not_write_hears_of_a_silent_edit() {
     let (dock, _, from) = Dock::with_an_appointment().await;
-    let (key, client) = (SecretKey::from_seed([7; 32]), dock.federation.client().0);
-    let card =
-        Card::sign((dock.federation.genesis.id(), BrokerId(1)), &key, "kiosk".parse().unwrap(), None, None);
-    let root = dock.federation.client().0.broker(root_of(1));
-    root.order(BrokerId(1), BrokerOp::Enrol { card, may_write: false }).await.unwrap();
-    let kiosk = Freight::open(client.broker(key.clone()), Secret::new(&key, None)).await.unwrap();
+    let kiosk = kiosk_of(&dock, 1).await;
     let mut feed = kiosk.changes(from);
     assert!(timeout(Duration::from_secs(1), feed.next()).await.is_err());
     dock.publish_doors(&["A"]).await;

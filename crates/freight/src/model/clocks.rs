@@ -24,6 +24,9 @@ pub struct EarlierClocks {
     /// The plan that the log shows to have been in force at each time when this broker booked or moved something.
     #[serde(skip)]
     proven: BTreeMap<Time, Arc<Schedule>>,
+    /// Whether any such plan could not be read.
+    #[serde(skip)]
+    pub lacks_proof: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,6 +77,10 @@ impl EarlierClocks {
 
     pub fn prove(&mut self, plan: &Arc<Schedule>, changed: Time) {
         self.proven.insert(changed, plan.clone());
+    }
+
+    pub fn proven(&self, changed: Time) -> Option<&Arc<Schedule>> {
+        self.proven.get(&changed)
     }
 
     /// How the `present` clocks have moved an appointment at `start`, which its holder last `changed` then.

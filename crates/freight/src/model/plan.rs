@@ -246,24 +246,26 @@ impl Schedule {
         at.since_epoch() + i64::from(zone::offset_minutes(&self.zone, at)) + self.owner_ahead(at)
     }
 
-    /// How long after opening time `cell` starts on the wall clock, if the facility is open for all of that cell.
-    fn since_opening(&self, cell: Minute) -> Option<i64> {
-        let origin = |cell| self.hours.slots_origin(self.local(cell), self.cell_minutes());
+    /// How long after opening time `cell` starts on the wall clock, if the facility is open for so many `minutes` from then.
+    fn since_opening(&self, cell: Minute, minutes: u32) -> Option<i64> {
+        let origin = |cell| self.hours.slots_origin(self.local(cell), minutes);
         // When the clocks go back, they can leave a stretch and enter it again. The facility stays open in between.
         let bridged = || {
             let (before, after) = (cell.minus(SETBACK_MINUTES_MAX), cell.plus(SETBACK_MINUTES_MAX));
             if self.local(after) - self.local(before) >= i64::from(2 * SETBACK_MINUTES_MAX) {
                 return None;
             }
-            let origins = |start, end| Span { start, end }.cells(self.cell_minutes()).filter_map(origin);
+            let origins = |start, end| Span { start, end }.cells(minutes).filter_map(origin);
             origins(before, cell).find(|earlier| origins(cell, after).any(|later| later == *earlier))
         };
         origin(cell).or_else(bridged).map(|origin| self.local(cell) - origin)
     }
 
     fn check_open(&self, span: Span) -> Result<(), Error> {
-        let Some(shut) = span.cells(self.cell_minutes()).find(|cell| self.since_opening(*cell).is_none())
-        else {
+        // An appointment from an earlier plan need not be in whole cells of this one.
+        let is_whole = [span.start, span.end].iter().all(|edge| edge.floor(self.cell_minutes()) == *edge);
+        let step = if is_whole { self.cell_minutes() } else { 5 };
+        let Some(shut) = span.cells(step).find(|cell| self.since_opening(*cell, step).is_none()) else {
             return Ok(());
         };
         let (at, hours) = (shut.in_zone(&self.zone), self.hours.day_in_words(self.local(shut)));
@@ -289,7 +291,9 @@ impl Schedule {
         self.check_rules(span)?;
         require!(
             start.floor(self.cell_minutes()) == start
-                && self.since_opening(start).is_none_or(|since| since % i64::from(slot) == 0),
+                && self
+                    .since_opening(start, self.cell_minutes())
+                    .is_none_or(|since| since % i64::from(slot) == 0),
             "{} is off the grid: appointments at {} start every {slot} minutes from opening time",
             start.in_zone(&self.zone),
             self.id

@@ -141,6 +141,7 @@ impl Freight {
             pallets: PALLETS_MAX,
             written: Default::default(),
             after: None,
+            sold: None,
         });
         let run = self.show_run(which, resource.owner, &run, &survey.view, survey.header.height).await?;
         let own =

@@ -31,7 +31,8 @@ use crate::ops::lookup::{Records, unsieved};
 use crate::ops::site::no_facility;
 use crate::ops::story::Placed;
 use crate::ops::survey::{counted, header_of};
-use crate::{Appointment, Appointments, Error, Freight};
+use crate::ops::unread::read_each;
+use crate::{Appointment, Appointments, Error, Freight, Search};
 
 /// So many of one facility's pages are read with its plan, which is enough for a calendar.
 const PAGES_AHEAD_MAX: usize = 128;
@@ -108,11 +109,16 @@ impl Freight {
             Some(id) => Some(self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
             None => None,
         };
-        self.list(snapshot, title.as_ref(), &days, false, |_| true).await
+        self.list(snapshot, title.as_ref(), &days, &Search::default(), |_| true).await
     }
 
     /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted.
     pub async fn stranded_appointments(&self) -> Result<Appointments, Error> {
+        self.search_stranded(false).await
+    }
+
+    /// The same, as a list that may be [`partial`](Search::partial).
+    pub async fn search_stranded(&self, partial: bool) -> Result<Appointments, Error> {
         let (snapshot, now) = (&self.snapshot().await?, self.now());
         let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
         let rows = snapshot.scan(&[unsieved(Copies(self.broker_id()).own(now.page()..=Page::LAST))]).await?;
@@ -126,7 +132,8 @@ impl Freight {
         }
         let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
         // An appointment may start a day before its page, and its facility's date may be another day behind.
-        self.list(snapshot, None, &around(&days, 2), false, is_stranded).await
+        self.list(snapshot, None, &around(&days, 2), &Search { partial, ..Search::default() }, is_stranded)
+            .await
     }
 
     pub(crate) async fn list(
@@ -134,15 +141,25 @@ impl Freight {
         snapshot: &Snapshot,
         at: Option<&Title>,
         days: &BTreeSet<Date>,
-        has_cancelled: bool,
+        search: &Search,
         is_wanted: impl Fn(&Placed) -> bool,
     ) -> Result<Appointments, Error> {
+        let has_cancelled = search.has_cancelled();
         let list = async {
-            let ids = Vec::from_iter(self.candidates(snapshot, at, days, has_cancelled).await?);
-            let stories = self.stories_by(snapshot, &ids, Records::KeptIfAny).await?.into_iter();
-            let mut found = Vec::from_iter(stories.map(|story| story.newest()));
-            found.retain(|it| (has_cancelled || it.is_listed()) && days.contains(&it.day()) && is_wanted(it));
-            self.listing(snapshot, found, days.first(), false).await
+            let (near, old) = &self.claims_near(snapshot, at, days, has_cancelled).await?;
+            let read = |some: BTreeSet<Label>| {
+                let near = ByFacility::from_iter(some.into_iter().map(|it| (it.clone(), near[&it].clone())));
+                let old = Vec::from_iter(old.iter().filter(|it| near.contains_key(&it.facility.label())));
+                async move {
+                    let ids = Vec::from_iter(self.candidates(snapshot, (near, old), days).await?);
+                    self.stories_by(snapshot, &ids, Records::KeptIfAny).await
+                }
+                .boxed()
+            };
+            let (stories, unread) = read_each(near.keys().cloned().collect(), search.partial, read).await?;
+            let mut found = Vec::from_iter(stories.into_iter().map(|story| story.newest()));
+            found.retain(|it| search.admits(it) && days.contains(&it.day()) && is_wanted(it));
+            Ok(Appointments { unread, ..self.listing(snapshot, found, days.first(), false).await? })
         };
         self.client().bulk_read(Box::pin(list)).await
     }
@@ -167,17 +184,17 @@ impl Freight {
             let holder = if names_holders { Some(self.name_of(placed.holder).await?) } else { None };
             appointments.push(Appointment { holder, ..placed.check(load, now) });
         }
-        Ok(Appointments { height: height.0, day, changed, appointments })
+        Ok(Appointments { height: height.0, day, changed, appointments, unread: Vec::new() })
     }
 
-    /// The ids of all the appointments that may start on `days`, and of few others.
-    async fn candidates(
+    /// This broker's claims near `days`, and its records of version 1, whose facilities have an entry too. No facility is read.
+    async fn claims_near(
         &self,
         snapshot: &Snapshot,
         at: Option<&Title>,
         days: &BTreeSet<Date>,
         has_cancelled: bool,
-    ) -> Result<BTreeSet<Id>, Error> {
+    ) -> Result<(ByFacility, Vec<Recorded>), Error> {
         let (copies, pages) = (Copies(self.broker_id()), around(days, 1).into_iter().map(page_of));
         let pages = Vec::from_iter(BTreeSet::from_iter(pages));
         let mut ranges: Vec<_> = match at {
@@ -201,10 +218,27 @@ impl Freight {
             claims.retain(|(_, span)| touches(days, *span, None));
             !claims.is_empty()
         });
+        // Version 1 filed no cancelled appointment under its day.
+        let cancelled = match has_cancelled {
+            true => Box::pin(self.old_cancellations(snapshot, self.broker_id())).await?,
+            false => Arc::default(),
+        };
         let old = rows[of_claims..].iter().flat_map(|rows| rows.iter()).filter_map(Recorded::parse);
+        let old = old
+            .chain(cancelled.iter().filter_map(Recorded::parse).filter(|old| touches(days, old.span, None)));
         let old = Vec::from_iter(old.filter(|old| at.is_none_or(|title| title.id == old.facility)));
 
         old.iter().for_each(|old| _ = near.entry(old.facility.label()).or_default());
+        Ok((near, old))
+    }
+
+    /// The ids of all the appointments among those that may start on `days`, and of few others.
+    async fn candidates(
+        &self,
+        snapshot: &Snapshot,
+        (near, old): (ByFacility, Vec<&Recorded>),
+        days: &BTreeSet<Date>,
+    ) -> Result<BTreeSet<Id>, Error> {
         let mut zones = BTreeMap::new();
         for site in self.sites_with_pages(snapshot, &near, days).await? {
             zones.extend(site.published.as_ref().map(|it| (site.id().label(), it.schedule.zone.clone())));

@@ -70,13 +70,16 @@ pub struct Appointment {
 /// The appointments that start on one day, by each facility's own clocks.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Appointments {
-    /// The certified height at which the list is proved complete.
+    /// The certified height at which the list is proved complete, but for what is `unread`.
     pub height: u64,
     /// The day that was asked for, or the first of several.
     #[serde(default)]
     pub day: String,
     /// Earliest first.
     pub appointments: Vec<Appointment>,
+    /// The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread: Vec<String>,
     /// When each last changed, by its id. One that has not changed since protocol version 1 is left out.
     #[serde(skip)]
     pub changed: BTreeMap<String, proofs::Time>,
@@ -110,6 +113,12 @@ pub fn in_zone(time: proofs::Time, zone: &TimeZone) -> Option<String> {
 }
 
 impl Appointment {
+    /// What a hold or a request still needs to be firm, in words for its holder.
+    pub fn condition(&self) -> Option<String> {
+        let who = if self.state == State::Held { "you confirm it" } else { "the facility approves it" };
+        Some(format!("{} until {} unless {who}", self.state, self.lapses_at.as_ref()?))
+    }
+
     /// One that has only what `load` says.
     pub(crate) fn carrying(load: Option<Load>) -> Self {
         let load_type = load.as_ref().and_then(|load| load.load_type.clone());

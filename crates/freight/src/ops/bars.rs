@@ -120,6 +120,18 @@ impl Freight {
         Ok(Barred { barred })
     }
 
+    /// Whether `owner` has barred this broker, as of the client's height or later.
+    pub(crate) async fn is_barred_by(&self, owner: BrokerId) -> Result<bool, Error> {
+        let place = (owner, self.client().tip().registry);
+        if let Some(is_barred) = self.kept_bars().get(&place) {
+            return Ok(is_barred);
+        }
+        let registry = self.client().known_registry(Topic::Account(owner)).await?;
+        let is_barred = registry.account(owner).is_some_and(|its| its.barred.contains(&self.broker_id()));
+        self.kept_bars().put(place, is_barred);
+        Ok(is_barred)
+    }
+
     pub(crate) async fn broker_named(&self, name: &str) -> Result<BrokerId, Error> {
         self.client().broker_named(name).await?.map_err(|why| {
             let words = format!("{why} {}", quoted(name));

@@ -202,12 +202,8 @@ impl Freight {
                 Err(why) => rows.push(BatchRow::new(origin, Err(why))),
             }
         }
-        // A row that any door will do for must not take the one door that another names.
-        valid.sort_by_key(|(_, order)| order.wanted.freedom());
-        let (recent, mut planned, mut left) = (&self.at_tip(), BTreeMap::<_, Vec<_>>::new(), &valid[..]);
-        while let Some((_, first)) = left.first() {
-            let (wave, later) =
-                left.split_at(left.partition_point(|(_, it)| it.wanted.freedom() == first.wanted.freedom()));
+        let (recent, mut planned) = (&self.at_tip(), BTreeMap::<_, Vec<_>>::new());
+        for wave in &self.waves(valid) {
             let sharing = wave.iter().map(|(_, order)| order).enumerate();
             let sharing = sharing.filter(|(_, it)| !batch.dry_run && limited.contains(&it.facility.label()));
             let sharing = Vec::from_iter(sharing);
@@ -233,7 +229,6 @@ impl Freight {
                 }
                 rows.push(BatchRow::new(*origin, outcome));
             }
-            left = later;
         }
         rows.retain(|it| asked.contains(&(it.row, it.week)));
         rows.sort_by_key(|it| (it.row, it.week));
@@ -309,6 +304,11 @@ impl Freight {
         match self.rehearse(ask, body).boxed().await? {
             Written::Now(Booking::Found(found), _) => Ok(*found),
             Written::Now(Booking::New(placing), _) => {
+                if let Some(title) = self.title(&self.snapshot().await?, &order.facility, None).await?
+                    && self.is_barred_by(title.resource.owner).boxed().await?
+                {
+                    return Err(client::Error::ClaimDenied(proofs::claims::Refusal::Barred).into());
+                }
                 let foreseen = Appointment { id: String::new(), ..placing.foreseen(order.load.clone()) };
                 planned.push(*placing);
                 Ok(Saved::now(foreseen, None))

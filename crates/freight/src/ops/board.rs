@@ -223,7 +223,7 @@ impl Freight {
             (minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES), id.map(|id| (self.broker_id(), id.tag())));
         let (facility, snapshot) = (&Name::new("facility", facility)?, &self.snapshot().await?);
         let (survey, published, expelled) =
-            self.survey_day(snapshot, facility, day, [0, reach], Doors::Named).await?;
+            self.survey_day(snapshot, facility, day, [1, reach], Doors::Named).await?;
         let (schedule, plan) = (&published.schedule, &published.schedule.plan);
         if let Some(id) = id.filter(|_| !plan.door_types.is_empty() || !plan.load_types.is_empty()) {
             let (old, load) =
@@ -238,6 +238,11 @@ impl Freight {
             return Err(Error::Conflict(format!(
                 "{id} takes no bookings, since its owner {owner} has been expelled"
             )));
+        }
+        if self.full_days(&survey, schedule, id, []).contains(&day)
+            || Box::pin(self.is_barred_by(survey.site.resource().owner)).await?
+        {
+            return Ok(FreeDoors { height: survey.header.height.0, day: day.to_string(), free: Vec::new() });
         }
         let without = |view: View| {
             let can_be_swept = view.can_be_swept();

@@ -7,7 +7,7 @@ use proofs::claims::{Claim, Party, Target, View};
 
 use crate::model::site::{Published, Rule, SavedAt};
 use crate::model::time::{Minute, Span};
-use crate::ops::holding::{Stretch, is_confirmation};
+use crate::ops::holding::{Stretch, is_confirmation, last_changed};
 use crate::ops::survey::Survey;
 use crate::{Error, Freight, Plan};
 
@@ -75,6 +75,11 @@ impl Freight {
                 .extend(turn(stretch).map(|turn| (turn, stretch.span.start, stretch.lane)));
         }
         turns.values_mut().for_each(|turns| turns.sort());
+        // The earliest minute that each booking or move claimed. Pages are in order.
+        let mut claimed_from = BTreeMap::new();
+        for Claim { holder, tag, time, area, .. } in survey.views.iter().flat_map(View::claims) {
+            claimed_from.entry((*holder, *tag, *time)).or_insert(Minute::of_claim(area.span.start()));
+        }
         let breach = |stretch: &Stretch| {
             let limit = schedule.plan.limit_per_day.filter(|limit| {
                 let is_beyond = |turn| {
@@ -100,12 +105,22 @@ impl Freight {
                 return Some("it was booked without approval".into());
             }
             let newest = stretch.claims.iter().max_by_key(|claim| claim.target);
-            let made = Minute::of_block(newest.filter(|claim| is_bound(Rule::Notice, claim.target))?.time?);
-            match [0, CLOCK_LAG_MINUTES].map(|lag| schedule.check_notice(stretch.span.start, made.minus(lag)))
+            let newest = newest.filter(|claim| is_bound(Rule::Notice, claim.target))?;
+            let refusal = |start, time| match [0, CLOCK_LAG_MINUTES]
+                .map(|lag| schedule.check_notice(start, Minute::of_block(time).minus(lag)))
             {
                 [Err(Error::Invalid(why)), Err(_)] => Some(format!("when it was booked, {why}")),
                 _ => None,
-            }
+            };
+            let (start, made) = (stretch.span.start, newest.time?);
+            // A move that only gives up the first of its time makes no claim.
+            let was_shortened = || {
+                claimed_from
+                    .get(&(newest.holder, newest.tag, newest.time))
+                    .is_some_and(|it| refusal(*it, made).is_none())
+                    && refusal(start, last_changed(&stretch.claims)).is_none()
+            };
+            refusal(start, made).filter(|_| !was_shortened())
         };
         stretches.iter().map(|it| it.state.holds_door().then(|| breach(it)).flatten()).collect()
     }

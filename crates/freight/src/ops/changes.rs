@@ -28,6 +28,7 @@ use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
 use crate::ops::portfolio::{Polls, Portfolio, Suspects};
 use crate::ops::story::{Placed, Story};
+use crate::state::plans::archive_deadline;
 use crate::{Appointment, ChangeKind, Error, Freight};
 
 /// While a feed has suspects, it looks this often whether its watch has passed their plans.
@@ -105,6 +106,9 @@ pub struct AppointmentChange {
     /// revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of it again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsaved: bool,
+    /// If it is `unsaved`, the height of the plan that made it, which is the same in every feed.
+    #[serde(skip)]
+    pub since: u64,
     /// Whether it says the opposite of the revision with its sequence.
     #[serde(skip)]
     pub(crate) contradicts: bool,
@@ -122,19 +126,26 @@ impl Appointment {
             height: height.0,
             appointment: self,
             unsaved: false,
+            since: 0,
             contradicts: false,
         }
     }
 }
 
 impl Placed {
-    /// How the plan in force leaves this newest revision, for a feed that has got to `to`.
-    pub(crate) fn unsaved_change(&self, load: Option<Load>, now: Minute, to: Height) -> AppointmentChange {
+    /// How plans have left this newest revision `since` a height, for a feed that has got to `to`.
+    pub(crate) fn unsaved_change(
+        &self,
+        load: Option<Load>,
+        now: Minute,
+        [since, to]: [Height; 2],
+    ) -> AppointmentChange {
         AppointmentChange {
             kind: if self.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored },
             height: to.0,
             appointment: self.check(load, now),
             unsaved: true,
+            since: since.0,
             contradicts: self.is_outdated(now),
         }
     }
@@ -163,10 +174,15 @@ impl Freight {
         }
     }
 
-    /// The changes that version 1's `records` tell of, which were written up to height `to`.
-    async fn old_changes(&self, records: &[Row], to: Height) -> Result<Vec<AppointmentChange>, Error> {
+    /// The changes that `holder`'s `records` of version 1 tell of, which were written up to height `to`.
+    pub(crate) async fn old_changes(
+        &self,
+        holder: BrokerId,
+        records: &[Row],
+        to: Height,
+    ) -> Result<Vec<AppointmentChange>, Error> {
         let records = Vec::from_iter(records.iter().filter_map(Recorded::parse));
-        let places = Vec::from_iter(records.iter().map(|old| Some((self.broker_id(), old.id))));
+        let places = Vec::from_iter(records.iter().map(|old| Some((holder, old.id))));
         let loads = self.loads(&places, to).await?;
         Ok(records
             .into_iter()
@@ -336,8 +352,16 @@ impl Freight {
                 && self.height_of(it.moment) <= Some(to)
                 && Some(it.is_outdated(now)) != is_told
         });
-        let change = |(placed, load): (Placed, _)| placed.unsaved_change(load, now, to);
-        Ok(self.open_all(found, to).await?.into_iter().map(change).collect())
+        let (opened, mut changes) = (self.open_all(found, to).await?, Vec::new());
+        let deadline = archive_deadline();
+        for (placed, load) in opened {
+            changes.push(placed.unsaved_change(
+                load,
+                now,
+                [self.unchanged_since(&placed, deadline).await, to],
+            ));
+        }
+        Ok(changes)
     }
 }
 
@@ -373,7 +397,7 @@ impl ChangeFeed {
                 (self.freight.clone(), self.portfolio.clone(), self.unsaved.clone());
             let tell = async move {
                 let Some(portfolio) = portfolio else {
-                    let changes = freight.old_changes(&records, to).await?;
+                    let changes = freight.old_changes(freight.broker_id(), &records, to).await?;
                     return Ok((AppointmentChanges { changes, ..Default::default() }, ByResource::new()));
                 };
                 freight.readable_effects((&portfolio, &unsaved), causes, [from.height(), to]).await

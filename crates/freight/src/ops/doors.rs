@@ -349,21 +349,15 @@ impl Freight {
         };
 
         let survey = self.widened(tx, survey, candidates.whole_days()).await?;
-        let own = survey.stretches().into_iter().filter(|it| it.holder == self.broker_id());
-        let own = own.filter_map(|it| Some((it.id?, it.span.in_claim()?)));
-        let mut days = BTreeMap::<_, BTreeSet<_>>::new();
-        for (id, span) in own.chain(planned.iter().map(|(id, (span, _))| (*id, *span))) {
-            days.entry(candidates.day_of(span)).or_default().insert(id);
-        }
-        // A move within a day adds nothing to that day.
-        days.retain(|_, ids| ids.len() >= limit as usize && !ids.contains(&id));
+        let planned = planned.iter().map(|(id, (span, _))| (*id, Span::of_claim(*span)));
+        let days = self.full_days(&survey, schedule, Some(id), planned);
         let ([first, last], against) = (candidates.whole_days().pages(), Against::RowsOf(self.broker_id()));
         let guard = |page| Guard { resource: survey.site.resource().clone(), page, against };
         candidates.guards = first.through(last).map(guard).collect();
         let offered = candidates.starts.len();
         let (first, mut starts) =
             (candidates.day_of(candidates.starts[0].0), std::mem::take(&mut candidates.starts));
-        starts.retain(|(span, _)| !days.contains_key(&candidates.day_of(*span)));
+        starts.retain(|(span, _)| !days.contains(&candidates.day_of(*span)));
         if starts.is_empty() {
             return Err(Error::Conflict(format!(
                 "{} has reached the limit of {} on {first}, which is {limit} a day for each broker",
@@ -384,6 +378,25 @@ impl Freight {
         }
         candidates.starts = starts;
         Ok((survey, candidates))
+    }
+
+    /// The days of `survey` on which this broker has reached the limit, with those that are `planned`. A move within a day adds
+    /// nothing to that day, so the day of appointment `id` is never full.
+    pub(crate) fn full_days(
+        &self,
+        survey: &Survey,
+        schedule: &Schedule,
+        id: Option<Id>,
+        planned: impl IntoIterator<Item = (Id, Span)>,
+    ) -> BTreeSet<Date> {
+        let Some(limit) = schedule.plan.limit_per_day else { return BTreeSet::new() };
+        let own = survey.stretches().into_iter().filter(|it| it.holder == self.broker_id());
+        let mut days = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, span) in own.filter_map(|it| Some((it.id?, it.span))).chain(planned) {
+            days.entry(span.start.wall_clock(&schedule.zone).date()).or_default().insert(id);
+        }
+        days.retain(|_, ids| ids.len() >= limit as usize && id.is_none_or(|id| !ids.contains(&id)));
+        days.into_keys().collect()
     }
 
     pub(crate) async fn space_at(

@@ -235,6 +235,21 @@ impl Freight {
         replaces: Option<u64>,
         request_key: Option<&str>,
     ) -> Result<Saved<()>, Error> {
+        Ok(self.end(id, replaces, request_key).await?.with(()))
+    }
+
+    /// The same, with the state that the appointment has ended in. One that was evicted, or has lapsed, stays so.
+    pub async fn end(
+        &self,
+        id: &str,
+        replaces: Option<u64>,
+        request_key: Option<&str>,
+    ) -> Result<Saved<State>, Error> {
+        let ending = &parking_lot::Mutex::new(State::Cancelled);
+        let note_ending = |newest: &Placed| {
+            let was_lost = matches!(newest.state, State::Evicted | State::Lapsed);
+            *ending.lock() = if was_lost { newest.state } else { State::Cancelled };
+        };
         let (id, verb) =
             (self.parse_id(id)?, replaces.map_or(Replaces::Any, Replaces::Version).qualify("cancel"));
         let old_record = old_keys::record_key(self.broker_name(), id);
@@ -242,6 +257,7 @@ impl Freight {
         let body = |tx: Tx| async move {
             let story = Box::pin(self.story(&tx.snapshot(), id)).await?;
             let old = story.newest();
+            note_ending(&old);
             if !old.claims.is_empty() {
                 self.check_changeable(&old, replaces)?;
                 // A release goes in the owner's folder, so the next owner's readers would not see one that is made now.
@@ -258,8 +274,12 @@ impl Freight {
             Ok(Decision::storing((), &()))
         };
         let written = self.write(ask, &BY_CLAIMS, body).await?;
-        let story = |snapshot| async move { self.story(&snapshot, id).await };
-        self.done((ask, written), story, |it| !it.state.holds_door() && it.state != State::Queued).await
+        let story =
+            |snapshot| async move { self.story(&snapshot, id).await.inspect(|it| note_ending(&it.newest())) };
+        let saved = self
+            .done((ask, written), story, |it| !it.state.holds_door() && it.state != State::Queued)
+            .await?;
+        Ok(saved.with(*ending.lock()))
     }
 
     /// An appointment that has ended is the facility's record of what was booked, whether or not a truck came. The client's

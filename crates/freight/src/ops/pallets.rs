@@ -3,7 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use proofs::claims::{Claim, Lane, PAGE_MINUTES, Position, Target, View};
+use proofs::claims::{Claim, Lane, PAGE_MINUTES, Target, View};
+
+use crate::ops::run::Run;
 
 /// The lanes that `claim` has for the whole page.
 pub fn pallets_of(claim: &Claim) -> Vec<Lane> {
@@ -25,14 +27,25 @@ fn lanes<'a>(claims: impl Iterator<Item = &'a Claim>) -> BTreeSet<Lane> {
     lanes
 }
 
-/// The lanes of a run of `size` that was saved `after` that row: the pallets of earlier claims, and then the lowest other lanes.
-/// Honest clients take no other lane, and no release takes a held lane from this set.
-pub fn lanes_of_run(view: &View, size: u16, after: Option<Position>) -> BTreeSet<Lane> {
+/// The pallets of the live claims that lie within `run`. No other claim is a booking.
+pub fn sold_on(view: &View, run: Option<&Run>) -> BTreeSet<Lane> {
+    let aboard = run.map(|run| lanes_of_run(view, run));
+    lanes(view.live().filter(|claim| aboard.as_ref().is_none_or(|aboard| lies_within(claim, aboard))))
+}
+
+pub fn lies_within(claim: &Claim, lanes: &BTreeSet<Lane>) -> bool {
+    claim.live.iter().flat_map(|area| area.lanes.iter()).all(|lane| lanes.contains(&lane))
+}
+
+/// The lanes of `run`: the pallets that were sold when it was saved, and then the lowest other lanes. Honest clients take no other
+/// lane, and no release takes a held lane from this set.
+pub fn lanes_of_run(view: &View, run: &Run) -> BTreeSet<Lane> {
     let mut lanes = lanes(view.live().filter(|claim| match claim.target {
-        Target::Claim(at) => Some(at) <= after,
+        Target::Claim(at) => Some(at) <= run.after,
         Target::Old(_) => true,
     }));
-    let room = usize::from(size).saturating_sub(lanes.len());
+    lanes.retain(|lane| run.sold.as_ref().is_none_or(|sold| sold.contains(&lane.number())));
+    let room = usize::from(run.pallets).saturating_sub(lanes.len());
     lanes.extend(Vec::from_iter(Lane::all().filter(|lane| !lanes.contains(lane)).take(room)));
     lanes
 }

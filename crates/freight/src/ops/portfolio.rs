@@ -20,6 +20,7 @@ use crate::model::old_keys;
 use crate::model::time::{DAY_MINUTES, Minute};
 use crate::ops::abandoned::{BookedRuns, StrandedSpace};
 use crate::ops::follow::lapses::{Lapse, Lapses};
+use crate::ops::follow::recall::{RETRY_PAUSE, Recall};
 use crate::ops::frozen::Recorded;
 use crate::ops::story::{Placed, Story};
 use crate::{Error, Freight, State};
@@ -30,8 +31,6 @@ const POLL_PERIOD: Duration = Duration::from_secs(8);
 const SHARD_PAUSE: Duration = Duration::from_millis(2);
 /// A feed starts by reading the broker's claims of this long ago and later. It reads the rest only if it meets another owner.
 const FOLLOWED_MINUTES: u32 = 31 * DAY_MINUTES;
-/// A new feed tells how an appointment stands, rather than hold it to more former plans than this.
-const FORMER_PLANS_MAX: usize = 256;
 
 pub struct Portfolio {
     freight: Freight,
@@ -62,8 +61,15 @@ struct Held {
     unchecked: Height,
     /// The height at which a poll found that the owner had left the federation. That counts as the facility's last plan.
     abandoned: Option<Height>,
-    /// Whether it is known what an earlier feed, or a list, [may have said otherwise](Portfolio::unsure).
-    is_recalled: bool,
+    recall: Recall,
+    /// When to look again, if a plan that an appointment was booked under could not be read.
+    retry: Option<Instant>,
+}
+
+impl Held {
+    fn is_due(&self, saved: Height) -> bool {
+        self.unchecked <= saved || self.recall.is_due() || self.retry.is_some_and(|at| at <= Instant::now())
+    }
 }
 
 /// An appointment of which a feed may have to tell with no revision.
@@ -250,7 +256,8 @@ impl Portfolio {
             pages: BTreeSet::new(),
             unchecked: since,
             abandoned: None,
-            is_recalled: false,
+            recall: Recall::default(),
+            retry: None,
         });
         held.pages.extend(pages);
         held.unchecked = held.unchecked.min(since);
@@ -321,14 +328,15 @@ impl Portfolio {
                 self.doubt(resource.clone());
                 continue;
             };
+            if found.iter().flat_map(|it| &it.site.published).any(|plan| plan.earlier_clocks.lacks_proof) {
+                let retry = Some(Instant::now() + RETRY_PAUSE);
+                self.facilities.lock().entry(resource.clone()).and_modify(|held| held.retry = retry);
+            }
             self.freight.note_untold(&found).await;
             if found.iter().any(|placed| self.freight.owes_note(placed)) {
                 self.doubt(resource.clone());
             }
-            let unsure = Box::pin(self.unsure(resource, &found)).await.unwrap_or_else(|_| {
-                self.doubt(resource.clone());
-                BTreeSet::new()
-            });
+            let unsure = Box::pin(self.unsure(resource, &found)).await;
             for placed in &found {
                 let is_unsure = unsure.contains(&placed.id);
                 if is_unsure || placed.is_outdated(self.freight.now()) || followed.contains(&placed.id) {
@@ -340,41 +348,13 @@ impl Portfolio {
         suspects
     }
 
-    /// Those of the newest revisions `found` that precede the feed, and that a former plan has contradicted since. No row says
-    /// whether an earlier feed told of that. Each facility's are given once.
-    async fn unsure(&self, resource: &Resource, found: &[Placed]) -> Result<BTreeSet<Id>, Error> {
-        let (freight, mut unsure, mut plans) = (&self.freight, BTreeSet::new(), BTreeMap::new());
-        if self.facilities.lock().get(resource).is_none_or(|held| held.is_recalled) {
-            return Ok(unsure);
-        }
-        for placed in found {
-            let (made, now) = (freight.height_of(placed.moment).unwrap_or_default(), freight.now());
-            if self.from < made || !placed.is_subject_to_edits(now) {
-                continue;
-            }
-            let mut saves = freight.plans_since(&placed.site, made).await?;
-            // A booking or a move was allowed by the plan of its time.
-            let is_accepted = made > Height(0) && placed.changed == placed.moment.time;
-            saves.retain(|saved| !is_accepted || Some(made) <= *saved);
-            for (nth, saved) in saves.into_iter().rev().enumerate() {
-                if nth < FORMER_PLANS_MAX && !plans.contains_key(&saved) {
-                    let plan = match freight.former_plan(&placed.site, saved).await {
-                        Err(Error::Client(client::Error::NotHeld)) => None,
-                        plan => Some(plan?),
-                    };
-                    plans.insert(saved, plan);
-                }
-                let says_stranded = plans
-                    .get(&saved)
-                    .and_then(|it| Some(placed.stranding_by(it.as_ref()?.as_ref(), now).is_some()));
-                if says_stranded != Some(placed.notice.is_some()) {
-                    unsure.insert(placed.id);
-                    break;
-                }
-            }
-        }
-        self.facilities.lock().entry(resource.clone()).and_modify(|held| held.is_recalled = true);
-        Ok(unsure)
+    /// See [`Recall::advance`].
+    async fn unsure(&self, resource: &Resource, found: &[Placed]) -> BTreeSet<Id> {
+        let recall = self.facilities.lock().get(resource).map(|held| held.recall.clone());
+        let Some(mut recall) = recall.filter(Recall::is_due) else { return BTreeSet::new() };
+        let unsure = recall.advance(&self.freight, self.from, found).await;
+        self.facilities.lock().entry(resource.clone()).and_modify(|held| held.recall = recall);
+        unsure
     }
 
     /// See [`Held::abandoned`].
@@ -387,8 +367,8 @@ impl Portfolio {
     /// The pages to hold to the plan that was `saved` at that height, unless that has been done.
     fn begin_check(&self, resource: &Resource, saved: Height) -> Option<Vec<Page>> {
         let facilities = &mut *self.facilities.lock();
-        let held = facilities.get_mut(resource).filter(|held| held.unchecked <= saved)?;
-        held.unchecked = saved.next();
+        let held = facilities.get_mut(resource).filter(|held| held.is_due(saved))?;
+        (held.unchecked, held.retry) = (saved.next(), None);
         Some(held.pages.range(self.freight.now().page()..).copied().collect())
     }
 

@@ -21,7 +21,7 @@ use crate::model::old_keys;
 use crate::model::time::{Minute, Span};
 use crate::model::title::{Title, why_abandoned};
 use crate::ops::load::Load;
-use crate::ops::pallets::{lanes_of_run, pallets_of, unsold};
+use crate::ops::pallets::{lanes_of_run, lies_within, pallets_of, unsold};
 use crate::ops::room::PagesRead;
 use crate::ops::survey::{counted, header_of, sheets};
 use crate::{DetailsText, Error, Freight};
@@ -84,6 +84,9 @@ pub struct Space {
 pub struct StoredRun {
     pub trailer: String,
     pub pallets: u16,
+    /// The lanes that were sold when it was saved. It is left out unless a modified client had claimed others too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sold: Option<BTreeSet<u16>>,
 }
 
 /// What version 1 stored. A run that shrank gave up whichever positions were unsold.
@@ -101,6 +104,8 @@ pub struct Run {
     pub written: Position,
     /// The last row of its page that is no later than the run's own.
     pub after: Option<claims::Position>,
+    /// See [`StoredRun::sold`].
+    pub sold: Option<BTreeSet<u16>>,
 }
 
 /// Which run a request is about.
@@ -150,11 +155,11 @@ impl Run {
         let old = || {
             let OldRun { trailer, positions } = from_row(row)?;
             let is_sound = positions.last().is_none_or(|last| *last <= PALLETS_MAX);
-            is_sound.then_some(StoredRun { trailer, pallets: positions.len() as u16 })
+            is_sound.then_some(StoredRun { trailer, pallets: positions.len() as u16, sold: None })
         };
-        let StoredRun { trailer, pallets } = old().or_else(|| from_row(row))?;
+        let StoredRun { trailer, pallets, sold } = old().or_else(|| from_row(row))?;
         let trailer = Name::new("trailer", &trailer).ok().filter(|_| pallets <= PALLETS_MAX)?;
-        Some(Self { trailer, pallets, written: row.position, after: None })
+        Some(Self { trailer, pallets, written: row.position, after: None, sold })
     }
 }
 
@@ -183,11 +188,10 @@ impl Freight {
         view: &View,
         height: Height,
     ) -> Result<TrailerRun, Error> {
-        let (aboard, mut lanes) =
-            (lanes_of_run(view, run.pallets, run.after), BTreeMap::<_, (BTreeSet<_>, _)>::new());
+        let (aboard, mut lanes) = (lanes_of_run(view, run), BTreeMap::<_, (BTreeSet<_>, _)>::new());
         let mut loaded = BTreeSet::new();
         for claim in view.live().filter(|claim| claim.state != State::Queued) {
-            if claim.live.iter().flat_map(|area| area.lanes.iter()).all(|lane| aboard.contains(&lane)) {
+            if lies_within(claim, &aboard) {
                 let ((all, loss), pallets) =
                     (lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default(), pallets_of(claim));
                 loaded.extend(pallets.iter().copied());

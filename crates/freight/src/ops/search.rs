@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::At;
-use proofs::claims::{Copies, Entry, Fact, Kind, Page, Target};
+use futures::FutureExt;
+use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Target};
 use proofs::{Hash, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -21,6 +22,8 @@ use crate::ops::frozen::Recorded;
 use crate::ops::load::Load;
 use crate::ops::story::{Placed, Story};
 use crate::ops::survey::header_of;
+use crate::ops::unread::read_each;
+use crate::state::keyring::{LACKS_KEY, parse_recipient};
 use crate::{Appointment, Appointments, Error, Freight, State};
 
 /// Loads may be large, so a search holds only this many at a time.
@@ -43,6 +46,10 @@ pub struct Search {
     #[serde(default)]
     #[param(required = false)]
     pub cancelled: bool,
+    /// In a list across facilities, name those that cannot be read in `unread`, and list the rest. Without it, such a list fails.
+    #[serde(default)]
+    #[param(required = false)]
+    pub partial: bool,
 }
 
 impl Search {
@@ -66,14 +73,12 @@ impl Search {
     pub(crate) fn admits(&self, placed: &Placed) -> bool {
         self.state.map_or(self.cancelled || placed.is_listed(), |state| placed.state == state)
     }
+}
 
-    /// Leaves those of `all` that carry the load, if one is named.
-    pub(crate) fn narrow(&self, mut all: Appointments) -> Appointments {
-        if let Some(wanted) = self.load.as_deref().map(Load::folded) {
-            all.appointments.retain(|it| it.load.as_deref().is_some_and(|load| Load::folded(load) == wanted));
-        }
-        all
-    }
+/// An appointment that a search may find.
+struct Candidate {
+    facility: Label,
+    may_be_edited: bool,
 }
 
 fn fingerprint(load: &str) -> u64 {
@@ -87,8 +92,30 @@ impl Freight {
             return self.search_pages(search, [Page::FIRST, Page::LAST]).await;
         };
         let (snapshot, days) = (&self.snapshot().await?, &BTreeSet::from([day]));
-        Ok(search
-            .narrow(self.list(snapshot, None, days, search.has_cancelled(), |it| search.admits(it)).await?))
+        self.narrow(search, self.list(snapshot, None, days, search, |_| true).await?).await
+    }
+
+    /// Leaves those of `all` that carry the load, if `search` names one.
+    pub(crate) async fn narrow(&self, search: &Search, mut all: Appointments) -> Result<Appointments, Error> {
+        if let Some(wanted) = search.load.as_deref().map(Load::folded) {
+            if all.appointments.iter().any(|it| it.load.is_none()) {
+                Box::pin(self.check_opens_loads()).await?;
+            }
+            all.appointments.retain(|it| it.load.as_deref().is_some_and(|load| Load::folded(load) == wanted));
+        }
+        Ok(all)
+    }
+
+    /// A load that this program cannot open is no match only if the broker's other programs cannot open it either.
+    async fn check_opens_loads(&self) -> Result<(), Error> {
+        let (client, keyring) = (self.client(), self.keyring());
+        let read = client.get(&[keys::seal_to(self.broker_name())], keyring.height).await?;
+        let present = match read.rows[0].value().and_then(|value| parse_recipient(&value.to_string())) {
+            Some(announced) => announced,
+            None => client.first_sealing_key(self.broker_id()).await?,
+        };
+        let lacks_key = || Error::Conflict(format!("loads cannot be searched, since {LACKS_KEY}"));
+        keyring.find(present).map(drop).ok_or_else(lacks_key)
     }
 
     /// A warning for each other appointment that has a door for the same load while `booked` does. It is for after a
@@ -127,39 +154,57 @@ impl Freight {
         let (mut ids, mut snapshot) = read(self.clone()).await?;
         // These were booked with other loads.
         let (mut others, mut unread) = (BTreeSet::new(), Vec::new());
-        for (id, _) in ids.iter().filter(|(_, may_be_edited)| wanted.is_some() && !**may_be_edited) {
+        for (id, _) in ids.iter().filter(|(_, it)| wanted.is_some() && !it.may_be_edited) {
             match known.get(&id.tag()) {
                 None => unread.push(*id),
                 first => others.extend((first != wanted).then_some(*id)),
             }
         }
-        let height = header_of(&snapshot).height;
+        let (height, mut has_unopened) = (header_of(&snapshot).height, false);
         for some in unread.chunks(OPENED_AT_ONCE) {
             let bookings = Vec::from_iter(some.iter().map(|id| Some((self.broker_id(), *id))));
             for (id, load) in some.iter().zip(self.loads(&bookings, height).await?) {
                 let first = load.map(|load| fingerprint(&load.load));
                 first.into_iter().for_each(|first| known.put(id.tag(), first));
                 others.extend((first != wanted).then_some(*id));
+                has_unopened |= first.is_none();
             }
+        }
+        if has_unopened {
+            Box::pin(self.check_opens_loads()).await?;
         }
         // Opening many loads may outlast a snapshot. The ids and their stories must be of one height.
         if !unread.is_empty() {
             (ids, snapshot) = read(self.at_least(height)).await?;
         }
-        ids.retain(|id, may_be_edited| *may_be_edited || !others.contains(id));
-        let stories = self.stories(&snapshot, &Vec::from_iter(ids.into_keys())).await?;
+        ids.retain(|id, it| it.may_be_edited || !others.contains(id));
+        let (ids, snapshot) = (&ids, &snapshot);
+        let read = |some: BTreeSet<Label>| {
+            let there =
+                Vec::from_iter(ids.iter().filter(|(_, it)| some.contains(&it.facility)).map(|it| *it.0));
+            async move { self.stories(snapshot, &there).await }.boxed()
+        };
+        let facilities = ids.values().map(|it| it.facility.clone()).collect();
+        let (stories, unread) = read_each(facilities, search.partial, read).await?;
         let found = Vec::from_iter(stories.iter().map(Story::newest).filter(|it| search.admits(it)));
-        Ok(search.narrow(self.listing(&snapshot, found, None, false).await?))
+        self.narrow(search, Appointments { unread, ..self.listing(snapshot, found, None, false).await? })
+            .await
     }
 
-    /// Each appointment that had had a claim in those pages by `height`, and whether its load may have been edited.
-    async fn ids_in(&self, [first, last]: [Page; 2], height: Height) -> Result<BTreeMap<Id, bool>, Error> {
+    /// Each appointment that had had a claim in those pages by `height`.
+    async fn ids_in(
+        &self,
+        [first, last]: [Page; 2],
+        height: Height,
+    ) -> Result<BTreeMap<Id, Candidate>, Error> {
         let (own, at) = (Copies(self.broker_id()).own(first..=last), At::AtLeast(height));
         let keep = |row| {
-            let (_, entry) =
+            let (resource, entry) =
                 Entry::parse_copy(&row).filter(|(resource, _)| resource.name.kind == Kind::Facility)?;
             match (&entry.fact, Remark::in_entry(&entry)) {
-                (Fact::Claim { tag, .. }, _) => Some((Target::Claim(entry.position), Some(*tag))),
+                (Fact::Claim { tag, .. }, _) => {
+                    Some((Target::Claim(entry.position), Some((*tag, resource.name.label))))
+                }
                 (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, None)),
                 _ => None,
             }
@@ -171,21 +216,26 @@ impl Freight {
             let keep = |row| {
                 Recorded::parse(&row)
                     .filter(is_within)
-                    .map(|old| (Target::Old(old.id.tag()), Some(old.id.tag())))
+                    .map(|old| (Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label()))))
             };
             rows.extend(self.client().sift(&old_keys::records(self.broker_name()), None, at, keep).await?.0);
         }
         let edited =
             BTreeSet::from_iter(rows.iter().filter(|(_, tag)| tag.is_none()).map(|(target, _)| *target));
-        let mut ids = BTreeMap::<_, bool>::new();
-        for (target, id) in rows.iter().filter_map(|(target, tag)| Some((target, Id::in_tag((*tag)?)?))) {
-            *ids.entry(id).or_default() |= edited.contains(target);
+        let mut ids = BTreeMap::new();
+        for (target, claim) in rows {
+            if let Some((tag, facility)) = claim
+                && let Some(id) = Id::in_tag(tag)
+            {
+                ids.entry(id).or_insert(Candidate { facility, may_be_edited: false }).may_be_edited |=
+                    edited.contains(&target);
+            }
         }
         if [first, last] != [Page::FIRST, Page::LAST] {
             // One that has been moved may have been edited in another page.
             let moves = Vec::from_iter(ids.keys().map(|id| keys::pages(self.broker_name(), *id)));
             let moves = self.at_least(height).snapshot().await?.rows(&moves).await?;
-            ids.values_mut().zip(moves).for_each(|(may_be_edited, moved)| *may_be_edited |= moved.is_some());
+            ids.values_mut().zip(moves).for_each(|(it, moved)| it.may_be_edited |= moved.is_some());
         }
         Ok(ids)
     }

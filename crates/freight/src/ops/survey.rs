@@ -38,6 +38,7 @@ pub enum Doors {
 }
 
 /// Some pages of a facility.
+#[derive(Clone)]
 pub struct Survey {
     pub site: Arc<Site>,
     /// In order. A survey of a long span leaves out the pages that are empty.

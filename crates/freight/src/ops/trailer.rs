@@ -22,7 +22,7 @@ use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::load::Load;
-use crate::ops::pallets::{lanes_of_run, sold, unsold};
+use crate::ops::pallets::{lanes_of_run, sold, sold_on, unsold};
 use crate::ops::repeat::Dated;
 use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, end_of_run};
 use crate::ops::taking::{amend, list};
@@ -143,8 +143,9 @@ impl Freight {
         let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| old.pallets));
         replaces.check(survey.plan.as_ref().map(version), &which.title())?;
 
-        let (count, title) =
-            (sold(&self.without_expelled(&survey, survey.view.clone()).await?), which.title());
+        let view = self.without_expelled(&survey, survey.view.clone()).await?;
+        let lanes = sold_on(&view, old);
+        let (count, title) = (lanes.len(), which.title());
         if count > pallets.into() {
             return Err(Error::Conflict(format!(
                 "{count} pallets are sold on {title}. Have some given back first"
@@ -154,8 +155,9 @@ impl Freight {
         claims.guards =
             list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
         let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
-        let plan = to_value(&StoredRun { trailer: trailer.clone(), pallets })?;
-        let (page, listing) = (Some(which.page), Some(plan.clone()));
+        let stored = |sold| to_value(&StoredRun { trailer: trailer.clone(), pallets, sold });
+        let plan = stored((count < sold(&view)).then(|| lanes.iter().map(|lane| lane.number()).collect()))?;
+        let (page, listing) = (Some(which.page), Some(stored(None)?));
         claims.plans =
             list([Publication { name: resource.name, page, plan, listing, lanes: List::default() }])?;
         tx.claim(claims);
@@ -178,7 +180,8 @@ impl Freight {
         let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
         let view = self.without_expelled(&survey, survey.sheet.replay(moment)).await?;
         let after = moment.position.map(|at| claims::Position { row: u16::MAX, ..at });
-        let run = Run { pallets, written: position, after, ..present };
+        let sold = present.sold.filter(|_| is_unchanged);
+        let run = Run { pallets, written: position, after, sold, ..present };
         let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
         let Some(listed) = &resized.bookings else {
             return if resized.dated.is_some() || is_unchanged {
@@ -315,7 +318,7 @@ impl Freight {
         let mut space = self.free_space(&survey.header, resource, page, Span::of_claim(span), &[]).await?;
         // An answer of "taken" says how many are left.
         space.rest_on([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }]);
-        let lanes = unsold(&space.views()[0], &lanes_of_run(&space.views()[0], run.pallets, run.after));
+        let lanes = unsold(&space.views()[0], &lanes_of_run(&space.views()[0], &run));
         let (left, wanted) = (lanes.len(), Wish::new(span, lanes.into_iter().collect(), pallets.into()));
         let Some(claims) = space.take_best(tx, id, wanted.as_slice())? else {
             let why = format!("{} has {left} of its {} pallets left", which.title(), run.pallets);

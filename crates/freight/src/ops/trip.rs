@@ -152,8 +152,10 @@ impl Freight {
             );
             return Ok(Decision::storing(Decided::Found(trip.into()), &stored));
         }
+        let stops = Vec::from_iter(legs.orders.iter().zip(read.iter().map(|(_, survey)| survey)));
+        let turns = Box::pin(self.turns(tx, &stops)).await?;
         let mut read = Vec::from_iter(read.into_iter().enumerate());
-        read.sort_by_key(|(index, _)| legs.orders[*index].wanted.freedom());
+        read.sort_by_key(|(index, _)| turns.iter().position(|turn| turn == index));
         let (mut indexes, mut planned) = (Vec::new(), Vec::new());
         for (index, (secret, survey)) in read {
             let (order, title) = (&legs.orders[index], survey.site.title.clone());

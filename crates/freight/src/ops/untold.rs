@@ -40,8 +40,16 @@ impl Placed {
         self.stranding_by(self.site.published.as_ref(), now)
     }
 
-    /// The same by any `plan` of the facility's.
-    pub fn stranding_by(&self, plan: Option<&Published>, now: Minute) -> Option<String> {
+    /// Whether a former `plan` did not allow it, whatever that admitted of the clocks that it was booked by.
+    pub fn was_stranded_by(&self, plan: Option<&Published>, now: Minute) -> bool {
+        let Some(plan) = plan else { return true };
+        let mut clocks = (*plan.earlier_clocks).clone();
+        let booked_under = self.site.published.as_ref().and_then(|it| it.earlier_clocks.proven(self.changed));
+        booked_under.into_iter().for_each(|schedule| clocks.prove(schedule, self.changed));
+        self.stranding_by(Some(&plan.clone().with_clocks(clocks)), now).is_some()
+    }
+
+    fn stranding_by(&self, plan: Option<&Published>, now: Minute) -> Option<String> {
         let Some(published) = plan else { return Some(self.lacks_plan()) };
         // The passing of time restores nothing.
         let now = if self.notice.is_some() { now.min(self.span.start.minus(1)) } else { now };

@@ -42,12 +42,8 @@ pub struct Checks {
     warn: bool,
 }
 
-fn in_words(
-    Appointment { id, facility, door, start, minutes, state, lapses_at, .. }: &Appointment,
-) -> String {
-    let who = if *state == freight::State::Held { "you confirm it" } else { "the facility approves it" };
-    let condition =
-        lapses_at.as_ref().map(|time| format!(", {state} until {time} unless {who}")).unwrap_or_default();
+fn in_words(appointment @ Appointment { id, facility, door, start, minutes, .. }: &Appointment) -> String {
+    let condition = appointment.condition().map(|words| format!(", {words}")).unwrap_or_default();
     format!("{id}: door {door} at {facility}, {start} for {minutes} minutes{condition}")
 }
 
@@ -173,8 +169,13 @@ pub async fn cancel_appointment(
     headers: HeaderMap,
 ) -> Reply<FreightAnswer> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    let cancelled = freight.cancel(&id, replaces, once.key.as_deref()).await;
-    FreightAnswer::done(cancelled, format!("Cancelled {id}"))
+    FreightAnswer::of(freight.end(&id, replaces, once.key.as_deref()).await, |state| {
+        let message = match state {
+            freight::State::Cancelled => format!("Cancelled {id}"),
+            _ => format!("Nothing to cancel: {id} is {state}, and had lost its door"),
+        };
+        FreightAnswer::new(Ending::Done, message)
+    })
 }
 
 /// This broker's appointments that start on one day or carry one load, at every facility.
@@ -187,13 +188,22 @@ pub async fn list_appointments(
     Ok(Json(gateway.freight_since(since).await?.search(&search).await?))
 }
 
+#[derive(Deserialize, IntoParams)]
+pub struct Completeness {
+    /// Name the facilities that cannot be read in `unread`, and list the rest. Without it, such a list fails.
+    #[serde(default)]
+    #[param(required = false)]
+    partial: bool,
+}
+
 /// This broker's appointments that have not ended and cannot be kept, on any day. Each one's `stranded` says why.
-#[utoipa::path(get, path = "/v1/stranded-appointments", params(Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
+#[utoipa::path(get, path = "/v1/stranded-appointments", params(Completeness, Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
 pub async fn stranded_appointments(
     State(gateway): Shared,
     Query(since): Query<Since>,
+    Query(Completeness { partial }): Query<Completeness>,
 ) -> Reply<Appointments> {
-    Ok(Json(gateway.freight_since(since).await?.stranded_appointments().await?))
+    Ok(Json(gateway.freight_since(since).await?.search_stranded(partial).await?))
 }
 
 /// One of this broker's appointments, in any state.

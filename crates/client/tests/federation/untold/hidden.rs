@@ -9,10 +9,12 @@ use proofs::claims::{Amendment, Change, Kind, Name, Page, Resource};
 use proofs::registry::Action;
 use proofs::{BrokerId, Height};
 use protocol::wire::Message;
+use serde_json::json;
 use tokio::time::timeout;
 
 use super::heard;
 use crate::doors::{DAY, Dock, area, desk_of, time};
+use crate::harness::Wire;
 
 #[tokio::test(start_paused = true)]
 async fn a_new_feed_tells_of_the_end_of_an_unsaved_stranding_whether_or_not_its_cursor_is_past_that() {
@@ -68,21 +70,49 @@ async fn a_feed_tells_of_evicted_pallets_and_not_of_those_that_were_given_back()
     assert_eq!(told, [(ids.pop(), 0, true)]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_facility_that_cannot_be_read_is_named_holds_back_the_cursor_and_delays_no_other_for_long() {
-    let (dock, id, _) = Dock::with_an_appointment().await;
+/// Books for broker 1 at a second facility, and returns the height of that.
+async fn book_at_ghostly(dock: &Dock) -> Height {
     let hours = Hours { mon: vec!["00:00".into(), "24:00".into()], ..Hours::default() };
     let (name, time_zone, doors) = ("G".into(), "UTC".into(), vec!["A".into()]);
     let plan = Plan { name, time_zone, slot_minutes: 30, doors, hours, ..Plan::default() };
     dock.desks[2].put_facility("Ghostly", &plan, Replaces::Any, Stranding::Refuse, None).await.unwrap();
     let request = AppointmentRequest::new("Ghostly", &time(60), 30, "G");
-    let Height(booked) = dock.desks[1].book(&request, None).await.unwrap().height.unwrap();
-    dock.desks[1].cancel(&id, None, None).await.unwrap();
-    let (client, wire) = dock.federation.client();
+    dock.desks[1].book(&request, None).await.unwrap().height.unwrap()
+}
+
+fn hide_ghostly(wire: &Wire) {
     wire.tamper(|_, message| {
         let is_of_it = proofs::codec::encode(&message).windows(8).any(|bytes| bytes == b"ghostly/");
         if is_of_it && matches!(message, Message::Ask { .. }) { Vec::new() } else { vec![message] }
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_names_a_facility_that_cannot_be_read_and_a_partial_one_has_all_the_others() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    book_at_ghostly(&dock).await;
+    let (client, wire) = dock.federation.client();
+    let desk = desk_of(&client, 1).await;
+    hide_ghostly(&wire);
+    for mut search in [json!({"day": DAY}), json!({"state": "booked"})] {
+        let refusal = desk.search(&serde_json::from_value(search.clone()).unwrap()).await.unwrap_err();
+        assert!(refusal.to_string().contains("ghostly cannot be read"), "{refusal}");
+        search["partial"] = true.into();
+        let listed = desk.search(&serde_json::from_value(search).unwrap()).await.unwrap();
+        assert_eq!(json!(listed)["unread"], json!(["facility ghostly"]));
+        assert_eq!(Vec::from_iter(listed.appointments.iter().map(|it| &it.id)), [&id]);
+    }
+    wire.tamper(|_, message| vec![message]);
+    assert_eq!(desk.appointments(DAY).await.unwrap().appointments.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_facility_that_cannot_be_read_is_named_holds_back_the_cursor_and_delays_no_other_for_long() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let Height(booked) = book_at_ghostly(&dock).await;
+    dock.desks[1].cancel(&id, None, None).await.unwrap();
+    let (client, wire) = dock.federation.client();
+    hide_ghostly(&wire);
     let mut feed = desk_of(&client, 1).await.changes(Height(booked - 1));
     let mut next = async |seconds| {
         let told = timeout(Duration::from_secs(seconds), feed.next()).await.unwrap().unwrap();

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use client::{Changes, Errand, Place};
-use proofs::Height;
+use client::{Changes, Errand, Place, Watched};
 use proofs::claims::{Entry, Fact, Target};
+use proofs::row::Row;
+use proofs::{BrokerId, Height};
 
 use super::visits::{Dock, by_appointment};
+use crate::model::old_keys;
 use crate::ops::follow::facility::Passed;
 use crate::ops::follow::lapses::Lapse;
+use crate::ops::frozen::Recorded;
 use crate::{Appointment, AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
 
 /// A place in the changes to a facility's appointments. An error or a cancelled call loses no change.
@@ -74,9 +77,9 @@ impl Dock {
         });
         let stories = self.stories(snapshot, by_appointment(sightings)).await?;
         let mut changes = Vec::new();
-        for (holder, change) in
-            self.freight.changes_made(&stories, &moments, [from.height(), to.height()]).await?
-        {
+        let mut made = Box::pin(self.old_revisions(&rows, from, to.height())).await?;
+        made.extend(self.freight.changes_made(&stories, &moments, [from.height(), to.height()]).await?);
+        for (holder, change) in made {
             let appointment =
                 Appointment { holder: Some(self.freight.name_of(holder).await?), ..change.appointment };
             changes.push(AppointmentChange { appointment, ..change });
@@ -86,6 +89,35 @@ impl Dock {
             changes.extend(Box::pin(self.unnoted(&resource, [from.height(), to.height()])).await?);
         }
         Ok(changes)
+    }
+
+    /// Version 1's revisions after a place and up to a height. They are in the records of those who wrote the cells among `rows`.
+    async fn old_revisions(
+        &self,
+        rows: &[Row],
+        from: Place,
+        to: Height,
+    ) -> Result<Vec<(BrokerId, AppointmentChange)>, Error> {
+        let (client, cells, mut made) = (self.freight.client(), old_keys::facility(&self.id), Vec::new());
+        let is_here = |row: &Row| {
+            row.position.height <= to && Recorded::parse(row).is_some_and(|old| old.facility == self.id)
+        };
+        let holders =
+            BTreeSet::from_iter(rows.iter().filter(|row| cells.holds(&row.key)).map(|row| row.writer.broker));
+        for holder in holders {
+            let folder = old_keys::records(&client.broker_name(holder).await?);
+            let (mut watch, mut records) = (client.watch(Watched::Folder(folder), from), Vec::new());
+            while watch.place().height() < to {
+                records.extend(
+                    watch.next_or(move |height| to <= height).await?.rows.into_iter().filter(is_here),
+                );
+            }
+            made.extend(
+                self.freight.old_changes(holder, &records, to).await?.into_iter().map(|it| (holder, it)),
+            );
+        }
+        made.sort_by_key(|(_, change)| change.height);
+        Ok(made)
     }
 }
 

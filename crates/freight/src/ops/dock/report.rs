@@ -68,7 +68,9 @@ impl Dock {
         let snapshot = &self.freight.snapshot().await?;
         let (survey, sightings) = self.sightings(snapshot, vec![pages_of([from, to])]).await?;
         let mut lines = BTreeMap::<_, (BrokerReport, Vec<u64>)>::new();
-        let stories = self.stories(snapshot, by_appointment(sightings)).await?;
+        let mut sighted = by_appointment(sightings);
+        self.add_old_cancellations(snapshot, pages_of([from, to]), &mut sighted).await?;
+        let stories = self.stories(snapshot, sighted).await?;
         for placed in parts::visits(&stories).into_iter().filter(|it| (from..=to).contains(&it.day())) {
             let ((line, dwells), remarks) = (lines.entry(placed.holder).or_default(), &placed.remarks);
             line.appointments += 1;

@@ -10,9 +10,10 @@ use super::visits::{Dock, by_appointment};
 use crate::model::site::{Published, Site};
 use crate::ops::story::{Placed, Story};
 use crate::ops::stranding::NOTES_PER_PAGE_MAX;
+use crate::state::plans::archive_deadline;
 use crate::{Appointment, AppointmentChange, Error};
 
-/// A feed tells how each appointment stands, rather than hold it to more former plans than this.
+/// One step of a feed goes back through this many plans at most.
 const FORMER_PLANS_MAX: usize = 16;
 
 impl Dock {
@@ -28,21 +29,22 @@ impl Dock {
             let (survey, mut sightings) = self.sightings(snapshot, vec![[page; 2]]).await?;
             sightings.retain(|it| it.holder == holder && seen.insert((holder, it.id)));
             let stories = self.stories(snapshot, by_appointment(sightings)).await?;
-            let (plans, now) = (self.former_plans(&survey.site, from).await?, freight.now());
+            let ((plans, has_first), now) = (self.former_plans(&survey.site, from).await, freight.now());
             let edited = survey.site.plan.as_ref().map(|row| row.position.height);
             let mut found = Vec::from_iter(stories.iter().map(Story::newest));
             found.retain(|it: &Placed| {
                 let (revised, is_stranded) = (freight.height_of(it.moment), it.stranding(now).is_some());
                 let differs =
-                    |plan: &Option<Published>| it.stranding_by(plan.as_ref(), now).is_some() != is_stranded;
+                    |plan: &Option<Published>| it.was_stranded_by(plan.as_ref(), now) != is_stranded;
                 it.is_subject_to_edits(now)
                     && revised <= Some(to)
                     && (revised < edited || it.is_outdated(now))
-                    && plans.as_ref().is_none_or(|plans| plans.iter().any(differs))
+                    && (!has_first || plans.iter().any(differs))
             });
-            let name = freight.name_of(holder).await?;
+            let (name, deadline) = (freight.name_of(holder).await?, archive_deadline());
             for (placed, load) in freight.open_all(found, to).await? {
-                let change = placed.unsaved_change(load, now, to);
+                let change =
+                    placed.unsaved_change(load, now, [freight.unchanged_since(&placed, deadline).await, to]);
                 let appointment = Appointment { holder: Some(name.clone()), ..change.appointment };
                 changes.push(AppointmentChange { appointment, ..change });
             }
@@ -69,22 +71,17 @@ impl Dock {
         Ok(counts.into_keys().collect())
     }
 
-    /// The plans from the one in force at `since`, without the present one. There is no list if they cannot all be had.
-    async fn former_plans(
-        &self,
-        site: &Site,
-        since: Height,
-    ) -> Result<Option<Vec<Option<Published>>>, Error> {
-        let (saves, mut plans) = (self.freight.plans_since(site, since).await?, Vec::new());
-        if saves.len() > FORMER_PLANS_MAX {
-            return Ok(None);
+    /// The plans from the one in force at `since`, without the present one, and whether that first one is among them. The rest
+    /// are the newest that can be read.
+    async fn former_plans(&self, site: &Site, since: Height) -> (Vec<Option<Published>>, bool) {
+        let (deadline, mut plans, mut has_first) = (archive_deadline(), Vec::new(), true);
+        let Some(saves) = self.freight.plans_since(site, since, deadline).await else {
+            return (plans, false);
+        };
+        for saved in saves.iter().take(1).chain(saves.iter().skip(1).rev()).take(FORMER_PLANS_MAX) {
+            plans.extend(self.freight.former_plan(site, *saved, deadline).await);
+            has_first &= !plans.is_empty();
         }
-        for saved in saves {
-            match self.freight.former_plan(site, saved).await {
-                Err(Error::Client(client::Error::NotHeld)) => return Ok(None),
-                plan => plans.push(plan?),
-            }
-        }
-        Ok(Some(plans))
+        (plans, has_first)
     }
 }

@@ -74,7 +74,7 @@ impl Freight {
 impl Dock {
     /// Every broker's appointments here that `search` asks for. Without a day, it looks from 24 hours ago on.
     pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
-        Ok(search.narrow(self.list(search.parse_day()?.map(|day| [day; 2]), search).await?))
+        self.freight.narrow(search, self.list(search.parse_day()?.map(|day| [day; 2]), search).await?).await
     }
 
     /// Those that start from the day `first` to the day `last`, but for the cancelled ones.
@@ -87,7 +87,11 @@ impl Dock {
         let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
         let stories = async {
             let pages = days.map_or([since.page(), Page::LAST], pages_of);
-            self.stories(snapshot, by_appointment(self.sightings(snapshot, vec![pages]).await?.1)).await
+            let mut sighted = by_appointment(self.sightings(snapshot, vec![pages]).await?.1);
+            if search.has_cancelled() {
+                self.add_old_cancellations(snapshot, pages, &mut sighted).await?;
+            }
+            self.stories(snapshot, sighted).await
         };
         let stories = self.freight.client().bulk_read(Box::pin(stories));
         let mut found = parts::visits(&stories.await?);
@@ -157,6 +161,20 @@ impl Dock {
         Ok((survey, all.into_iter().filter_map(sighting).collect()))
     }
 
+    /// Adds what was cancelled in those `pages` under protocol version 1, which left nothing there.
+    pub(super) async fn add_old_cancellations(
+        &self,
+        snapshot: &Snapshot,
+        pages: [Page; 2],
+        sighted: &mut Sighted,
+    ) -> Result<(), Error> {
+        let title = self.owned(snapshot).await?;
+        for (whose, pages) in Box::pin(self.freight.old_cancellations_at(snapshot, &title, pages)).await? {
+            sighted.entry(whose).or_default().extend(pages);
+        }
+        Ok(())
+    }
+
     /// The holder and the pages of appointment `id`. The days to come are searched before those that are past.
     pub(super) async fn locate(
         &self,
@@ -176,8 +194,12 @@ impl Dock {
             let (_, mut sightings) = self.sightings(snapshot, vec![pages]).await?;
             sightings.retain(|it| it.id == id);
             let (mut found, mut names) = (Sighted::new(), Vec::new());
-            for (whose, pages) in by_appointment(sightings) {
-                if holder.is_none_or(|holder| holder == whose.0) {
+            let mut sighted = by_appointment(sightings);
+            if sighted.is_empty() {
+                self.add_old_cancellations(snapshot, pages, &mut sighted).await?;
+            }
+            for (whose, pages) in sighted {
+                if whose.1 == id && holder.is_none_or(|holder| holder == whose.0) {
                     found.insert(whose, pages);
                     names.push(self.freight.name_of(whose.0).await?);
                 }

@@ -2,57 +2,101 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use proofs::claims::{Party, Sheet};
 use proofs::{Height, Time};
-use tokio::time::timeout;
+use tokio::time::Instant;
 
 use crate::model::name::Name;
 use crate::model::site::{Published, Site};
+use crate::ops::story::Placed;
+use crate::state::plans::archive_deadline;
 use crate::{Error, Freight};
 
-/// An appointment must be shown, and can be cancelled, even while old blocks are out of reach.
-const AUDIT_TIME_MAX: Duration = Duration::from_secs(4);
+/// How far back one appointment is held to plans that all say the same of it.
+const ALIKE_PLANS_MAX: usize = 256;
 
 /// The height at which a plan was saved. Version 1's frozen plan has none.
 pub type SavedAt = Option<Height>;
 
+impl Site {
+    pub fn saved_at(&self) -> SavedAt {
+        let edited = self.plan.as_ref().filter(|row| Some(*row) != self.title.old_plan.as_ref());
+        edited.map(|row| row.position.height)
+    }
+}
+
 impl Freight {
-    /// The plans of `site` from the one in force at `since`, oldest first and without the present one.
-    pub(crate) async fn plans_since(&self, site: &Site, since: Height) -> Result<Vec<SavedAt>, Error> {
-        let edited = site.plan.as_ref().filter(|row| Some(*row) != site.title.old_plan.as_ref());
-        let Some(present) = edited.map(|row| row.position.height).filter(|present| since < *present) else {
-            return Ok(Vec::new());
+    /// The plans of `site` from the one in force at `since`, oldest first and without the present one. There is no list if it
+    /// cannot be read by `deadline`.
+    pub(crate) async fn plans_since(
+        &self,
+        site: &Site,
+        since: Height,
+        deadline: Instant,
+    ) -> Option<Vec<SavedAt>> {
+        let Some(present) = site.saved_at().filter(|present| since < *present) else {
+            return Some(Vec::new());
         };
         let place = (site.resource().plan_key(None), present);
-        let saves = match self.kept_plans().saves.get(&place) {
-            Some(saves) => saves,
-            None => {
-                let history = self.client().history(&place.0, present).await?;
+        let fetch = || {
+            let (client, key) = (self.client().clone(), place.0.clone());
+            let frozen = site.title.old_plan.as_ref().map(|_| None);
+            async move {
+                let history = client.history(&key, present).await.ok()?;
                 let earlier = history.heights().iter().filter(|height| **height < present).copied().map(Some);
-                let saves = Arc::from_iter(site.title.old_plan.iter().map(|_| None).chain(earlier));
-                self.kept_plans().saves.put(place, Arc::clone(&saves));
-                saves
+                Some(Arc::from_iter(frozen.into_iter().chain(earlier)))
             }
         };
-        Ok(saves[saves.partition_point(|saved| *saved <= Some(since)).saturating_sub(1)..].to_vec())
+        let saves = self.kept_plans().saves.get(&place, deadline, fetch).await?;
+        Some(saves[saves.partition_point(|saved| *saved <= Some(since)).saturating_sub(1)..].to_vec())
     }
 
-    /// One of those plans, unless it was not usable.
-    pub(crate) async fn former_plan(&self, site: &Site, saved: SavedAt) -> Result<Option<Published>, Error> {
-        let (key, parse) = (site.resource().plan_key(None), |row| Published::parse(&site.title.id, row));
-        let Some(height) = saved else { return Ok(site.title.old_plan.clone().and_then(parse)) };
-        if let Some(plan) = self.kept_plans().plans.get(&(key.clone(), height)) {
-            return Ok(plan);
-        }
-        let row = match height {
-            Height(0) => self.client().history(&key, self.client().tip().height).await?.imported().cloned(),
-            _ => self.client().writes(&key, vec![height]).await?.pop().map(|write| write.row),
+    /// One of those plans, if it can be read by `deadline`. That is `Some(None)` if it was not usable.
+    pub(crate) async fn former_plan(
+        &self,
+        site: &Site,
+        saved: SavedAt,
+        deadline: Instant,
+    ) -> Option<Option<Published>> {
+        let Some(height) = saved else {
+            return Some(site.title.old_plan.clone().and_then(|row| Published::parse(&site.title.id, row)));
         };
-        let plan = parse(row.ok_or(client::Error::NotHeld)?);
-        self.kept_plans().plans.put((key, height), plan.clone());
-        Ok(plan)
+        let place = (site.resource().plan_key(None), height);
+        let fetch = || {
+            let (client, key, id) = (self.client().clone(), place.0.clone(), site.title.id.clone());
+            async move {
+                let row = match height {
+                    Height(0) => client.history(&key, client.tip().height).await.ok()?.imported()?.clone(),
+                    _ => client.writes(&key, vec![height]).await.ok()?.pop()?.row,
+                };
+                Some(Published::parse(&id, row))
+            }
+        };
+        self.kept_plans().plans.get(&place, deadline, fetch).await
+    }
+
+    /// The height since which every plan has stranded the newest revision `placed`, or every plan has allowed it, as far back as
+    /// plans can be read by `deadline`. An owner leaves only once, and that has height 0.
+    pub(crate) async fn unchanged_since(&self, placed: &Placed, deadline: Instant) -> Height {
+        if placed.is_owner_gone {
+            return Height(0);
+        }
+        let (made, now) = (self.height_of(placed.moment).unwrap_or_default(), self.now());
+        let (mut since, is_stranded) = (placed.site.saved_at(), placed.stranding(now).is_some());
+        // A plan that allows what is left of an appointment may have stranded the whole.
+        let agrees = |plan: Option<Published>| {
+            let times = [now, now.min(placed.span.start.minus(1))];
+            times.into_iter().all(|at| placed.was_stranded_by(plan.as_ref(), at) == is_stranded)
+        };
+        let saves = self.plans_since(&placed.site, made, deadline).await.unwrap_or_default();
+        for saved in saves.into_iter().rev().take(ALIKE_PLANS_MAX) {
+            if !self.former_plan(&placed.site, saved, deadline).await.is_some_and(agrees) {
+                break;
+            }
+            since = saved;
+        }
+        since.unwrap_or_default()
     }
 
     /// `site` with the clocks under which this broker wrote its rows in `sheets`, whatever the plan admits of those.
@@ -71,18 +115,16 @@ impl Freight {
         if written.is_empty() {
             return site.clone();
         }
-        let mut clocks = (*published.earlier_clocks).clone();
-        let audit = async {
-            for (time, height) in written {
-                if let Some(saved) = self.plans_since(site, height).await?.first()
-                    && let Some(plan) = self.former_plan(site, *saved).await?
-                {
-                    clocks.prove(&plan.schedule, time);
-                }
-            }
-            Ok::<_, Error>(())
-        };
-        _ = timeout(AUDIT_TIME_MAX, Box::pin(audit)).await;
+        let (mut clocks, deadline) = ((*published.earlier_clocks).clone(), archive_deadline());
+        for (time, height) in written {
+            let plan = match self.plans_since(site, height, deadline).await.as_deref() {
+                Some([saved, ..]) => self.former_plan(site, *saved, deadline).await,
+                Some([]) => continue,
+                None => None,
+            };
+            clocks.lacks_proof |= plan.is_none();
+            plan.flatten().into_iter().for_each(|plan| clocks.prove(&plan.schedule, time));
+        }
         let published = Some(Published::clone(published).with_clocks(clocks));
         Arc::new(Site { published, ..Site::clone(site) })
     }
@@ -93,12 +135,13 @@ impl Freight {
         let names = facilities.iter().map(|id| Name::new("facility", id));
         let (names, snapshot) = (names.collect::<Result<Vec<_>, _>>()?, &self.at_tip().snapshot().await?);
         let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
-        let mut dates = BTreeMap::new();
-        for site in self.sites_and(snapshot, &titles, Vec::new()).await?.0 {
-            if let Some(row) = site.plan.as_ref().filter(|row| Some(*row) != site.title.old_plan.as_ref())
-                && row.position.height > Height(0)
-                && let Ok(time) = self.client().block_time(row.position.height).await
-            {
+        let sites = self.sites(snapshot, &titles).await?;
+        let (mut dates, deadline) = (BTreeMap::new(), archive_deadline());
+        for site in sites {
+            let client = self.client().clone();
+            let Some(height) = site.saved_at().filter(|height| *height > Height(0)) else { continue };
+            let fetch = || async move { client.block_time(height).await.ok() };
+            if let Some(time) = self.kept_plans().dates.get(&height, deadline, fetch).await {
                 dates.insert(site.id().to_string(), time);
             }
         }

@@ -5,3 +5,4 @@ pub mod facility;
 pub mod follower;
 pub mod former_plans;
 pub mod lapses;
+pub mod recall;

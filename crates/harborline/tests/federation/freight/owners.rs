@@ -200,7 +200,7 @@ fn an_appointment_is_stranded_in_its_holders_lists_feed_and_calendar_when_the_ow
 }
 
 /// The ids and the bodies of the next posts that a webhook's `receiver` gets, in order of id.
-fn posts(receiver: &std::net::TcpListener, count: usize) -> Vec<(String, Value)> {
+pub(super) fn posts(receiver: &std::net::TcpListener, count: usize) -> Vec<(String, Value)> {
     let post = |_| {
         let request = take(eventually("the webhook calls", || receiver.accept().ok()).0);
         let id = request.lines().find_map(|line| line.strip_prefix("webhook-id: ")).unwrap().to_owned();

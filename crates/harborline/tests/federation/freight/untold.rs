@@ -1,14 +1,17 @@
 //! What no revision records still reaches a holder's feed, list and calendar.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::time::Duration;
 
 use proofs::claims::Kind;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::frozen::{old_appointment, old_facility};
-use super::owners::publishing;
-use super::restoring::open_stream;
-use super::{always_open, in_days, plan, wish, with};
+use super::owners::{posts, publishing};
+use super::restoring::{add_webhook, open_stream};
+use super::{DAY, always_open, in_days, plan, wish, with};
 use crate::harness::Federation;
 use crate::upgrade::fixture::Version1;
 
@@ -114,4 +117,105 @@ fn a_time_zone_that_is_put_back_after_a_restore_strands_nothing() {
     assert!(restored.peers[1].get(&path)["stranded"].is_string());
     set_zone(&restored, "UTC");
     assert_eq!(restored.peers[1].get(&path)["stranded"], Value::Null);
+}
+
+#[test]
+fn a_stranding_that_is_no_revision_keeps_its_webhook_id_across_restarts_and_the_next_has_another() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.settle();
+    acme.appoint(wish("F", "08:00", 30, "L"));
+    owner.expect(200, "PUT /v1/barred/b1", Value::Null);
+    let ((receiver, _), mut ids, mut running) = (add_webhook(acme, "tms"), Vec::new(), Vec::new());
+    let publish = |doors: &[&str]| {
+        federation.sign(0, &publishing(Kind::Facility, &json!({"id": "F", "plan": plan(doors)}))).unwrap();
+    };
+    for (door, kind) in [("B", "stranded"), ("A", "restored"), ("B", "stranded")] {
+        publish(&[door]);
+        let (id, post) = posts(&receiver, 1).remove(0);
+        assert!(post["type"] == format!("appointment.{kind}") && !ids.contains(&id), "{id}: {post}");
+        publish(&[door, "C"]);
+        acme.kill();
+        running.push(acme.restart());
+        assert_eq!(posts(&receiver, 1)[0].0, id);
+        ids.push(id);
+    }
+}
+
+#[test]
+fn an_owner_sees_version_1s_revisions_and_cancellations_as_their_holder_does() {
+    let old = Version1::open();
+    let [owner, acme, ..] = &old.federation.peers[..] else { panic!() };
+    old.federation.switch();
+    let id = old.answer("cancelled")["appointment"]["id"].as_str().unwrap();
+    let from = old.answer("moved")["height"].as_u64().unwrap() - 1;
+    for (peer, under) in [(acme, "/v1"), (owner, "/v1/facilities/ORD-17")] {
+        let listed = peer.lists(&format!("{under}/appointments?day={DAY}&state=cancelled"), &["id", "load"]);
+        assert_eq!(listed, json!([[id, "cancelled"]]));
+        assert_eq!(peer.get(&format!("{under}/appointments/{id}"))["state"], "cancelled");
+        assert_eq!(
+            peer.feeds(
+                &format!("{under}/appointment-changes?from={from}@{}", tag_of(acme)),
+                4,
+                &["load", "change"]
+            ),
+            json!([
+                ["moved", "booked"],
+                ["moved", "moved"],
+                ["cancelled", "booked"],
+                ["cancelled", "cancelled"]
+            ])
+        );
+    }
+    let report = owner.get(&format!("/v1/facilities/ORD-17/report?from={DAY}"));
+    crate::harness::has(
+        &report["brokers"][0],
+        json!({"broker": "b1", "appointments": 5, "cancellations": 1}),
+    );
+}
+
+/// What names the log in the ids of a recovered federation's events.
+fn tag_of(peer: &crate::harness::Peer) -> String {
+    open_stream(peer, "appointment-changes", &[]).1.split_once('@').unwrap().1[..16].to_owned()
+}
+
+#[test]
+fn the_command_line_calls_no_request_or_hold_firm_and_no_eviction_a_cancellation() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [acme, owner] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    owner.expect(200, "PUT /v1/facilities/G", with(plan(&["A"]), json!({"requires_approval": true})));
+    federation.settle();
+    let sheet =
+        format!("facility,day,start,minutes,load,hold_seconds\nF,{DAY},8:00,60,L,600\nG,{DAY},8:00,60,M,\n");
+    std::fs::write(federation.path("sheet.csv"), sheet).unwrap();
+    let imported = federation.run(&format!("appointment import {}", federation.path("sheet.csv").display()));
+    imported.says(0, "unless you confirm it");
+    imported.says(0, "unless the facility approves it");
+
+    let id = acme.appoint(wish("F", "10:00", 30, "N"));
+    owner.rule(&id, "evicted");
+    for key in ["", " --request-key k", " --request-key k"] {
+        federation.run(&format!("appointment cancel {id}{key}")).says(0, "is evicted");
+    }
+}
+
+#[test]
+fn a_watch_names_what_cannot_be_read_once_and_says_when_that_is_over() {
+    let mut federation = Federation::start("--peers 1");
+    federation.stop(Signal::TERM);
+    let gateway = TcpListener::bind(&federation.peers[0].http["http://".len()..]).unwrap();
+    std::thread::spawn(move || {
+        let mut stream = gateway.accept().unwrap().0;
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n").unwrap();
+        for unread in [&[][..], &["facility g"], &["facility g"], &[]] {
+            writeln!(stream, "data: {}\n", json!({"height": 7, "changes": [], "unread": unread})).unwrap();
+        }
+    });
+    let ran = federation.run("appointment watch");
+    let words =
+        "height 7  CANNOT READ facility g, whose changes wait\nheight 7  everything can be read again\n";
+    assert_eq!(ran.out, words, "{ran:?}");
 }

@@ -184,9 +184,14 @@ impl Search {
             // `facility mark` spells it `no-show`.
             ("state", self.state.map(|state| state.to_lowercase().replace('-', "_"))),
             ("cancelled", self.cancelled.then(|| "true".into())),
+            ("partial", Some("true".into())),
         ];
         let all: Appointments = gateway.get(path, &query)?;
         let lines = all.appointments.iter().map(in_words);
+        if !all.unread.is_empty() {
+            how.show(&all, Vec::from_iter(lines).join("\n"))?;
+            bail!("the list is not complete, since {} cannot be read", all.unread.join(", "));
+        }
         how.show(
             &all,
             match day {
@@ -343,13 +348,14 @@ fn get(gateway: &Remote, id: &str) -> Result<Appointment> {
 pub fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> Result<ExitCode> {
     let query = [("from", from)];
     let (events, mut resume) = (BufReader::new(gateway.follow(path, &query)?), String::new());
+    let mut was_unread = Vec::new();
     for line in events.lines().map_while(Result::ok) {
         if let Some(id) = line.strip_prefix("id: ") {
             resume = format!(" with --from {id}");
         }
         let Some(data) = line.strip_prefix("data: ") else { continue };
         match serde_json::from_str::<AppointmentChanges>(data) {
-            Ok(AppointmentChanges { changes, stranded_spaces, .. }) => {
+            Ok(AppointmentChanges { changes, stranded_spaces, unread, height }) => {
                 for each in &stranded_spaces {
                     let space = super::trailer::space_in_words(&each.space);
                     how.show(
@@ -359,6 +365,15 @@ pub fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> R
                 }
                 for change in &changes {
                     how.show(change, format!("height {}  {}", change.height, in_words(&change.appointment)))?;
+                }
+                if unread != was_unread {
+                    let words = match &unread[..] {
+                        [] => "everything can be read again".into(),
+                        names => format!("CANNOT READ {}, whose changes wait", names.join(", ")),
+                    };
+                    let line = serde_json::json!({"height": height, "unread": unread});
+                    how.show(&line, format!("height {height}  {words}"))?;
+                    was_unread = unread;
                 }
             }
             Err(_) => warn!("{}", serde_json::from_str::<Problem>(data)?.error),

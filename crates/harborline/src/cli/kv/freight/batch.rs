@@ -92,6 +92,13 @@ fn print(rows: &[BatchRow], how: &HowOnce) -> Result<()> {
     let mut out = csv::Writer::from_writer(stdout());
     out.write_record(["row", "week", "result", "id", "facility", "door", "start", "load", "message"])?;
     for BatchRow { row, week, load: named, result, message, appointment } in rows.iter().cloned() {
+        let standing = appointment.as_ref().filter(|it| it.state.holds_door());
+        let provisos = [
+            Some(message).filter(|words| !words.is_empty()),
+            standing.and_then(|it| Some(format!("Not firm: {}.", it.condition()?))),
+            standing.and_then(|it| Some(format!("Stranded: {}.", it.stranded.as_ref()?))),
+        ];
+        let message = Vec::from_iter(provisos.into_iter().flatten()).join(" ");
         let Appointment { id, facility, door, start, load, .. } = appointment.unwrap_or_default();
         out.serialize((
             row,

@@ -1,0 +1,130 @@
+//! A facility's former plans may be many, and their blocks may be lost.
+
+use std::time::Duration;
+
+use freight::{PlanChanges, Stranding};
+use proofs::BrokerId;
+use proofs::registry::Action;
+use protocol::wire::{Message, Query};
+use tokio::time::{Instant, sleep};
+
+use super::cursors::told;
+use super::heard;
+use crate::doors::{DAY, Dock, desk_of};
+use crate::harness::Wire;
+
+fn lose_blocks(wire: &Wire) {
+    wire.tamper(|_, message| match message {
+        Message::Ask { query: Query::Share(_) | Query::Archive(_), .. } => Vec::new(),
+        message => vec![message],
+    });
+}
+
+impl Dock {
+    async fn bar_holder(&self) {
+        self.brokers[0].act(Action::Bar { broker: BrokerId(1), is_barred: true }).await.unwrap();
+    }
+
+    async fn publish_zone(&self, zone: &str) {
+        let plan = format!(
+            r#"{{"name": "F", "time_zone": {zone:?}, "slot_minutes": 30, "doors": ["A", "B"], "hours": {{"mon": ["00:00", "24:00"]}}}}"#
+        );
+        self.publish(&format!(r#"{{"id": "F", "plan": {plan}}}"#)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_hundreds_of_edits_a_new_feed_calls_restored_only_what_was_stranded() {
+    let (dock, stranded, _) = Dock::with_an_appointment().await;
+    dock.book(1, ("A".into(), 690, 30)).await.unwrap();
+    dock.bar_holder().await;
+    dock.publish_doors(&["A"]).await;
+    for _ in 0..260 {
+        dock.publish_doors(&["A", "B"]).await;
+    }
+    let from = dock.brokers[0].client().tip().height.into();
+    let mut feed = dock.new_desk(1).await.feed(None, from).await.unwrap();
+    let told = told(&mut feed, 120_000).await.into_iter().map(|it| (it.kind.to_string(), it.appointment.id));
+    assert_eq!(Vec::from_iter(told), [("restored".into(), stranded)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_one_view_waits_for_the_lost_block_of_a_former_plan_which_counts_once_it_is_back() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    dock.publish_zone("Asia/Tokyo").await;
+    let (client, wire) = dock.federation.client();
+    let desk = desk_of(&client, 1).await.at_least(dock.brokers[0].client().tip().height);
+    lose_blocks(&wire);
+    desk.appointment(&id).await.unwrap();
+    for _ in 0..4 {
+        let began = Instant::now();
+        desk.appointment(&id).await.unwrap();
+        desk.appointments(DAY).await.unwrap();
+        desk.day("F", DAY).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+        sleep(Duration::from_secs(20)).await;
+    }
+    wire.tamper(|_, message| vec![message]);
+    for _ in 0..3 {
+        desk.appointment(&id).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+    }
+    assert!(desk.appointment(&id).await.unwrap().stranded.unwrap().contains("540 minutes later"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_tells_nothing_of_a_former_plan_until_it_can_read_that() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    dock.book(1, ("A".into(), 690, 30)).await.unwrap();
+    dock.bar_holder().await;
+    for doors in [&["A"][..], &["B"]] {
+        dock.publish_doors(doors).await;
+    }
+    let (client, wire) = dock.federation.client();
+    let mut feed = desk_of(&client, 1).await.changes(dock.brokers[0].client().tip().height);
+    lose_blocks(&wire);
+    assert_eq!(heard(&mut feed).await, ["stranded 0 unsaved"]);
+    wire.tamper(|_, message| vec![message]);
+    let mut later = Vec::new();
+    for _ in 0..8 {
+        later.extend(heard(&mut feed).await);
+    }
+    assert_eq!(later, ["restored 0 unsaved"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_feed_tells_that_a_time_zone_which_was_changed_in_silence_is_back() {
+    let (dock, _, from) = Dock::with_an_appointment().await;
+    dock.bar_holder().await;
+    dock.publish_zone("Asia/Tokyo").await;
+    assert_eq!(heard(&mut dock.desks[1].changes(from)).await, ["stranded 0 unsaved"]);
+    dock.publish_zone("UTC").await;
+    assert_eq!(heard(&mut dock.new_desk(1).await.changes(from)).await, ["restored 0 unsaved"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_changes_of_time_zone_than_a_plan_keeps_hide_none_from_a_holder() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    for zone in ["Asia/Tokyo", "Asia/Dubai"].into_iter().cycle().take(9) {
+        let changes = PlanChanges { time_zone: Some(zone.into()), ..Default::default() };
+        let edit = dock.desks[0].change_facility("F", &changes, Default::default(), Stranding::Allow, None);
+        edit.await.unwrap();
+    }
+    let shown = dock.new_desk(1).await.appointment(&id).await.unwrap();
+    assert!(shown.stranded.unwrap().contains("540 minutes later"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_finds_a_silent_change_of_time_zone_once_the_archive_is_back() {
+    let (dock, _, from) = Dock::with_an_appointment().await;
+    dock.publish_zone("Asia/Tokyo").await;
+    let (client, wire) = dock.federation.client();
+    let mut feed = desk_of(&client, 1).await.changes(from);
+    lose_blocks(&wire);
+    for _ in 0..4 {
+        assert_eq!(heard(&mut feed).await, [""; 0]);
+    }
+    wire.tamper(|_, message| vec![message]);
+    let told = tokio::time::timeout(Duration::from_secs(180), feed.next()).await.unwrap().unwrap();
+    assert_eq!(told.changes[0].kind, freight::ChangeKind::Stranded);
+}
