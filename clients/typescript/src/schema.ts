@@ -1162,9 +1162,11 @@ export interface components {
             day?: string;
             /**
              * Format: int64
-             * @description The certified height at which the list is proved complete.
+             * @description The certified height at which the list is proved complete, but for what is `unread`.
              */
             height: number;
+            /** @description The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any. */
+            unread?: string[];
         };
         /** @description How the archive stood when this peer last read the registry. */
         Archive: {
@@ -1968,7 +1970,8 @@ export interface components {
             time: number;
             /**
              * @description Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
-             *     A lapse has no transaction, and has `lapse-height`.
+             *     A lapse has no transaction, and has `lapse-height`, or `lapse-by-height` if old blocks that would show an earlier
+             *     height cannot be read.
              */
             transaction: string;
         };
@@ -2653,6 +2656,8 @@ export interface operations {
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description In a list across facilities, name those that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
+                partial?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
                 min_height?: number;
                 /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */
@@ -3861,6 +3866,8 @@ export interface operations {
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description In a list across facilities, name those that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
+                partial?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
                 min_height?: number;
                 /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */
@@ -5072,6 +5079,8 @@ export interface operations {
     stranded_appointments: {
         parameters: {
             query?: {
+                /** @description Name the facilities that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
+                partial?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
                 min_height?: number;
                 /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */

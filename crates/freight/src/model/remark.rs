@@ -22,6 +22,14 @@ pub enum Remark<'a> {
 }
 
 impl<'a> Remark<'a> {
+    /// An empty piece, which earlier releases read as nothing, makes the load part of the appointment's version. The versions of
+    /// the edits that they saved stay as they were.
+    pub const IN_VERSION: Self = Self::Load(&[]);
+
+    pub fn in_version() -> Edit {
+        note(&[LOAD], &[])
+    }
+
     pub fn ruling(state: State, reason: Option<&Value>) -> Edit {
         let index = RULED.iter().position(|ruled| *ruled == state).expect("an owner can give that state");
         note(&[RULING, index as u8], reason.map_or(&[], Value::as_bytes))

@@ -10,7 +10,7 @@ use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
 use crate::ops::load::Load;
-use crate::ops::story::Placed;
+use crate::ops::story::{LEAP, Placed};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision};
 use crate::{Details, Error, Freight, Saved, State};
@@ -126,8 +126,14 @@ impl Freight {
         }
         let place = keys::edited_load(self.broker_name(), id);
         let sealed = self.seal_to_owner(tx, ask, (&new, &place), (&placed.site.title, None)).await?;
+        // A booking that a recovery lost, and that was sent again, goes through the same sequences once more.
+        let may_recur = self.client().genesis().follows_another() && placed.next_sequence < LEAP;
         let claims = Claims {
-            amendments: list(Remark::load(&sealed).map(|piece| placed.note(piece)))?,
+            amendments: list(
+                Remark::load(&sealed)
+                    .chain(may_recur.then(Remark::in_version))
+                    .map(|piece| placed.note(piece)),
+            )?,
             deadline: placed.hold.map(|hold| hold.lapse),
             ..Claims::default()
         };

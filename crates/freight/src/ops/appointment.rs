@@ -21,6 +21,7 @@ use crate::ops::story::{ChangeKind, Placed};
 use crate::ops::survey::header_of;
 use crate::ops::version;
 use crate::ops::version::{DIGEST_MIN, Replaces};
+use crate::state::plans::archive_deadline;
 use crate::{DetailsText, Error, Freight};
 
 /// One of this broker's appointments, or a visitor's at one of its facilities.
@@ -101,7 +102,8 @@ pub struct Revision {
     /// The block's time, in Unix milliseconds.
     pub time: u64,
     /// Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
-    /// A lapse has no transaction, and has `lapse-height`.
+    /// A lapse has no transaction, and has `lapse-height`, or `lapse-by-height` if old blocks that would show an earlier
+    /// height cannot be read.
     pub transaction: String,
     pub appointment: Appointment,
 }
@@ -281,12 +283,16 @@ impl Freight {
                 });
             }
         }
+        let deadline = archive_deadline();
         for (placed, load) in placed {
             let made = if placed.is_lapse() {
                 let before = Height(revisions.last().map_or(0, |last| last.height));
-                let lapsed =
-                    LapseHeights::new(self.client(), [before, height]).of(placed.moment.time).await?;
-                lapsed.map(|height| (height, format!("lapse-{height}")))
+                let lapsed = LapseHeights::new(self.client(), [before, height])
+                    .at_latest(placed.moment.time, deadline)
+                    .await;
+                lapsed.map(|(height, is_exact)| {
+                    (height, format!("lapse-{}{height}", if is_exact { "" } else { "by-" }))
+                })
             } else {
                 let made = self.height_of(placed.moment).zip(placed.moment.position);
                 made.map(|(height, at)| (height, format!("{}-{height}-{}", at.generation, at.index)))

@@ -56,6 +56,8 @@ pub struct Placing {
     pub claims: Arc<Claims>,
     hold: Option<Hold>,
     sequence: u32,
+    /// What a move keeps.
+    pub remarks: story::Remarks,
 }
 
 impl Wanted {
@@ -256,7 +258,7 @@ impl Placing {
         let starts = taking.takes.iter().flat_map(|take| take.wishes.iter().map(|wish| wish.span().start()));
         taking.deadline = starts.map(|start| Minute::of_claim(start).time()).chain(taking.deadline).min();
         candidates.starts.truncate(1);
-        Ok(Self { id, candidates, claims: taking.into(), hold, sequence })
+        Ok(Self { id, candidates, claims: taking.into(), hold, sequence, remarks: Default::default() })
     }
 
     /// What it gets if no rival is quicker. A move that keeps its door takes only the time that it lacks.
@@ -304,7 +306,7 @@ impl Placing {
             state,
             change: if *sequence == 0 { ChangeKind::Booked } else { ChangeKind::Moved },
             sequence: *sequence,
-            version: story::version(*id, door, span, state, *sequence),
+            version: self.remarks.in_version(story::version(*id, door, span, state, *sequence)),
             lapses_at: hold.and_then(|hold| appointment::in_zone(hold.lapse, &schedule.zone)),
             ..Appointment::carrying(load)
         }

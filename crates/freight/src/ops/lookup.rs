@@ -17,9 +17,10 @@ use crate::model::remark::Remark;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::frozen::{Era, Recorded};
-use crate::ops::story::{Claimed, Generation, Placed, Story};
+use crate::ops::story::{Claimed, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::swept::{rows_ever, settle};
+use crate::ops::timeline::lapse;
 use crate::{Error, Freight, State};
 
 /// A hostile holder can name any number of empty pages, so beyond this many a facility's are read as one range.
@@ -299,7 +300,7 @@ impl Freight {
             wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), pages));
         }
 
-        let (mut stories, generation) = (BTreeMap::new(), Generation::of(self.client().genesis()));
+        let mut stories = BTreeMap::new();
         for (survey, all) in
             self.surveys(snapshot, &wanted, Doors::All).await?.into_iter().zip(facilities.into_values())
         {
@@ -312,12 +313,19 @@ impl Freight {
                 let found = self.claims_of(holder, snapshot, &survey, &old).await?;
                 claims.extend(found.into_iter().map(|(tag, claims)| ((holder, Id::of_tag(tag)), claims)));
             }
-            let waits = Arc::default();
+            let lapses = claims.values().flat_map(|it| &it.claims).filter_map(lapse);
+            let earliest = lapses.map(|(moment, _)| moment.time).min();
+            let (waits, generation) = (Arc::default(), self.generation(earliest).await);
             for (id, Filed { pages, booked, old, .. }) in all {
                 let mut claimed = claims.remove(&id).unwrap_or_default();
                 claimed.claims.retain(|claim| pages.contains(&crate::ops::holding::page_of(claim)));
-                let story =
-                    Story::new(id, (survey.clone(), Arc::clone(&waits)), (booked, old), claimed, generation);
+                let story = Story::new(
+                    id,
+                    (survey.clone(), Arc::clone(&waits)),
+                    (booked, old),
+                    claimed,
+                    generation.clone(),
+                );
                 stories.extend(story.map(|story| (id, story)));
             }
         }

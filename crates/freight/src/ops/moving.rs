@@ -200,7 +200,8 @@ impl Freight {
             .chain([old.span.end.min(wanted.span().start).time()])
             .min();
         let claims = story.survey.admit(self.broker_id(), Claims { amendments, deadline, ..taking })?;
-        let placing = Placing::new(id, candidates, claims, hold, old.next_sequence)?;
+        let mut placing = Placing::new(id, candidates, claims, hold, old.next_sequence)?;
+        placing.remarks = old.remarks.clone();
         tx.claim(placing.claims.clone());
         self.file_pages(tx, &old, span).await?;
         Ok(Decision::storing((placing, load), &revision))

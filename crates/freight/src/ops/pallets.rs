@@ -3,9 +3,17 @@
 
 use std::collections::BTreeSet;
 
-use proofs::claims::{Claim, Lane, PAGE_MINUTES, Target, View};
+use proofs::claims::{Claim, Lane, PAGE_MINUTES, Position, Target, View};
 
-use crate::ops::run::Run;
+/// What decides a run's lanes.
+#[derive(Clone, Copy)]
+pub struct Extent<'a> {
+    pub pallets: u16,
+    /// The run was saved after this row of its page.
+    pub after: Option<Position>,
+    /// The lanes that were sold by then, unless those are all that were claimed.
+    pub sold: Option<&'a BTreeSet<u16>>,
+}
 
 /// The lanes that `claim` has for the whole page.
 pub fn pallets_of(claim: &Claim) -> Vec<Lane> {
@@ -28,7 +36,7 @@ fn lanes<'a>(claims: impl Iterator<Item = &'a Claim>) -> BTreeSet<Lane> {
 }
 
 /// The pallets of the live claims that lie within `run`. No other claim is a booking.
-pub fn sold_on(view: &View, run: Option<&Run>) -> BTreeSet<Lane> {
+pub fn sold_on(view: &View, run: Option<Extent>) -> BTreeSet<Lane> {
     let aboard = run.map(|run| lanes_of_run(view, run));
     lanes(view.live().filter(|claim| aboard.as_ref().is_none_or(|aboard| lies_within(claim, aboard))))
 }
@@ -39,12 +47,12 @@ pub fn lies_within(claim: &Claim, lanes: &BTreeSet<Lane>) -> bool {
 
 /// The lanes of `run`: the pallets that were sold when it was saved, and then the lowest other lanes. Honest clients take no other
 /// lane, and no release takes a held lane from this set.
-pub fn lanes_of_run(view: &View, run: &Run) -> BTreeSet<Lane> {
+pub fn lanes_of_run(view: &View, run: Extent) -> BTreeSet<Lane> {
     let mut lanes = lanes(view.live().filter(|claim| match claim.target {
         Target::Claim(at) => Some(at) <= run.after,
         Target::Old(_) => true,
     }));
-    lanes.retain(|lane| run.sold.as_ref().is_none_or(|sold| sold.contains(&lane.number())));
+    lanes.retain(|lane| run.sold.is_none_or(|sold| sold.contains(&lane.number())));
     let room = usize::from(run.pallets).saturating_sub(lanes.len());
     lanes.extend(Vec::from_iter(Lane::all().filter(|lane| !lanes.contains(lane)).take(room)));
     lanes

@@ -21,7 +21,7 @@ use crate::model::old_keys;
 use crate::model::time::{Minute, Span};
 use crate::model::title::{Title, why_abandoned};
 use crate::ops::load::Load;
-use crate::ops::pallets::{lanes_of_run, lies_within, pallets_of, unsold};
+use crate::ops::pallets::{Extent, lanes_of_run, lies_within, pallets_of, unsold};
 use crate::ops::room::PagesRead;
 use crate::ops::survey::{counted, header_of, sheets};
 use crate::{DetailsText, Error, Freight};
@@ -150,6 +150,10 @@ impl Which {
 }
 
 impl Run {
+    pub fn extent(&self) -> Extent<'_> {
+        Extent { pallets: self.pallets, after: self.after, sold: self.sold.as_ref() }
+    }
+
     /// Reads a run of either version. The caller must check that it is of the right trailer.
     pub fn parse(row: &Row) -> Option<Self> {
         let old = || {
@@ -188,7 +192,7 @@ impl Freight {
         view: &View,
         height: Height,
     ) -> Result<TrailerRun, Error> {
-        let (aboard, mut lanes) = (lanes_of_run(view, run), BTreeMap::<_, (BTreeSet<_>, _)>::new());
+        let (aboard, mut lanes) = (lanes_of_run(view, run.extent()), BTreeMap::<_, (BTreeSet<_>, _)>::new());
         let mut loaded = BTreeSet::new();
         for claim in view.live().filter(|claim| claim.state != State::Queued) {
             if lies_within(claim, &aboard) {

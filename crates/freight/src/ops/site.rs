@@ -17,7 +17,6 @@ use crate::model::old_keys;
 use crate::model::plan::is_title;
 use crate::model::site::{Published, Site, Terms};
 use crate::model::title::Title;
-use crate::ops::run::Run;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan};
 
 /// A facility's plan, with its id and its owner.
@@ -149,24 +148,6 @@ impl Freight {
             }
         }
         Ok((owned.into_values().collect(), first.min(second)))
-    }
-
-    /// Refuses to make the facility `id`, or a trailer with its first `run`, beside one whose name differs only in spacing.
-    pub(crate) async fn check_spacing(&self, id: &Name, run: Option<Page>) -> Result<(), Error> {
-        let alike = |row: &Row| {
-            let other = match run {
-                None => Name::new("facility", &from_row::<StoredEntry>(row)?.id).ok()?,
-                Some(_) => Run::parse(row)?.trailer,
-            };
-            id.differs_only_in_spaces(&other).then_some((other, ()))
-        };
-        let old = run.map_or_else(old_keys::facilities, old_keys::runs);
-        match self.listed(&old, run, alike).await?.0.first() {
-            Some((other, owner, ())) => Err(Error::Conflict(format!(
-                "{id} differs only in spacing from {other}, which {owner} owns. Use that spelling, or another name"
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// A snapshot that is fresh, unless this handle names a height.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
-use proofs::{BrokerId, Genesis, Height, Time, Value};
+use proofs::{BrokerId, Height, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,6 +20,7 @@ use crate::model::remark::Remark;
 use crate::model::site::Site;
 use crate::model::time::Span;
 use crate::ops::frozen::Recorded;
+use crate::ops::generation::Generation;
 use crate::ops::holding::{is_confirmation, is_holders, page_of};
 use crate::ops::survey::Survey;
 use crate::ops::timeline::{self, Waits, ended, lapse, made};
@@ -27,7 +28,7 @@ use crate::ops::version;
 
 /// A sequence leaps by this much for each recovery or restore, since a calendar ignores a change whose sequence is no
 /// higher than a lost one's.
-const LEAP: u32 = 100_000;
+pub const LEAP: u32 = 100_000;
 
 type Standing = (State, Option<Hold>);
 
@@ -53,30 +54,6 @@ pub struct Story {
     generation: Generation,
     /// Whether the facility's owner has left the federation, or been expelled.
     pub is_owner_gone: bool,
-}
-
-/// The log's present generation.
-#[derive(Clone, Copy)]
-pub struct Generation {
-    number: u32,
-    /// The date of its first header.
-    began: Time,
-}
-
-impl Generation {
-    pub fn of(genesis: &Genesis) -> Self {
-        Self { number: genesis.federation().generation.0, began: genesis.founding().time }
-    }
-
-    /// The generation that `moment` counts in. Only the present one's beginning is known, so any earlier lapse counts in
-    /// the one before. A sequence then never falls.
-    fn at(self, moment: Moment) -> u32 {
-        match moment.position {
-            Some(position) => position.generation,
-            None if moment == Moment::default() => 0,
-            None => self.number.saturating_sub((moment.time <= self.began).into()),
-        }
-    }
 }
 
 /// Every claim that an appointment has had.
@@ -123,6 +100,8 @@ pub struct Remarks {
     pub reason: Option<Value>,
     /// The sealed load, if that has been edited.
     pub load: Option<Value>,
+    /// See [`Remark::IN_VERSION`].
+    pub is_load_in_version: bool,
 }
 
 /// What was done to an appointment.
@@ -153,6 +132,14 @@ pub enum ChangeKind {
     Lapsed,
 }
 
+impl Remarks {
+    /// The version of a revision that has these remarks, and would otherwise have `version`.
+    pub fn in_version(&self, version: u64) -> u64 {
+        let load = self.load.as_ref().filter(|_| self.is_load_in_version);
+        load.map_or(version, |sealed| version::digest(&(version, sealed.as_bytes())))
+    }
+}
+
 impl Step {
     /// Whether it confirms, marks or edits. Only a release evicts, whatever a ruling says.
     fn has_act(&self) -> bool {
@@ -172,6 +159,7 @@ impl Step {
         if self.ruled.is_some() || self.by_holder {
             remarks.reason = self.remarks.reason.clone();
         }
+        remarks.is_load_in_version |= self.remarks.is_load_in_version;
         Remarks { load: sealed(&self.edit).or(remarks.load), ..remarks }
     }
 }
@@ -266,6 +254,7 @@ impl Story {
                         Some(Remark::Ruling(state, why)) => {
                             (step.ruled, step.remarks.reason) = (Some(state), sealed(why))
                         }
+                        Some(Remark::IN_VERSION) => step.remarks.is_load_in_version = true,
                         Some(Remark::Load(piece)) => step.edit.extend(piece),
                         None => {}
                     }
@@ -301,7 +290,7 @@ impl Story {
             }
             // An owner evicts its own appointment by rows that it signs as the holder.
             step.by_holder &= step.ruled.is_none();
-            (step.moment, step.sequence) = (moment, story.sequence_in(generation.at(moment)));
+            (step.moment, step.sequence) = (moment, story.sequence_in(story.generation.at(moment)));
             match story.steps.last().filter(|_| !step.by_holder) {
                 Some(last) => {
                     step.notice = step.notice.or_else(|| last.notice.clone());
@@ -459,6 +448,7 @@ impl Story {
             Some(old) => version::digest(&old.record),
             None => version(self.id, &door, span, state, step.sequence),
         };
+        let version = step.remarks.in_version(version);
         Placed {
             holder: self.holder,
             hold,

@@ -144,7 +144,7 @@ impl Freight {
         replaces.check(survey.plan.as_ref().map(version), &which.title())?;
 
         let view = self.without_expelled(&survey, survey.view.clone()).await?;
-        let lanes = sold_on(&view, old);
+        let lanes = sold_on(&view, old.map(Run::extent));
         let (count, title) = (lanes.len(), which.title());
         if count > pallets.into() {
             return Err(Error::Conflict(format!(
@@ -318,7 +318,7 @@ impl Freight {
         let mut space = self.free_space(&survey.header, resource, page, Span::of_claim(span), &[]).await?;
         // An answer of "taken" says how many are left.
         space.rest_on([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }]);
-        let lanes = unsold(&space.views()[0], &lanes_of_run(&space.views()[0], &run));
+        let lanes = unsold(&space.views()[0], &lanes_of_run(&space.views()[0], run.extent()));
         let (left, wanted) = (lanes.len(), Wish::new(span, lanes.into_iter().collect(), pallets.into()));
         let Some(claims) = space.take_best(tx, id, wanted.as_slice())? else {
             let why = format!("{} has {left} of its {} pallets left", which.title(), run.pallets);

@@ -129,6 +129,13 @@ impl Freight {
         Arc::new(Site { published, ..Site::clone(site) })
     }
 
+    /// The date of an old block, if that can be read by `deadline`.
+    pub(crate) async fn archived_date(&self, height: Height, deadline: Instant) -> Option<Time> {
+        let client = self.client().clone();
+        let fetch = || async move { client.block_time(height).await.ok() };
+        self.kept_plans().dates.get(&height, deadline, fetch).await
+    }
+
     /// When the present plan of each of `facilities` was saved. That may have stranded an appointment, or allowed one
     /// again, with no revision. A plan whose block has no date here is left out.
     pub async fn plan_dates(&self, facilities: BTreeSet<String>) -> Result<BTreeMap<String, Time>, Error> {
@@ -138,10 +145,8 @@ impl Freight {
         let sites = self.sites(snapshot, &titles).await?;
         let (mut dates, deadline) = (BTreeMap::new(), archive_deadline());
         for site in sites {
-            let client = self.client().clone();
             let Some(height) = site.saved_at().filter(|height| *height > Height(0)) else { continue };
-            let fetch = || async move { client.block_time(height).await.ok() };
-            if let Some(time) = self.kept_plans().dates.get(&height, deadline, fetch).await {
+            if let Some(time) = self.archived_date(height, deadline).await {
                 dates.insert(site.id().to_string(), time);
             }
         }

@@ -8,6 +8,7 @@ use client::{Client, Place};
 use parking_lot::Mutex;
 use proofs::claims::{Entry, Fact, Moment, Page, Position, Resource, Tag};
 use proofs::{BrokerId, Height, Time};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Error, Freight};
 
@@ -112,6 +113,17 @@ impl<'a> LapseHeights<'a> {
             *if self.date(middle).await? < time { &mut before } else { &mut reached } = middle;
         }
         Ok(Some(reached))
+    }
+
+    /// The same, and true. If old headers cannot be read by `deadline`, it is the first block that is known to be so dated, and false.
+    pub async fn at_latest(&mut self, time: Time, deadline: Instant) -> Option<(Height, bool)> {
+        if let Ok(Ok(exact)) = timeout_at(deadline, self.of(time)).await {
+            return exact.map(|height| (height, true));
+        }
+        let genesis = self.client.genesis();
+        self.dates.insert(genesis.federation().settings.origin, genesis.founding().time);
+        let reached = self.dates.iter().find(|(_, date)| time <= **date);
+        Some((reached.map_or(self.between[1], |(height, _)| *height), false))
     }
 
     async fn date(&mut self, height: Height) -> Result<Time, client::Error> {

@@ -54,13 +54,13 @@ fn a_webhook_hears_of_an_appointment_that_was_booked_just_before_a_recovery() {
 }
 
 /// Has the log grow beyond `height`.
-fn pass(peer: &Peer, height: u64) {
+pub(super) fn pass(peer: &Peer, height: u64) {
     while peer.put(json!({"dock/tick": "1"}))["height"].as_u64().unwrap() <= height {}
 }
 
 /// Recovers from a backup of each peer's data, which lacks 60 blocks and all that happens `meanwhile`.
 /// So the new log has heights that the old one had passed.
-fn recover_without<T>(federation: &mut Federation, meanwhile: impl FnOnce() -> T) -> T {
+pub(super) fn recover_without<T>(federation: &mut Federation, meanwhile: impl FnOnce() -> T) -> T {
     let peer = federation.peers[0].clone();
     federation.stop(Signal::TERM);
     let copy = |from: &Path, to: &Path| {

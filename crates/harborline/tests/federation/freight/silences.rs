@@ -141,7 +141,10 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_slots_of_another_length_w
         let read = async move |freight: Freight| freight.day(facility, DAY).await.unwrap();
         let day = read_across(&federation, is_plan, read, || {
             let to = json!({"start": super::at("10:00"), "minutes": 30});
-            assert_eq!(acme.post(&format!("/v1/appointments/{id}/move"), to)["result"], "booked");
+            let moved = acme.post(&format!("/v1/appointments/{id}/move"), to);
+            assert_eq!(moved["result"], "booked");
+            // Seats confirm a block before its keeper has applied it, and the held read takes any height since it began.
+            acme.get(&format!("/v1/facilities/{facility}/day?day={DAY}&min_height={}", moved["height"]));
             (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
         });
         let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };

@@ -1,7 +1,5 @@
 //! What no revision records still reaches a holder's feed, list and calendar.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
 use std::time::Duration;
 
 use proofs::claims::Kind;
@@ -12,7 +10,7 @@ use super::frozen::{old_appointment, old_facility};
 use super::owners::{posts, publishing};
 use super::restoring::{add_webhook, open_stream};
 use super::{DAY, always_open, in_days, plan, wish, with};
-use crate::harness::Federation;
+use crate::harness::{Federation, Peer, Running, has};
 use crate::upgrade::fixture::Version1;
 
 #[test]
@@ -127,7 +125,7 @@ fn a_stranding_that_is_no_revision_keeps_its_webhook_id_across_restarts_and_the_
     federation.settle();
     acme.appoint(wish("F", "08:00", 30, "L"));
     owner.expect(200, "PUT /v1/barred/b1", Value::Null);
-    let ((receiver, _), mut ids, mut running) = (add_webhook(acme, "tms"), Vec::new(), Vec::new());
+    let ((receiver, _), mut ids, mut running) = (add_webhook(acme, "tms"), Vec::new(), None::<Running>);
     let publish = |doors: &[&str]| {
         federation.sign(0, &publishing(Kind::Facility, &json!({"id": "F", "plan": plan(doors)}))).unwrap();
     };
@@ -136,8 +134,11 @@ fn a_stranding_that_is_no_revision_keeps_its_webhook_id_across_restarts_and_the_
         let (id, post) = posts(&receiver, 1).remove(0);
         assert!(post["type"] == format!("appointment.{kind}") && !ids.contains(&id), "{id}: {post}");
         publish(&[door, "C"]);
-        acme.kill();
-        running.push(acme.restart());
+        match running.take() {
+            Some(mut running) => _ = running.stop(Signal::KILL),
+            None => acme.kill(),
+        }
+        running = Some(acme.restart());
         assert_eq!(posts(&receiver, 1)[0].0, id);
         ids.push(id);
     }
@@ -169,14 +170,11 @@ fn an_owner_sees_version_1s_revisions_and_cancellations_as_their_holder_does() {
         );
     }
     let report = owner.get(&format!("/v1/facilities/ORD-17/report?from={DAY}"));
-    crate::harness::has(
-        &report["brokers"][0],
-        json!({"broker": "b1", "appointments": 5, "cancellations": 1}),
-    );
+    has(&report["brokers"][0], json!({"broker": "b1", "appointments": 5, "cancellations": 1}));
 }
 
 /// What names the log in the ids of a recovered federation's events.
-fn tag_of(peer: &crate::harness::Peer) -> String {
+fn tag_of(peer: &Peer) -> String {
     open_stream(peer, "appointment-changes", &[]).1.split_once('@').unwrap().1[..16].to_owned()
 }
 
@@ -199,23 +197,4 @@ fn the_command_line_calls_no_request_or_hold_firm_and_no_eviction_a_cancellation
     for key in ["", " --request-key k", " --request-key k"] {
         federation.run(&format!("appointment cancel {id}{key}")).says(0, "is evicted");
     }
-}
-
-#[test]
-fn a_watch_names_what_cannot_be_read_once_and_says_when_that_is_over() {
-    let mut federation = Federation::start("--peers 1");
-    federation.stop(Signal::TERM);
-    let gateway = TcpListener::bind(&federation.peers[0].http["http://".len()..]).unwrap();
-    std::thread::spawn(move || {
-        let mut stream = gateway.accept().unwrap().0;
-        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
-        write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n").unwrap();
-        for unread in [&[][..], &["facility g"], &["facility g"], &[]] {
-            writeln!(stream, "data: {}\n", json!({"height": 7, "changes": [], "unread": unread})).unwrap();
-        }
-    });
-    let ran = federation.run("appointment watch");
-    let words =
-        "height 7  CANNOT READ facility g, whose changes wait\nheight 7  everything can be read again\n";
-    assert_eq!(ran.out, words, "{ran:?}");
 }

@@ -355,31 +355,48 @@ pub fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> R
         }
         let Some(data) = line.strip_prefix("data: ") else { continue };
         match serde_json::from_str::<AppointmentChanges>(data) {
-            Ok(AppointmentChanges { changes, stranded_spaces, unread, height }) => {
-                for each in &stranded_spaces {
-                    let space = super::trailer::space_in_words(&each.space);
-                    how.show(
-                        each,
-                        format!("height {}  {} on {}  {space}", each.height, each.trailer, each.day),
-                    )?;
+            Ok(step) => {
+                for (json, words) in lines_of(&step, &was_unread) {
+                    how.show(&json, words)?;
                 }
-                for change in &changes {
-                    how.show(change, format!("height {}  {}", change.height, in_words(&change.appointment)))?;
-                }
-                if unread != was_unread {
-                    let words = match &unread[..] {
-                        [] => "everything can be read again".into(),
-                        names => format!("CANNOT READ {}, whose changes wait", names.join(", ")),
-                    };
-                    let line = serde_json::json!({"height": height, "unread": unread});
-                    how.show(&line, format!("height {height}  {words}"))?;
-                    was_unread = unread;
-                }
+                was_unread = step.unread;
             }
             Err(_) => warn!("{}", serde_json::from_str::<Problem>(data)?.error),
         }
     }
     bail!("the watch has ended: start it again{resume}")
+}
+
+/// One line of a watch.
+#[derive(serde::Serialize)]
+#[serde(untagged)]
+enum Line<'a> {
+    Space(&'a freight::StrandedSpace),
+    Change(&'a freight::AppointmentChange),
+    Unread { height: u64, unread: &'a [String] },
+}
+
+/// What a watch prints of a feed's `step`, each line as JSON and in words.
+fn lines_of<'a>(step: &'a AppointmentChanges, was_unread: &[String]) -> Vec<(Line<'a>, String)> {
+    let (AppointmentChanges { height, changes, stranded_spaces, unread }, mut lines) = (step, Vec::new());
+    for each in stranded_spaces {
+        let space = super::trailer::space_in_words(&each.space);
+        lines.push((
+            Line::Space(each),
+            format!("height {}  {} on {}  {space}", each.height, each.trailer, each.day),
+        ));
+    }
+    for each in changes {
+        lines.push((Line::Change(each), format!("height {}  {}", each.height, in_words(&each.appointment))));
+    }
+    if unread != was_unread {
+        let words = match &unread[..] {
+            [] => "everything can be read again".into(),
+            names => format!("CANNOT READ {}, whose changes wait", names.join(", ")),
+        };
+        lines.push((Line::Unread { height: *height, unread }, format!("height {height}  {words}")));
+    }
+    lines
 }
 
 pub fn in_words(appointment: &Appointment) -> String {
@@ -401,4 +418,27 @@ pub fn in_words(appointment: &Appointment) -> String {
     let more =
         String::from_iter(more.into_iter().filter_map(|(word, text)| Some(format!("  {word} {}", text?))));
     format!("{id}  {state}  {start}  {minutes} minutes  door {door} at {facility}{load}{stranded}{more}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watch_names_what_cannot_be_read_once_and_says_when_that_is_over() {
+        let printed = |unread: &[String], before: &[String]| {
+            let step = AppointmentChanges { height: 7, unread: unread.into(), ..Default::default() };
+            let lines = lines_of(&step, before).into_iter();
+            Vec::from_iter(
+                lines.map(|(line, words)| format!("{} {words}", serde_json::json!(line)["unread"])),
+            )
+        };
+        let one = &["facility g".to_owned()];
+        assert_eq!(
+            printed(one, &[]),
+            [r#"["facility g"] height 7  CANNOT READ facility g, whose changes wait"#]
+        );
+        assert_eq!(printed(one, one), [""; 0]);
+        assert_eq!(printed(&[], one), ["[] height 7  everything can be read again"]);
+    }
 }

@@ -1,0 +1,81 @@
+//! What names a revision across recoveries: its sequence, its version and its height.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::restoring::{pass, recover_without};
+use super::{at, plan, wish, with};
+use crate::harness::{Federation, eventually};
+
+/// Also returns the path of an appointment that has lapsed.
+fn with_a_lapse() -> (Federation, String) {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let peer = &federation.peers[0];
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = peer.appoint(with(wish("F", "10:00", 30, "L"), json!({"hold_seconds": 5})));
+    let path = format!("/v1/appointments/{id}");
+    eventually("the hold lapses", || (peer.get(&path)["state"] == "lapsed").then_some(()));
+    (federation, path)
+}
+
+fn recover(federation: &mut Federation) {
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+}
+
+#[test]
+fn a_lapse_keeps_its_sequence_through_later_recoveries() {
+    let (mut federation, path) = with_a_lapse();
+    let before = federation.peers[0].get(&format!("{path}/history"))["revisions"].take();
+    for _ in 0..3 {
+        recover(&mut federation);
+        federation.resume();
+        assert_eq!(federation.peers[0].get(&format!("{path}/history"))["revisions"], before);
+    }
+}
+
+#[test]
+fn a_lapsed_appointment_has_a_history_though_its_blocks_are_lost() {
+    let (mut federation, path) = with_a_lapse();
+    // A recovery hands on its last 128 blocks.
+    pass(&federation.peers[0], federation.peers[0].height() + 140);
+    recover(&mut federation);
+    for peer in &federation.peers {
+        let all = peer.data.parent().unwrap().read_dir().unwrap().map(Result::unwrap);
+        let old =
+            all.filter(|it| it.file_name().to_string_lossy().starts_with("retired-") && it.path().is_dir());
+        old.for_each(|it| std::fs::remove_dir_all(it.path()).unwrap());
+    }
+    federation.resume();
+    let lapse = federation.peers[0].get(&format!("{path}/history"))["revisions"][1].take();
+    assert_eq!(lapse["appointment"]["change"], "lapsed");
+    assert_eq!(lapse["transaction"], format!("lapse-by-{}", lapse["height"]));
+}
+
+#[test]
+fn a_lost_version_does_not_name_another_edit_of_a_booking_that_was_sent_again() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.settle();
+    let edit = |load: &str| {
+        let booked = peer.once("order", "POST /v1/appointments", &wish("F", "10:00", 30, "L"));
+        let path = format!("/v1/appointments/{}", booked["appointment"]["id"].as_str().unwrap());
+        peer.expect(200, &format!("PATCH {path}"), json!({"load": load}));
+        let edited = peer.get(&path)["version"].take();
+        (path, edited)
+    };
+    let moved = |path: &str| {
+        peer.post(&format!("{path}/move"), json!({"start": at("12:00")}))["appointment"]["version"].take()
+    };
+    let lost = recover_without(&mut federation, || {
+        let (path, edited) = edit("the lost load");
+        [edited, moved(&path)]
+    });
+    let (path, _) = edit("another load");
+    let cancel = |version: &Value| format!("DELETE {path}?replaces={version}");
+    peer.refuses(409, &cancel(&lost[0]), Value::Null, "has been changed");
+    let present = moved(&path);
+    peer.refuses(409, &cancel(&lost[1]), Value::Null, "has been changed");
+    assert_eq!(peer.expect(200, &cancel(&present), Value::Null)["result"], "done");
+}

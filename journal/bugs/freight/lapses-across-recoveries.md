@@ -1,0 +1,15 @@
+# A lapse changed its sequence, and its history needed old blocks
+
+**Found by** a separate check of recorded requests. Making lapses revisions had caused both.
+
+**How it showed.** A second recovery changed an old lapse's sequence from 1 to 100000. With the blocks from before a recovery lost, its history was 503.
+
+**Cause.** Every earlier lapse counted in the last generation but one. A lapse's height is found by bisecting headers.
+
+**Fix.** The first headers of earlier generations place a lapse. A history that cannot bisect gives the first block known to be late enough, as `lapse-by-HEIGHT`.
+
+**Test.** `freight::revisions`.
+
+**Cost.** Such a history takes up to 4 s.
+
+**Left.** An export keeps no dates of generations. So a lapse from before a restore, or from before a generation whose first header is lost, still gets a higher sequence at the next recovery or restore.
