@@ -244,6 +244,7 @@ class ChangeFeed:
     def __init__(self, core: _core.ChangeFeed, place: str) -> None:
         self._core = core
         self._place = place
+        self._returned: tuple[str, str | None] | None = None
 
     @property
     def place(self) -> str:
@@ -257,10 +258,14 @@ class ChangeFeed:
 
     def next(self, timeout: float | None = None) -> Revisions:
         """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one."""
-        place, changes = self._core.next(self._place, None if timeout is None else timedelta(seconds=timeout))
+        patience = None if timeout is None else timedelta(seconds=timeout)
+        # The core keeps a step until its place is named. Steps share a place while anything is unread, so look first.
+        place, changes = self._core.next("", patience)
+        if changes is not None and (place, changes) == self._returned:
+            place, changes = self._core.next(place, patience)
         revisions = None if changes is None else _revisions(changes)
         # This comes after every call, since a signal's handler may raise at any.
-        self._place = place
+        self._place, self._returned = place, (place, changes)
         if revisions is None:
             raise TimeoutError(f"no change was heard of in {timeout} s")
         return revisions
