@@ -33,6 +33,9 @@ pub struct EarlierClocks {
 struct Clocks {
     /// The time of the last block in which anything can have been booked by them, in Unix milliseconds.
     until: u64,
+    /// What was booked up to this time was booked by earlier clocks, which have been dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    after: Option<u64>,
     time_zone: String,
     rules: Option<ZoneRules>,
 }
@@ -69,10 +72,12 @@ impl EarlierClocks {
     pub fn push(&mut self, old: &Schedule, until: Time) {
         self.declared.push(Clocks {
             until: until.0,
+            after: None,
             time_zone: old.plan.time_zone.clone(),
             rules: old.zone_rules.clone(),
         });
-        self.declared.drain(..self.declared.len().saturating_sub(EARLIER_MAX));
+        let dropped = self.declared.drain(..self.declared.len().saturating_sub(EARLIER_MAX)).next_back();
+        self.declared[0].after = dropped.map(|clocks| clocks.until);
     }
 
     pub fn prove(&mut self, plan: &Arc<Schedule>, changed: Time) {
@@ -86,6 +91,12 @@ impl EarlierClocks {
     /// How the `present` clocks have moved an appointment at `start`, which its holder last `changed` then.
     pub fn shift(&self, present: &Schedule, start: Minute, changed: Time) -> Option<String> {
         let declared = self.declared.iter().find(|clocks| changed.0 <= clocks.until);
+        if declared.is_some_and(|it| Some(changed.0) <= it.after) && !self.proven.contains_key(&changed) {
+            let id = &present.id;
+            return Some(format!(
+                "the time zone of {id} has changed over {EARLIER_MAX} times since it was booked"
+            ));
+        }
         let declared =
             declared.and_then(|it| Some(offset(&zone::named(&it.time_zone).ok()?, it.rules.as_ref(), start)));
         let told = self.proven.get(&changed).map(|plan| offset_by(plan, start)).into_iter().chain(declared);

@@ -112,6 +112,8 @@ async fn more_changes_of_time_zone_than_a_plan_keeps_hide_none_from_a_holder() {
     }
     let shown = dock.new_desk(1).await.appointment(&id).await.unwrap();
     assert!(shown.stranded.unwrap().contains("540 minutes later"));
+    assert_eq!(shown.sequence, 1, "it was called restored");
+    assert!(dock.desks[0].day("F", DAY).await.unwrap().holdings[0].stranded.is_some());
 }
 
 #[tokio::test(start_paused = true)]
