@@ -21,6 +21,7 @@ use crate::ops::story::{ChangeKind, Placed};
 use crate::ops::survey::header_of;
 use crate::ops::version;
 use crate::ops::version::{DIGEST_MIN, Replaces};
+use crate::state::plans::archive_deadline;
 use crate::{DetailsText, Error, Freight};
 
 /// One of this broker's appointments, or a visitor's at one of its facilities.
@@ -70,13 +71,16 @@ pub struct Appointment {
 /// The appointments that start on one day, by each facility's own clocks.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Appointments {
-    /// The certified height at which the list is proved complete.
+    /// The certified height at which the list is proved complete, but for what is `unread`.
     pub height: u64,
     /// The day that was asked for, or the first of several.
     #[serde(default)]
     pub day: String,
     /// Earliest first.
     pub appointments: Vec<Appointment>,
+    /// The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread: Vec<String>,
     /// When each last changed, by its id. One that has not changed since protocol version 1 is left out.
     #[serde(skip)]
     pub changed: BTreeMap<String, proofs::Time>,
@@ -98,7 +102,8 @@ pub struct Revision {
     /// The block's time, in Unix milliseconds.
     pub time: u64,
     /// Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
-    /// A lapse has no transaction, and has `lapse-height`.
+    /// A lapse has no transaction, and has `lapse-height`, or `lapse-by-height` if old blocks that would show an earlier
+    /// height cannot be read.
     pub transaction: String,
     pub appointment: Appointment,
 }
@@ -110,6 +115,12 @@ pub fn in_zone(time: proofs::Time, zone: &TimeZone) -> Option<String> {
 }
 
 impl Appointment {
+    /// What a hold or a request still needs to be firm, in words for its holder.
+    pub fn condition(&self) -> Option<String> {
+        let who = if self.state == State::Held { "you confirm it" } else { "the facility approves it" };
+        Some(format!("{} until {} unless {who}", self.state, self.lapses_at.as_ref()?))
+    }
+
     /// One that has only what `load` says.
     pub(crate) fn carrying(load: Option<Load>) -> Self {
         let load_type = load.as_ref().and_then(|load| load.load_type.clone());
@@ -276,12 +287,16 @@ impl Freight {
                 });
             }
         }
+        let deadline = archive_deadline();
         for (placed, load) in placed {
             let made = if placed.is_lapse() {
                 let before = Height(revisions.last().map_or(0, |last| last.height));
-                let lapsed =
-                    LapseHeights::new(self.client(), [before, height]).of(placed.moment.time).await?;
-                lapsed.map(|height| (height, format!("lapse-{height}")))
+                let lapsed = LapseHeights::new(self.client(), [before, height])
+                    .at_latest(placed.moment.time, deadline)
+                    .await;
+                lapsed.map(|(height, is_exact)| {
+                    (height, format!("lapse-{}{height}", if is_exact { "" } else { "by-" }))
+                })
             } else {
                 let made = self.height_of(placed.moment).zip(placed.moment.position);
                 made.map(|(height, at)| (height, format!("{}-{height}-{}", at.generation, at.index)))
