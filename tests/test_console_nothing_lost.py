@@ -155,6 +155,19 @@ def test_a_facility_that_the_feed_cannot_read_is_named(desk):
     expect(page.locator("#notices")).to_be_empty()
 
 
+def test_a_list_names_the_facility_that_it_lacks_and_shows_the_rest(federation, desk, facility):
+    def lacking(route):
+        assert "partial=true" in route.request.url
+        route.fulfill(json=route.fetch().json() | {"unread": ["facility dark"]})
+
+    federation.book("b0", facility, at("08:00"), "IN-SIGHT")
+    page = desk("b0")
+    page.route("**/v1/appointments?*", lacking)
+    go(page, "Our day")
+    expect(page.locator("#view")).to_contain_text(re.compile("facility dark cannot be read.*IN-SIGHT"))
+    page.unroute_all(behavior="wait")
+
+
 def test_a_page_that_never_saw_a_request_calls_it_declined(federation, desk, facility):
     federation.add_facility("b3", facility, requires_approval=True)
     for load, states in [("REFUSED", ["evicted"]), ("OUSTED", ["booked", "evicted"])]:

@@ -13,18 +13,20 @@ import { openTrip } from "./trip.js";
 
 const LINES_MAX = 2000;
 
+const unreadNote = (unread) => unread && h("p.note.bad", { role: "alert" }, `This list is not complete, since ${unread.join(", ")} cannot be read.`);
+
 export function showDay(signal) {
   const { day, facility } = place();
   drawTools(dayTools, loadSearch, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
   const more = session.mayWrite && [button("Book a trip…", () => openTrip({ facility, day }), "link"), h("a", { href: address({ view: "sheet" }) }, "Book a spreadsheet")];
-  const draw = ({ appointments }) => drawView(searchLead(appointments, "by each facility's own clocks", more), lines(appointments, openAppointment, Boolean(place().load)));
-  follow(signal, { read: (signal) => get(`/v1/appointments?${searchQuery()}`, signal), draw, refused: drawRefusal });
+  const draw = ({ appointments, unread }) => drawView(unreadNote(unread), searchLead(appointments, "by each facility's own clocks", more), lines(appointments, openAppointment, Boolean(place().load)));
+  follow(signal, { read: (signal) => get(`/v1/appointments?${searchQuery()}&partial=true`, signal), draw, refused: drawRefusal });
 }
 
 export function showStranded(signal) {
   drawTools(h("h2.title", "Appointments that cannot be kept"));
-  const draw = ({ appointments }) => drawView(appointments.length ? lines(appointments, openAppointment, true) : h("p.empty", "There are none."));
-  follow(signal, { read: (signal) => get("/v1/stranded-appointments", signal), draw, everyMs: 60_000 });
+  const draw = ({ appointments, unread }) => drawView(unreadNote(unread), appointments.length ? lines(appointments, openAppointment, true) : h("p.empty", "There are none."));
+  follow(signal, { read: (signal) => get("/v1/stranded-appointments?partial=true", signal), draw, everyMs: 60_000 });
 }
 
 /** Asks for the address's load on any day and in any state, or else for its day. */

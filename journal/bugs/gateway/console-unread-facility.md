@@ -6,8 +6,8 @@
 
 **The cause.** The page read only a step's changes.
 
-**The fix.** A notice names those facilities and trailers until a step comes without them.
+**The fix.** A notice names those facilities and trailers until a step comes without them. Our day asks for a partial list, and names what that lacks.
 
-**Tests.** `test_a_facility_that_the_feed_cannot_read_is_named`, whose events are made by the test.
+**Tests.** `test_a_facility_that_the_feed_cannot_read_is_named` and `test_a_list_names_the_facility_that_it_lacks_and_shows_the_rest`. Each puts `unread` into the answers itself.
 
 **The cost.** None.
