@@ -1,6 +1,4 @@
-//! Reading an archivist's volumes, and keeping them within their limit.
-
-use std::io;
+//! Reading an archivist's volumes.
 
 use proofs::Leaf;
 use proofs::bundle::Manifest;
@@ -17,14 +15,6 @@ pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = V
         .archive()
         .volumes(bundle.vault(stored.federation.settings.shards), Some(bundle))
         .into_iter()
-}
-
-/// Fails unless the disk holds less than `bytes_max`.
-pub(crate) fn check_room(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
-    match disk.bytes() < bytes_max {
-        true => Ok(()),
-        false => Err(io::Error::other("it would pass archive_megabytes in settings.toml")),
-    }
 }
 
 /// The share is empty if the block is, or if only its header could be had.

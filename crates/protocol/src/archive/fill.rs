@@ -18,7 +18,6 @@ use proofs::seats::Seats;
 use proofs::settings::Settings;
 use proofs::{Hash, Key, PeerId};
 
-use super::disk::check_room;
 use super::job::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::parcels::Packed;
 use super::read::table_at;
@@ -27,7 +26,7 @@ use super::view::View;
 use super::{BYTES_A_SECOND, Host, Tools, fetch, pace, time_for};
 use crate::consensus::BLOCK_GAP;
 use crate::runtime::{Context, Tick, ms};
-use crate::storage::archive::{Disk, Page, Pieces, Volume};
+use crate::storage::archive::{Disk, Page, Pieces, Volume, check_room};
 use crate::wire::Message;
 use crate::wire::archive::Parcel;
 

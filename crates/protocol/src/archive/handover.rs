@@ -18,9 +18,9 @@ use proofs::registry::{Bundle, Missing};
 use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Genesis, Height, Leaf};
 
-use super::disk::{check_room, partly_repaired};
+use super::disk::partly_repaired;
 use super::pre_recovery::{Leaves, Part, Trail};
-use crate::storage::archive::{Disk, Page, Volume};
+use crate::storage::archive::{Disk, Page, Volume, check_room};
 use crate::wire::archive::{Handover, Remnant, Wants};
 use crate::wire::{Answer, Cannot};
 

@@ -34,7 +34,6 @@ use proofs::registry::{Bundle, Health, Report};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Epoch, Height, PeerKey, Shard};
 
-pub(crate) use self::disk::check_room;
 use self::fetch::Fetcher;
 pub use self::gather::Gathering;
 use self::handover::Receiver;

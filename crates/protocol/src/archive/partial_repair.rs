@@ -17,14 +17,14 @@ use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Height};
 
 use super::canvass::PACE;
-use super::disk::{check_room, partly_repaired};
+use super::disk::partly_repaired;
 use super::fetch::Shown;
 use super::job::{Lack, Pass, Step, UNSYNCED_BYTES_MAX, Work};
 use super::pre_recovery::Part;
 use super::view::Forerunner;
 use super::{Host, Tools};
 use crate::runtime::{Context, Tick, ms};
-use crate::storage::archive::{Disk, Page, Volume};
+use crate::storage::archive::{Disk, Page, Volume, check_room};
 
 const BLOCKS_AT_ONCE: usize = 8;
 /// Before those that were missed are sought again.

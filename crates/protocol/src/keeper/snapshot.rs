@@ -13,9 +13,8 @@ use proofs::table::EntryProof;
 use proofs::tree::{BadRows, Rows, Tree};
 use proofs::{Federation, Height, Shard};
 
-use crate::archive::check_room;
 use crate::storage::BlockStore;
-use crate::storage::archive::{Page, Pieces, Volume};
+use crate::storage::archive::{Page, Pieces, Volume, check_room};
 use crate::wire::archive::Bookmark;
 
 /// To make or inspect one takes about ten times this in memory, and a keeper off duty has little to spare.

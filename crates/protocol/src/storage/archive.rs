@@ -58,3 +58,11 @@ impl Volume {
         Self { vault: shard, bundle: Bundle::Snapshot(shard, since), assignment: Height(0) }
     }
 }
+
+/// Fails unless the disk holds less than `bytes_max`.
+pub(crate) fn check_room(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
+    match disk.bytes() < bytes_max {
+        true => Ok(()),
+        false => Err(io::Error::other("it would pass archive_megabytes in settings.toml")),
+    }
+}
