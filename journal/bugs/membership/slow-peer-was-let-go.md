@@ -9,3 +9,7 @@ Found by a separate test of the core.
 **The fix.** A peer runs if it holds its folder's lock. If such a peer gives no status, `stop` asks the log about it, and takes it to have pieces of the archive. The test is `a_retired_voter_that_is_slow_to_answer_is_not_let_go`.
 
 **The cost.** Stopping a frozen peer takes one more question to the log, and 10 s if no member answers. An enrolled peer can still always be stopped.
+
+**A wrong guess.** The first fix took unreadable settings for a slow peer too, and `stop` then failed. A separate test of the fix found that.
+
+**What is left.** If the peer is silent and no other member answers in 10 s, as when all of its folder's contacts have gone, `stop` still takes it to be enrolled.

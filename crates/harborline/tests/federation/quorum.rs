@@ -234,3 +234,11 @@ fn a_retired_voter_that_is_slow_to_answer_is_not_let_go() {
     retired.signal(Signal::CONT);
     ran.says(1, "its votes in");
 }
+
+#[test]
+fn a_slip_in_a_running_peers_settings_does_not_keep_it_from_being_stopped() {
+    let federation = Federation::start("--shards 1");
+    fs::write(federation.path("p0/settings.toml"), "name = ").unwrap();
+    federation.out("stop --dir p0");
+    assert_eq!(home::lock_holder(&federation.path("p0")), None);
+}

@@ -222,7 +222,12 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         // A peer that is not running, or that has failed, is handing nothing on.
         _ => return Ok(()),
     };
-    let ((client, _), key) = (crate::connect(home.dir())?, home.secrets()?.key());
+    let (client, key) =
+        match crate::connect(home.dir()).and_then(|(client, _)| Ok((client, home.secrets()?.key()))) {
+            // Its folder, and not the peer, is why there is no status. A slip in the settings must not keep a peer running.
+            Err(_) if has_archive.is_none() => return Ok(()),
+            found => found?,
+        };
     // The client asks its own peer first.
     let patience = if has_archive.is_some() { PATIENCE } else { 2 * PROOF_TIME_MAX };
     // The peer itself takes a few blocks to be sure.
