@@ -139,6 +139,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [`stop` exited with 0, and the peer came back](bugs/membership/stop-that-did-not-stop.md)
 - [Retiring the relays stopped the log at the next restart](bugs/membership/retired-relays.md)
 - [`stop` let a needed voter go because it was slow to answer](bugs/membership/slow-peer-was-let-go.md)
+- [Only `peer` heeded `may-roll-back`](bugs/consensus/may-roll-back-unheeded.md)
+- [A needed voter was replaced by a peer that never ran](bugs/membership/replaced-by-a-peer-that-never-ran.md)
 
 **Catching up**
 
@@ -199,6 +201,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A passing read error made every keeper erase a sound shard](bugs/storage/read-error-erased-a-shard.md)
 - [An office that had been off freed the shards that only laptops kept](bugs/storage/restarted-office-freed-its-shards.md)
 - [A sound copy that was set aside was overlooked](bugs/storage/set-aside-copy-was-overlooked.md)
+- [Pauses kept an epoch out of the archive](bugs/archive/every-voter-skipped-blocks.md)
+- [A running peer never missed its files of blocks or rows](bugs/storage/files-lost-under-a-running-peer.md)
 
 **Recovery and restore**
 
@@ -225,6 +229,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One lost block kept a whole old epoch out of the new archive](bugs/recovery/gleaning.md)
 - [Holders hand over what is left of a damaged epoch](bugs/recovery/handover.md)
 - [After a recovery or a restore, bookings were written over or made twice](bugs/recovery/two-futures-of-one-past.md)
+- [A new root key forgot what the old one had signed](bugs/recovery/moved-root-key-forgot.md)
+- [Two releases draft different recoveries](bugs/recovery/releases-draft-differently.md)
+- [A closed log with `echo` and `Echo` could not be restored](bugs/recovery/twins-could-not-be-restored.md)
 
 **Requests and their answers**
 
@@ -262,6 +269,19 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Tickets and errors that spoke for part of a request](bugs/freight/endings-of-part-of-a-request.md)
 - [Sheets and trips that booked twice](bugs/freight/repeats-that-booked-twice.md)
 - [A stall was judged by the wall clock alone](bugs/gateway/stall-by-the-wall-clock.md)
+- [An emptied header file passed for a new one](bugs/client/emptied-header-file.md)
+- [A program that root ran disabled its gateway](bugs/client/header-file-of-another-user.md)
+- [A large write that was too old stayed "unknown"](bugs/client/large-late-write.md)
+- [A quoted request key took effect again after going back](bugs/client/quoted-key-after-going-back.md)
+- [A client that was opened with a relative folder failed after a change of directory](bugs/client/relative-header-file.md)
+- [An addition took "-5" for a counter](bugs/client/signed-counters.md)
+- [Repeats that two releases knew differently](bugs/freight/repeats-across-releases.md)
+- [Interfaces that disagreed about how a request ended](bugs/gateway/one-ending-everywhere.md)
+- [A renewed certificate was never taken up](bugs/gateway/renewal-never-taken-up.md)
+- [A stopped webhook never alerted](bugs/gateway/stopped-webhook-never-alerted.md)
+- [Two dispatchers booked one load, and neither was told](bugs/gateway/two-doors-at-one-moment.md)
+- [Going back revived a removed webhook](bugs/gateway/webhook-after-going-back.md)
+- [A stranding was posted again under a new webhook-id](bugs/gateway/webhook-ids-of-unsaved-changes.md)
 
 **Freight and the console**
 
@@ -305,6 +325,35 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An owner ruled on an appointment that the console had not shown](bugs/gateway/console-stale-rulings.md)
 - [A used link left a browser signed in as the owner](bugs/gateway/console-used-link.md)
 - [The Gate marked the wrong truck, and showed an evicted load as booked](bugs/gateway/console-wrong-truck.md)
+- [An import called a request booked, and a cancellation called an eviction cancelled](bugs/freight/called-booked.md)
+- [A claim beyond a run's size became a booking](bugs/freight/claim-beyond-a-run.md)
+- [A declined request was called evicted](bugs/freight/declined-called-evicted.md)
+- [A feed called an appointment restored that was never stranded](bugs/freight/false-restored.md)
+- [Doors with inch marks were mangled, and `R&D` was refused](bugs/freight/inch-marks-and-ampersands.md)
+- [A kiosk proved that a booked load had no appointment](bugs/freight/kiosk-denied-a-load.md)
+- [A lapse changed its sequence, and its history needed old blocks](bugs/freight/lapses-across-recoveries.md)
+- [An edit that replaced a lost revision was carried out](bugs/freight/lost-version-was-taken.md)
+- [Blocking a door stranded a visit that had arrived or was completed](bugs/freight/marked-visit-stranded.md)
+- [A ninth change of time zone restored an appointment](bugs/freight/ninth-time-zone.md)
+- [`free` and a dry run offered what was then refused](bugs/freight/offers-that-were-refused.md)
+- [A Python feed skipped changes while a facility was unread](bugs/freight/python-feed-skipped-steps.md)
+- [Refusals that named the wrong cause](bugs/freight/refusals-with-false-causes.md)
+- [A series did not warn that the facility's date differs](bugs/freight/series-and-another-date.md)
+- [A sheet that never finished](bugs/freight/sheet-that-never-finished.md)
+- [An honest move was said to break the horizon](bugs/freight/shortened-at-the-horizon.md)
+- [A new slot length stranded valid appointments](bugs/freight/slot-length-stranded.md)
+- ["Taken" at an empty facility](bugs/freight/taken-at-an-empty-facility.md)
+- [A trip was `taken` by its own first stop](bugs/freight/trip-taken-though-it-fits.md)
+- [New requests that passed for repeats, and repeats that passed for new](bugs/freight/twins-too-wide-and-too-narrow.md)
+- [A load that could not be fetched passed for none](bugs/freight/unfetched-load.md)
+- [A facility that could not be read emptied lists, and a watch did not name it](bugs/freight/unread-facilities.md)
+- [Version 1's revisions were missing from an owner's feed, and its cancellations from lists](bugs/freight/version-1s-cancellations.md)
+- [Every view waited for a lost block](bugs/freight/views-waited-for-a-lost-block.md)
+- [An edit gave a load two doors, and the console did less than its manual said](bugs/gateway/console-edit-and-promises.md)
+- [A form could be edited while its write waited, and the edits were not saved](bugs/gateway/console-edits-while-waiting.md)
+- [After “Stop asking”, pallets could be booked twice](bugs/gateway/console-stop-asking.md)
+- [A trip was not sent if it was booked just after a stop was removed](bugs/gateway/console-trip-not-sent.md)
+- [The console did not name a facility that its feed could not read](bugs/gateway/console-unread-facility.md)
 
 **Keys and tokens**
 
@@ -328,6 +377,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A rival's key commanded a terminal](bugs/keys/keys-that-command-a-terminal.md)
 - [A revoked key went on reading for an epoch](bugs/keys/revoked-readers.md)
 - [Revocations and changes of keys that did not hold](bugs/keys/revocations-that-did-not-hold.md)
+- [Anyone could make a backup that `restore` took](bugs/keys/anyones-backup.md)
+- [A closed log gave a new peer no keys](bugs/keys/closed-log-gave-no-keys.md)
 
 **Floods and bounds**
 

@@ -13,18 +13,3 @@ def test_steady_bookings_do_not_keep_an_owner_from_closing_a_door():
 @pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_a_near_gateway_does_not_shut_a_far_one_out_of_a_counter():
     play("stress/counter_starves.py", rests_on_timing=True)
-
-
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
-def test_silent_keepers_do_not_hide_the_one_that_answers():
-    play("core/silent_keepers_hide_honest_one.py", rests_on_timing=True)
-
-
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
-def test_a_large_write_that_read_too_long_ago_is_aborted():
-    play("core/large_late_write_unknown.py", rests_on_timing=True)
-
-
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
-def test_a_keeper_reads_its_own_shard_with_no_voter_in_reach():
-    play("core/keeper_cannot_read_own_shard.py", rests_on_timing=True)
