@@ -536,6 +536,9 @@ class Checker:
                 end = start + 60 * (body.get("minutes") or moved.shown["minutes"])
                 doors = [door for door in ([fold(body["door"])] if "door" in body else plan.doors) if plan.allows(door, start, end)]
                 others = [each for each in self.model.booked(histories, height) if each is not moved]
+                if named := re.search(r"already has appointment (\w+)", words(call)):
+                    twin = (named[1], call["broker"], body.get("load"), start, end)
+                    return not call["key"] and any((each.id, each.broker, each.shown["load"], each.start, each.end) == twin and plan.strands(each) for each in others)
                 return not doors if call["status"] != 200 else doors and all(any(each.overlaps(door, start, end) for each in others) for door in doors)
 
             versions = plans + [each for revisions in histories for each in revisions]

@@ -432,6 +432,12 @@ def patch_the_hours_too(events):
     write["value"] = write["value"].replace(':00"]', ':30"]')
 
 
+@catches("a refusal was never true [book: 409")
+def name_a_stranded_twin_that_never_was(events):
+    refused = again(events, call(events, "book", lambda each: not each["key"]))
+    refused.update(request=-1, status=409, answer={"error": "This load already has appointment 00000000000000000000."})
+
+
 @catches("a refusal was never true [edit: 409")
 def refuse_a_bare_put_that_drops_no_closure(events):
     refused = again(events, call(events, "edit", lambda each: each["about"]["facility"] == "FLEX" and each["about"]["strand"]))
