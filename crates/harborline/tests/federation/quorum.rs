@@ -209,16 +209,21 @@ fn stop_also_ends_a_peer_that_comes_back_while_it_waits() {
 
 #[test]
 fn the_last_relay_of_a_needed_voter_is_not_retired() {
-    let federation = Federation::start("--peers 1 --shards 1 --epoch-blocks 10000");
-    let join = |name, role, flags: &str| {
+    let federation = Federation::start("--peers 2 --shards 1 --epoch-blocks 10000");
+    let join = |name: &str, role: &str, flags: &str| {
         let code = federation.out(&format!("invite {role}"));
         federation.serving(&format!("join {code} --dir {name} --name {name} {flags}"))
     };
-    let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let _others = [join("relay", "", &format!("--relay --listen {relay}")), join("spare", "", "")];
-    let _laptop = join("laptop", "--voter", &format!("--via {relay}"));
-    federation.run("retire relay").says(1, "would have no relay");
-    federation.out("retire spare");
+    // Each laptop has 50 seats, so the log can spare one.
+    let _running = [0, 1].map(|nth| {
+        let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        [
+            join(&format!("relay{nth}"), "", &format!("--relay --listen {relay}")),
+            join(&format!("laptop{nth}"), &format!("--voter --broker b{nth}"), &format!("--via {relay}")),
+        ]
+    });
+    federation.out("retire relay0");
+    federation.run("retire relay1").says(1, "would have no relay");
 }
 
 #[test]

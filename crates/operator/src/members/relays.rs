@@ -15,17 +15,22 @@ pub fn may_lose_any(brokers: &Brokers, changes: &Changes) -> bool {
     peers(brokers, changes).any(|(peer, goes)| goes && dialled_at(peer).is_some())
 }
 
-/// The peers that name a relay which `changes` take away, and none that stays.
+/// If `changes` take away any peer's last relay, all peers that then have none. A relay that was retired earlier may still be
+/// running, so its peers answer a call.
 pub fn cut_off(brokers: &Brokers, changes: &Changes) -> BTreeSet<PeerKey> {
     let [gone, left] = [true, false].map(|wanted| {
         let found = peers(brokers, changes).filter(|(_, goes)| *goes == wanted);
         BTreeSet::from_iter(found.filter_map(|(peer, _)| dialled_at(peer)))
     });
-    let is_cut_off = |peer: &&Peer| {
-        let relays = links::relays_of(peer.address.as_deref().unwrap_or_default());
-        relays.iter().any(|it| gone.contains(*it)) && !relays.iter().any(|it| left.contains(*it))
-    };
-    peers(brokers, changes).map(|(peer, _)| peer).filter(is_cut_off).map(|peer| peer.key).collect()
+    let names_any = |peer: &Peer, of: &BTreeSet<String>| relays_of(peer).iter().any(|it| of.contains(*it));
+    let behind_nat = peers(brokers, changes).map(|(peer, _)| peer).filter(|peer| !relays_of(peer).is_empty());
+    let cut_off = Vec::from_iter(behind_nat.filter(|peer| !names_any(peer, &left)));
+    let adds_any = cut_off.iter().any(|peer| names_any(peer, &gone));
+    cut_off.iter().filter(|_| adds_any).map(|peer| peer.key).collect()
+}
+
+fn relays_of(peer: &Peer) -> Vec<&str> {
+    links::relays_of(peer.address.as_deref().unwrap_or_default())
 }
 
 /// Each peer, and whether `changes` take it away.
@@ -41,7 +46,8 @@ fn takes_away(change: &SeatChange, id: PeerId, peer: &Peer) -> bool {
     match change {
         SeatChange::Unseat(named) => *named == id,
         SeatChange::Replace(named, card) => {
-            *named == id && card.address.is_some() && card.address != peer.address
+            let new = card.address.as_ref().map(|address| with_ready_mark(address, false).to_string());
+            *named == id && new.is_some() && new != dialled_at(peer)
         }
         SeatChange::Resign | SeatChange::Stake(0) => true,
         SeatChange::Standby(..) | SeatChange::Stake(_) => false,
