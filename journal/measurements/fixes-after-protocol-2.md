@@ -7,11 +7,12 @@ They were timed together, so no one fix's share is known. The threads are the li
 
 | | run | booked a second | p50, ms | p99, ms | all peers' CPU, µs | bytes of a block |
 | --- | --- | --- | --- | --- | --- | --- |
-| 9647447a | 1 | 9,342 | 203 | 319 | 886 | 322 |
-| | 2 | 9,185 | 210 | 338 | 916 | 322 |
-| | 3 | 9,170 | 222 | 358 | 997 | 322 |
-| with the fixes | 1 | 9,185 | 215 | 440 | 980 | 327 |
-| | 2 | 9,361 | 248 | 434 | 1,053 | 328 |
-| | 3 | 9,165 | 246 | 422 | 1,054 | 328 |
+| 9647447a | 1 | 9,141 | 205 | 324 | 882 | 321 |
+| | 2 | 9,180 | 205 | 319 | 895 | 321 |
+| | 3 | 9,409 | 207 | 322 | 900 | 322 |
+| 75d24e11, with the fixes | 1 | 9,210 | 214 | 412 | 963 | 328 |
+| | 2 | 9,377 | 212 | 367 | 948 | 328 |
+| | 3 | 9,341 | 217 | 389 | 968 | 328 |
 
-By the medians, a booking takes 15% more CPU, and the p99 is 96 ms longer. The rate held. Batches and trips were not timed.
+By the medians, a booking takes 8% more CPU, and the p99 is 67 ms longer. The rate held. Batches and trips were not timed.
+Three runs with only the first half of these fixes had shown more: 15% and 96 ms, with p99s of 422 to 440 ms against 319 to 358. Nothing was done for speed in between, so the true cost may be nearer that.
