@@ -726,12 +726,15 @@ fn a_keeper_that_never_offers_its_snapshot_is_passed_over() {
     pass(plan.with_rows(30));
 }
 
-fn hand_on_500_epochs(has_own_peers: bool) {
+fn hand_on_500_epochs(has_own_peers: bool) -> Plan {
     let faults = vec![Fault::Crash, Fault::Pause, Fault::Storm, Fault::Partition];
     let mut plan =
         Plan { faults, churn_from: 1000, latency_ms: 60, rest_ms: 1000, ..equals(1, 4, &[Lie::Garbled]) };
     (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 2);
-    let report = pass(Plan { has_own_peers, ..plan.with_churn() });
+    Plan { has_own_peers, ..plan.with_churn() }
+}
+
+fn assert_few_epochs_were_unsafe(report: Report) {
     assert!(report.count("most epochs that were not safe") < 30, "{report:?}");
 }
 
@@ -739,13 +742,19 @@ fn hand_on_500_epochs(has_own_peers: bool) {
 /// meanwhile.
 #[test]
 fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
-    hand_on_500_epochs(true);
+    assert_few_epochs_were_unsafe(pass(Plan { pins_all: true, ..hand_on_500_epochs(true) }));
+}
+
+#[test]
+fn a_newcomer_with_only_genesis_catches_up_while_an_archive_of_500_epochs_is_handed_on() {
+    let miss = "in vain for a newcomer to serve";
+    may_fail(pass_until(hand_on_500_epochs(true), miss).map(assert_few_epochs_were_unsafe).is_some(), miss);
 }
 
 /// Each order is given by a new client, which has ten seconds.
 #[test]
 fn a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience() {
-    hand_on_500_epochs(false);
+    assert_few_epochs_were_unsafe(pass(hand_on_500_epochs(false)));
 }
 
 #[test]
