@@ -21,6 +21,10 @@ fn keeps(now: &Value, then: &Value, but: &[&str], place: &str) {
         (Value::Array(items), Value::Array(earlier)) if items.len() == earlier.len() => {
             items.iter().zip(earlier).for_each(|(now, then)| keeps(now, then, but, place));
         }
+        // Release 9647447a worded a declined request as any other eviction.
+        (_, Value::String(then)) if now == "the facility's owner has declined the request" => {
+            assert!(then.starts_with("the facility's owner has taken door"), "{place}: {then}");
+        }
         _ => assert_eq!(now, then, "{place}"),
     }
 }
