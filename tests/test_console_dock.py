@@ -8,7 +8,6 @@ from test_console import (  # noqa: F401
     DAY,
     PATIENCE_MS,
     at,
-    book,
     browser,
     button,
     cell,
@@ -64,8 +63,8 @@ def test_an_owner_ends_a_hoard_and_its_holder_is_told(federation, desk, facility
     expect(result(owner)).to_contain_text("5 appointments")
     assert len(keys) > 1 and keys[0] and len(set(keys)) == 1
     expect(notices).to_have_text([re.compile("6 appointments no longer stand.*No loads")])
-    book(holder, "08:00", "1", "H8")
-    expect(result(holder).locator(".bad")).to_contain_text("barred")
+    cell(holder, "08:00", "1").click()
+    expect(holder.locator("#panel")).to_contain_text("Nothing can be booked, since the owner has barred")
     button(notices, "Show it").click()
     button(holder, re.compile("H11")).click()
     holder.get_by_text("History and receipt").click()
@@ -151,8 +150,8 @@ def test_a_plans_rules_are_edited_kept_and_followed(federation, desk, facility):
     button(owner, "Approve").click()
     expect(page.locator("#panel .tag.good")).to_have_text("Booked")
     expect(owner.locator("#view")).to_contain_text("No request is waiting")
-    book(page, "14:00", "1", "SECOND")
-    expect(result(page).locator(".bad")).to_contain_text("a day")
+    cell(page, "14:00", "1").click()
+    expect(page.locator("#panel")).to_contain_text("has reached the limit for that day")
 
 
 def test_a_hold_in_a_window_is_confirmed_edited_cancelled_and_found(federation, desk, facility):

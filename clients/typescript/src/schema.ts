@@ -1485,6 +1485,8 @@ export interface components {
             free: components["schemas"]["DoorSlot"][];
             /** Format: int64 */
             height: number;
+            /** @description Why this broker can book nothing on that day, whatever is vacant. */
+            refusal?: string | null;
         };
         /** @description What became of a request to book, move, cancel or give back. */
         FreightAnswer: {

@@ -56,7 +56,7 @@ export function doorFinder(wish) {
   }
 
   let choose = () => {};
-  function draw({ plan, slots, free, isClosed }) {
+  function draw({ plan, slots, free, isClosed, refusal }) {
     shown = plan;
     const types = Object.keys(plan.load_types ?? {});
     options(type, [["", "None"], ...types.map((each) => [each, each])], wish.load_type);
@@ -74,7 +74,7 @@ export function doorFinder(wish) {
     const chosen = byStart.has(wanted) ? wanted : "";
     options(time, [["", "Choose a time"], ...[...byStart.keys()].map((start) => [start, exactClock(start)])], chosen);
     const isUnfit = door.value && type.value && !suits(plan, door.value, type.value);
-    const nothing = isUnfit ? `Door ${door.value} takes no load of type ${type.value}. Choose another door.` : isClosed ? `${plan.name} is closed on this day.` : "Nothing is free for that long on this day.";
+    const nothing = refusal ? `Nothing can be booked, since ${refusal}.` : isUnfit ? `Door ${door.value} takes no load of type ${type.value}. Choose another door.` : isClosed ? `${plan.name} is closed on this day.` : "Nothing is free for that long on this day.";
     choose = (start) => {
       wanted = start;
       const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);

@@ -11,3 +11,5 @@
 **Test.** `offers::nothing_is_free_to_a_broker_at_its_limit_…` and `offers::neither_a_dry_run_nor_a_search_…`.
 
 **Cost.** One query for each owner, and another after the registry has changed.
+
+The first fix left `free` empty with no reason, so the console told a barred broker that nothing was free. Two of the console's tests showed that. The answer now has a `refusal`.

@@ -64,6 +64,9 @@ pub struct FreeDoors {
     pub day: String,
     /// Earliest first, and then in the order of the facility's doors.
     pub free: Vec<DoorSlot>,
+    /// Why this broker can book nothing on that day, whatever is vacant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
 }
 
 impl Freight {
@@ -239,10 +242,20 @@ impl Freight {
                 "{id} takes no bookings, since its owner {owner} has been expelled"
             )));
         }
-        if self.full_days(&survey, schedule, id, []).contains(&day)
-            || Box::pin(self.is_barred_by(survey.site.resource().owner)).await?
-        {
-            return Ok(FreeDoors { height: survey.header.height.0, day: day.to_string(), free: Vec::new() });
+        let nothing = FreeDoors {
+            height: survey.header.height.0,
+            day: day.to_string(),
+            free: Vec::new(),
+            refusal: None,
+        };
+        if Box::pin(self.is_barred_by(survey.site.resource().owner)).await? {
+            return Ok(FreeDoors { refusal: Some(proofs::claims::Refusal::Barred.to_string()), ..nothing });
+        }
+        if self.full_days(&survey, schedule, id, []).contains(&day) {
+            return Ok(FreeDoors {
+                refusal: Some("your broker has reached the limit for that day".into()),
+                ..nothing
+            });
         }
         let without = |view: View| {
             let can_be_swept = view.can_be_swept();
@@ -270,6 +283,6 @@ impl Freight {
                 }
             }
         }
-        Ok(FreeDoors { height: survey.header.height.0, day: day.to_string(), free })
+        Ok(FreeDoors { free, ..nothing })
     }
 }

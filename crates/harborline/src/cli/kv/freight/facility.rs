@@ -171,6 +171,9 @@ pub fn run(command: Command) -> ExitCode {
             let lines = found.free.chunk_by(|a, b| a.start == b.start).map(|slots| {
                 format!("{}  door {}", slots[0].start, join_names(slots.iter().map(|slot| &slot.door)))
             });
+            if let Some(why) = &found.refusal {
+                warn!("Nothing can be booked, since {why}.");
+            }
             how.show(&found, listing_on(&day, lines, found.height))
         }),
     }
