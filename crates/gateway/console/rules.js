@@ -25,12 +25,13 @@ export function suits(plan, door, loadType) {
   return !needed.length || typesOf(plan, door).some((type) => isAmong(needed, type));
 }
 
-const quoted = (name) => (/^"|,/.test(name) ? `"${name}"` : name);
+const quoted = (name) => (/^"|,/.test(name) ? `"${name.includes(",") ? name.replaceAll('"', '""') : name}"` : name);
+const undoubled = (entry) => (entry.includes(",") ? `"${entry.slice(1, -1).replaceAll('""', '"')}"` : entry);
 
 export const listed = (names) => names.map(quoted).join(", ");
 
-/** A quote opens only where a name begins, and closes only where one ends. Any other is an inch mark. */
-const ENTRY = /^"(?:[^,]|,(?!\s*"))*?"(?=\s*(?:,|$))|^[^,]*/;
+/** A quote opens only where a name begins, and closes only where one ends. Any other is an inch mark, or quotes a word. A name with a comma doubles its own quotes. */
+const ENTRY = /^(?!(?:"[^",]*"[^",]*)+,)"(?:[^,]|,(?!\s*"))*?"(?=\s*(?:,|$))|^[^,]*/;
 
 /** The names in a field. One that is `known` stays as it is, whatever it has in it. Any other keeps its quotes, which the gateway reads. */
 export function namesIn({ value }, known) {
@@ -38,7 +39,7 @@ export function namesIn({ value }, known) {
   for (let rest = value; (rest = rest.replace(/^[\s,]+/, "")); ) {
     const name = longestFirst.find((each) => rest.startsWith(quoted(each)) && /^\s*(,|$)/.test(rest.slice(quoted(each).length)));
     const entry = name ? quoted(name) : rest.match(ENTRY)[0];
-    names.push(name ?? entry.trim());
+    names.push(name ?? undoubled(entry.trim()));
     rest = rest.slice(entry.length);
   }
   return names;

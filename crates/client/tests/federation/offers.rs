@@ -72,6 +72,7 @@ async fn no_stop_of_a_trip_takes_the_only_door_or_start_of_another() {
     for (plan, appointments) in [
         (types(), vec![stop("L", 480, None, dry), stop("M", 480, None, frozen)]),
         (one_door.clone(), vec![stop("L", 480, Some(960), None), stop("M", 480, Some(510), None)]),
+        (one_door.clone(), vec![stop("L", 480, Some(555), None), stop("M", 510, Some(540), None)]),
         // These have as much freedom as each other.
         (one_door, vec![stop("L", 510, Some(540), None), stop("M", 480, Some(510), None)]),
     ] {
@@ -91,6 +92,18 @@ async fn no_row_of_a_batch_takes_the_only_door_of_another_type_of_load() {
             BatchRequest { appointments: (1..21).flat_map(pair).collect(), dry_run, ..Default::default() };
         let rows = dock.desks[1].book_batch(&batch, None).await.unwrap().rows;
         assert_eq!(Vec::from_iter(rows.iter().map(|it| it.result)), [result; 40]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_needs_one_door_goes_before_a_shorter_one_that_any_door_will_do_for() {
+    let named = AppointmentRequest { door: Some("A".into()), ..stop("L", 480, Some(510), None) };
+    for needy in [named, stop("L", 480, Some(510), Some("frozen"))] {
+        let dock = Dock::with_plan(types()).await;
+        let batch =
+            BatchRequest { appointments: vec![needy, stop("M", 480, Some(490), None)], ..Default::default() };
+        let rows = dock.desks[1].book_batch(&batch, None).await.unwrap().rows;
+        assert_eq!(Vec::from_iter(rows.iter().map(|it| it.result)), [RowResult::Booked; 2]);
     }
 }
 

@@ -17,7 +17,7 @@ use proofs::claims::Label;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::key::{BatchKey, Zones, digest_of};
+use self::key::{BatchKey, Zones};
 use self::steps::Steps;
 use crate::error::require;
 use crate::json::json;
@@ -208,12 +208,12 @@ impl Freight {
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
-        let sheet = self.rows_of(batch, weeks, request_key).boxed().await?;
+        let (sheet, digest) = self.rows_of(batch, weeks, request_key).boxed().await?;
         let steps = Steps::new(batch, weeks, &sheet);
         let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
         let (facilities, limited) = read.map_err(|it| it.under_key(request_key))?;
         let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
-        let (digest, begun) = (digest_of(&sheet), &self.known().batches);
+        let begun = &self.known().batches;
         let mut usable = steps.usable(begun, digest, &facilities);
         if let Some(key) = key {
             usable = key.bind((&sheet, digest), &facilities, usable).boxed().await?;
@@ -250,7 +250,7 @@ impl Freight {
                     continue;
                 }
                 let row = move || match batch.dry_run {
-                    true => async move { recent.foresee(order, &mut Vec::new()).await }.boxed(),
+                    true => async move { recent.foresee_alone(order).await }.boxed(),
                     false => async move { self.book_row(order, request_key).boxed().await }.boxed(),
                 };
                 bookings.push(outwait_overload(&gives_up_at, row).boxed());
@@ -322,6 +322,18 @@ impl Freight {
         self.book_order(&ask_of_row(order, key.as_deref())?, order).await
     }
 
+    /// What would become of `order` if it were the only row, given that seats deny a broker that is barred.
+    async fn foresee_alone(&self, order: &Order) -> Outcome {
+        let foreseen = self.foresee(order, &mut Vec::new()).await?;
+        if !foreseen.is_repeat
+            && let Some(title) = self.title(&self.snapshot().await?, &order.facility, None).await?
+            && self.is_barred_by(title.resource.owner).boxed().await?
+        {
+            return Err(client::Error::ClaimDenied(proofs::claims::Refusal::Barred).into());
+        }
+        Ok(foreseen)
+    }
+
     /// Decides `order` as a booking does, after those that are `planned`, and sends nothing. It seals no load, so a refusal waits for
     /// no further proof of freshness.
     async fn foresee(&self, order: &Order, planned: &mut Vec<Placing>) -> Outcome {
@@ -330,11 +342,6 @@ impl Freight {
         match self.rehearse(ask, body).boxed().await? {
             Written::Now(Booking::Found(found), _) => Ok(*found),
             Written::Now(Booking::New(placing), _) => {
-                if let Some(title) = self.title(&self.snapshot().await?, &order.facility, None).await?
-                    && self.is_barred_by(title.resource.owner).boxed().await?
-                {
-                    return Err(client::Error::ClaimDenied(proofs::claims::Refusal::Barred).into());
-                }
                 let foreseen = Appointment { id: String::new(), ..placing.foreseen(order.load.clone()) };
                 planned.push(*placing);
                 Ok(Saved::now(foreseen, None))

@@ -40,6 +40,7 @@ pub struct Row {
 }
 
 /// What a row asks for, as far as that can be told without reading the log.
+#[derive(Clone)]
 pub struct Typed {
     pub facility: Name,
     /// Its times are as they were typed, and its details are in `load`.
@@ -47,6 +48,8 @@ pub struct Typed {
     load: Load,
     /// The same for rows with the very same load and details.
     pub load_digest: Hash,
+    /// What release 9647447a makes of the row, if that differs. It names the row's markers, so that both releases find them.
+    pub misread: Option<Box<Typed>>,
 }
 
 /// `typed`, so many `weeks` later by the clocks of `zone`.
@@ -95,6 +98,7 @@ impl Typed {
             request,
             load_digest: Hash::of("load of a row", &Ask::of(None, &load)?.parsed),
             load,
+            misread: None,
         })
     }
 
@@ -112,7 +116,14 @@ impl Typed {
         for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
             *time = weeks_later(time, weeks, zone)?;
         }
-        Order::carrying(self.load.clone(), &request, &mut Parsing { may_be_repeat: false, refusal: None })
+        let mut order = Order::carrying(
+            self.load.clone(),
+            &request,
+            &mut Parsing { may_be_repeat: false, refusal: None },
+        )?;
+        order.misread =
+            self.misread.as_ref().and_then(|it| Some(it.order(weeks, zone).ok()?.canonical().into()));
+        Ok(order)
     }
 
     /// The same for every spelling of its names and times. Markers keep a digest of this, so it must not change.
@@ -154,11 +165,14 @@ pub(super) async fn outwait_overload<'a, T>(
 
 /// A row's key follows from what it asks for, so a sheet that is sorted or added to books nothing twice.
 pub(super) fn key_of_row(order: &Order, batch_key: Option<&str>) -> Result<Option<String>, Error> {
-    let (parsed, batch_key) =
-        (ask_of_row(order, None)?.parsed, batch_key.map(client::RequestKey::parse).transpose()?);
-    Ok(batch_key.map(|key| Hash::of("row of a batch", &(key.as_str(), parsed)).to_string()))
+    let (ask, batch_key) = (ask_of_row(order, None)?, batch_key.map(client::RequestKey::parse).transpose()?);
+    Ok(batch_key.map(|key| Hash::of("row of a batch", &(key.as_str(), ask.as_marked())).to_string()))
 }
 
 pub(super) fn ask_of_row<'a>(order: &Order, row_key: Option<&'a str>) -> Result<Ask<'a>, Error> {
-    Ok(Ask::of(row_key, &order.canonical())?.booking_several())
+    let mut ask = Ask::of(row_key, &order.canonical())?.booking_several();
+    if let Some(misread) = order.misread.as_deref() {
+        ask.misread = Some(Ask::of(None, misread)?.parsed);
+    }
+    Ok(ask)
 }

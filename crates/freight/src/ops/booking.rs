@@ -3,7 +3,7 @@
 pub mod twin;
 
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use client::Tx;
 use futures::FutureExt;
@@ -81,6 +81,8 @@ pub struct Order {
     pub hold_seconds: Option<u32>,
     pub source: Source,
     pub siblings: Option<Siblings>,
+    /// The canonical form of what release 9647447a makes of the same row, if that differs.
+    pub misread: Option<Arc<serde_json::Value>>,
     likeness: OnceLock<Hash>,
 }
 
@@ -121,6 +123,7 @@ impl Order {
             hold_seconds,
             source: Source::Alone,
             siblings: None,
+            misread: None,
             likeness: OnceLock::new(),
         }
     }

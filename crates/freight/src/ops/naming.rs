@@ -88,7 +88,7 @@ impl Freight {
     ) -> Result<Vec<MarkerPlace>, Error> {
         let under = |key: &SealingKey, keyring: &Keyring| {
             let record = keys::record(self.broker_name(), key.id_for(request_key));
-            let mut places = vec![MarkerPlace { key: record, forms: vec![key.digest(&ask.parsed)] }];
+            let mut places = vec![MarkerPlace { key: record, forms: vec![key.digest(ask.as_marked())] }];
             if !self.client().may_have_old_rows() {
                 return Ok(places);
             }

@@ -18,9 +18,11 @@ const COLUMN_BYTES_MAX: usize = 1024;
 
 /// Every named column that is not a field of a request goes into the details.
 pub fn read_sheet(text: &str, reading: Reading) -> Result<Vec<Row>, Error> {
-    let is_time =
-        |cell: &str| if reading == Reading::Present { looks_like_a_time(cell) } else { cell.contains(':') };
-    let is_booking = |cells: &[&str]| !cells.contains(&"") && is_time(cells[1]);
+    let is_present = reading == Reading::Present;
+    let is_booking = |cells: &[&str], line: &[&str]| {
+        !cells.contains(&"")
+            && if is_present { looks_like_a_time(cells[1], line) } else { cells[1].contains(':') }
+    };
     let table =
         Table::read(text.trim_start_matches('\u{feff}'), &COLUMNS[..3], &is_booking, BOOKINGS_MAX, reading)
             .map_err(Error::Invalid)?;
@@ -47,7 +49,7 @@ pub fn read_sheet(text: &str, reading: Reading) -> Result<Vec<Row>, Error> {
     details.retain(|(at, _)| !columns.contains(&Some(*at)));
     let times = [columns[1], columns[7]].into_iter().flatten();
     let mut times = times.flat_map(|at| table.rows.iter().filter_map(move |(_, record)| record.get(at)));
-    let may_lack_zeros = reading == Reading::Present && times.any(is_military_number);
+    let may_lack_zeros = is_present && times.any(is_military_number);
     let request = |record: &StringRecord| {
         table.check_width(record).map_err(Error::Invalid)?;
         let is_named = |(cell, name): (&str, &str)| cell.is_empty() || !name.is_empty();
@@ -61,17 +63,19 @@ pub fn read_sheet(text: &str, reading: Reading) -> Result<Vec<Row>, Error> {
                 "{time} may mean {time}:00, or 00:{time:0>2} with its zeros dropped as a spreadsheet does. Write it with a colon"
             );
         }
-        if let Some((day, time)) =
-            day.as_ref().zip(start.as_deref().and_then(|start| TypedTime::parse(start).ok()))
+        if is_present
+            && let Some((day, time)) =
+                day.as_ref().zip(start.as_deref().and_then(|start| TypedTime::parse(start).ok()))
         {
             require!(parse_day(day)? == time.day(), "its `day` and its `start` name different days");
         }
         let on_day = |time: String| match &day {
-            Some(day) if TypedTime::parse(&time).is_err() => format!("{day} {time}"),
+            Some(day) if !is_present || TypedTime::parse(&time).is_err() => format!("{day} {time}"),
             _ => time,
         };
         let number = |text: String| {
-            let whole = text.split_once('.').filter(|(_, fraction)| ["0", "00"].contains(fraction));
+            let whole =
+                text.split_once('.').filter(|(_, fraction)| is_present && ["0", "00"].contains(fraction));
             whole
                 .map_or(&*text, |(whole, _)| whole)
                 .parse()

@@ -231,7 +231,10 @@ impl Freight {
         let mut earlier = BTreeSet::new();
         for (order, (_, survey)) in legs.orders.iter().zip(read) {
             earlier.extend(
-                self.traces_near(tx, survey, order).await?.iter().filter_map(|it| transaction_of(it.claim)),
+                self.traces_left_by(tx, survey, order)
+                    .await?
+                    .iter()
+                    .filter_map(|it| transaction_of(it.claim)),
             );
         }
         let came_with_a_stop = |claim| transaction_of(claim).is_some_and(|it| earlier.contains(&it));

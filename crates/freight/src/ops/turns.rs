@@ -34,7 +34,7 @@ impl Freight {
             let (minutes, doors) =
                 choices(&row.1, self.known().sites.get(&facility.of_kind(Kind::Facility)).as_deref());
             let groups = facilities.entry(facility.label()).or_default();
-            groups.entry((minutes.checked_ilog2(), doors)).or_default().push((nth, row));
+            groups.entry((minutes > 0, doors, minutes.checked_ilog2())).or_default().push((nth, row));
         }
         for (turn, rows) in facilities.into_values().flat_map(|groups| groups.into_values().enumerate()) {
             waves.entry(turn).or_default().extend(rows);

@@ -44,6 +44,8 @@ pub struct Ask<'a> {
     pub alias: Option<RequestKey<'a>>,
     /// The same for every spelling of the request.
     pub parsed: String,
+    /// What its marker knows it by, if that is not `parsed`.
+    pub misread: Option<String>,
     /// What protocol version 1 digested.
     pub as_typed: String,
     /// Whether the request seals a load, or names a marker, under the sealing key.
@@ -98,6 +100,7 @@ impl<'a> Ask<'a> {
             key,
             alias: None,
             parsed: parsed.to_string(),
+            misread: None,
             as_typed: json(as_typed),
             uses_sealing_key,
             books_several: false,
@@ -130,6 +133,10 @@ impl<'a> Ask<'a> {
     /// library's own retries.
     pub fn looks_for_twins(&self) -> bool {
         self.key().is_none_or(|key| key.starts_with(GENERATED))
+    }
+
+    pub fn as_marked(&self) -> &String {
+        self.misread.as_ref().unwrap_or(&self.parsed)
     }
 
     pub fn key(&self) -> Option<&str> {

@@ -10,15 +10,18 @@ use crate::model::words::{DASHES, number, plain, refusal};
 const ENTRY_BYTES_MAX: usize = 16 * Name::BYTES_MAX;
 
 /// The names in a list such as `1-4,"Bay 1, North"`, each with its quotes. A quote opens only where a name begins, and closes
-/// only where one ends. Any other is an inch mark.
+/// only where one ends. Any other is an inch mark, or quotes a word, as in `"A" side`. A name with a comma doubles its own quotes.
 pub fn split_names(list: &str) -> Vec<String> {
     let (mut names, mut opened) = (Vec::<String>::new(), None);
     for part in list.split(',') {
-        let after_quote = part.trim().strip_prefix('"').inspect(|_| opened = Some(names.len()));
+        let is_unpaired = part.matches('"').count() % 2 == 1;
+        let after_quote =
+            part.trim().strip_prefix('"').inspect(|_| opened = is_unpaired.then_some(names.len()));
         names.push(part.into());
         if let Some(first) = opened.take_if(|_| after_quote.unwrap_or(part.trim()).ends_with('"')) {
             let whole = names.split_off(first).join(",");
-            names.push(whole);
+            let name = unquoted(&whole).filter(|name| name.contains(','));
+            names.push(name.map(|name| format!("\"{}\"", name.replace("\"\"", "\""))).unwrap_or(whole));
         }
     }
     names
@@ -27,9 +30,14 @@ pub fn split_names(list: &str) -> Vec<String> {
 /// A list of `names` in which no one name passes for two.
 pub fn join_names<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
     let shown = |name: &String| {
-        if name.contains(',') || name.starts_with('"') { format!("\"{name}\"") } else { name.clone() }
+        let name = if name.contains(',') { name.replace('"', "\"\"") } else { name.clone() };
+        if name.contains(',') || name.starts_with('"') { format!("\"{name}\"") } else { name }
     };
     Vec::from_iter(names.into_iter().map(shown)).join(", ")
+}
+
+fn unquoted(text: &str) -> Option<&str> {
+    text.trim().strip_prefix('"')?.strip_suffix('"')
 }
 
 fn has_open_quote(name: &str) -> bool {
@@ -55,7 +63,7 @@ impl<'a> Numbered<'a> {
 
 /// The doors that one entry of a plan's list stands for. In double quotes, any name is one door.
 pub fn expand(text: &str, reading: Reading) -> Result<Vec<String>, Error> {
-    if let Some(name) = text.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+    if let Some(name) = unquoted(text) {
         return Ok(vec![name.to_owned()]);
     }
     if text.trim().len() > ENTRY_BYTES_MAX {

@@ -152,8 +152,13 @@ pub fn check_ends(start: &str, end: &str) -> Result<(), Error> {
     }
 }
 
-/// Whether a cell was meant as a time or a range of times, with or without a day, even if it cannot be booked.
-pub fn looks_like_a_time(cell: &str) -> bool {
+/// Whether a cell was meant as a time or a range of times, with or without a day, even if it cannot be booked. Titles and notes
+/// have numbers too, so a mere number is a time only if its `line` has a day.
+pub fn looks_like_a_time(cell: &str, line: &[&str]) -> bool {
+    let is_day = |text: &&str| {
+        let numbers = text.split(['/', '-', '.']).map(|part| part.parse::<u16>().is_ok());
+        parse_day(text).is_ok() || numbers.eq([true; 3])
+    };
     let is_clock = |text: &str| {
         [text.into(), text.replacen(['.', 'h'], ":", 1), format!("0{text}")]
             .iter()
@@ -161,7 +166,9 @@ pub fn looks_like_a_time(cell: &str) -> bool {
     };
     cell.contains(':')
         || TypedTime::parse(cell).is_ok()
-        || parse_day(cell).is_err() && plain(cell).splitn(2, '-').map(str::trim).all(is_clock)
+        || (cell.contains(char::is_alphabetic) || line.iter().any(is_day))
+            && parse_day(cell).is_err()
+            && plain(cell).splitn(2, '-').map(str::trim).all(is_clock)
 }
 
 /// Splits off the day at a space or a `t`: the first that follows the year and is followed by a time.

@@ -17,8 +17,8 @@ pub struct Table {
     reading: Reading,
 }
 
-/// Given the cells of one line under the required columns, says whether that line could be a row by itself.
-pub type RowTest<'a> = &'a dyn Fn(&[&str]) -> bool;
+/// Given the cells of one line under the required columns, and all of its cells, says whether that line could be a row by itself.
+pub type RowTest<'a> = &'a dyn Fn(&[&str], &[&str]) -> bool;
 
 /// The row that names the columns. Whatever is above it is a title.
 struct Header {
@@ -89,11 +89,11 @@ impl Table {
             .iter()
             .map(|name| column(&header, name, reading)?.ok_or_else(joined))
             .collect::<Result<Vec<_>, _>>()?;
-        let row_in = |line: &str| {
-            let cells = Vec::from_iter(bare_cells(line, separator));
-            let cells: Vec<_> = columns.iter().map(|at| cells.get(*at).copied()).collect::<Option<_>>()?;
-            is_row(&cells).then(|| cells[0].to_owned())
+        let row_of = |all: &[&str]| {
+            let cells: Vec<_> = columns.iter().map(|at| all.get(*at).copied()).collect::<Option<_>>()?;
+            is_row(&cells, all).then(|| cells[0].to_owned())
         };
+        let row_in = |line: &str| row_of(&Vec::from_iter(bare_cells(line, separator)));
         // A stray quote that a later row happens to close, as `53"` does, makes sound CSV with one record for several rows.
         let is_one_row = |record: &StringRecord| {
             let text = Vec::from_iter(record).join(&separator.to_string());
@@ -120,7 +120,14 @@ impl Table {
         let is_other_header = |record: &StringRecord| {
             record.iter().any(|cell| required.iter().any(|name| is_named_loosely(cell, name))) && {
                 let its = names_in(record);
-                its != names && HashSet::<_>::from_iter(&its).intersection(&known).count() > 1
+                // A booking's details may be such words as Load and Day.
+                let is_booking = || {
+                    row_of(&Vec::from_iter(record.iter().map(str::trim))).is_some()
+                        && !columns.iter().any(|at| known.contains(&its[*at]))
+                };
+                its != names
+                    && HashSet::<_>::from_iter(&its).intersection(&known).count() > 1
+                    && !is_booking()
             }
         };
 

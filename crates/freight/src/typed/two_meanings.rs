@@ -65,6 +65,14 @@ fn doors_in_words_are_a_range_or_are_refused() {
 }
 
 #[test]
+fn a_quoted_word_and_a_later_inch_mark_do_not_join_doors() {
+    let doors = |text: &str| stored("doors", json!(split_names(text)));
+    let names = ["\"A\" side", "Ramp", "Gate 53\""];
+    assert_eq!(doors(&names.join(",")), json!(names).to_string());
+    assert_eq!(doors(r#""""A"" side, left",2"#), json!(["\"A\" side, left", "2"]).to_string());
+}
+
+#[test]
 fn doors_that_differ_only_in_spacing_are_refused_unless_both_are_stored() {
     let both = plan("doors", json!(["Door 1", "door1"]));
     assert!(both.tidied(&both.doors[..1]).unwrap_err().to_string().contains("only in spacing"));

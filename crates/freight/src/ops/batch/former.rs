@@ -6,39 +6,48 @@ use std::sync::OnceLock;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::tz::TimeZone;
+use proofs::Hash;
 
-use super::key::BatchKey;
+use super::key::{BatchKey, digest_of};
 use crate::model::name::Name;
 use crate::model::zone;
 use crate::ops::batch_row::{AT_ONCE, Row, Typed};
 use crate::ops::booking::{Order, Source};
-use crate::typed::Reading;
+use crate::typed::{Reading, TypedTime};
 use crate::{BatchRequest, Error, Freight};
 
 const STANDS: &str = "an earlier release misread a column's name, and its appointment for this row stands. Cancel that one, and \
     run this again";
 
 impl Freight {
-    /// The rows of `batch`. One that has ended under `key` by its former reading keeps that reading, and so its first result.
+    /// The rows of `batch`, and their digest, which follows from its text alone. A row that is now refused, and has ended under
+    /// `key` by its former reading, keeps that reading, and so its first result.
     pub(super) async fn rows_of(
         &self,
         batch: &BatchRequest,
         weeks: u32,
         key: Option<&str>,
-    ) -> Result<Vec<Row>, Error> {
-        let present = batch.rows(weeks, Reading::Present);
-        if present.is_err() && key.is_none() {
-            return present;
-        }
-        let Ok(former) = batch.rows(weeks, Reading::Former) else { return present };
+    ) -> Result<(Vec<Row>, Hash), Error> {
+        let mut present = match batch.rows(weeks, Reading::Present) {
+            Err(why) if key.is_none() => return Err(why),
+            read => read,
+        };
+        let former = batch.rows(weeks, Reading::Former).unwrap_or_default();
+        let digest = digest_of_both(present.as_deref().unwrap_or(&former), &former);
         let differs = |(at, old): &(usize, &Typed)| {
             let new = present.as_ref().ok().and_then(|rows| rows.get(*at)?.typed.as_ref().ok());
             new.map_or(key.is_some(), |new| new.digest() != old.digest())
         };
         let differing = Vec::from_iter(typed(&former).into_iter().filter(differs));
-        let saved = self.saved_among(&differing, weeks, key).await.map_err(|it| it.under_key(key))?;
+        let rows = present.as_deref_mut().unwrap_or_default();
+        if key.is_some() && rows.len() == former.len() {
+            for &(at, old) in &differing {
+                rows[at].typed.iter_mut().for_each(|new| new.misread = Some(old.clone().into()));
+            }
+        }
+        let saved = self.saved_among(&differing, rows, weeks, key).await.map_err(|it| it.under_key(key))?;
         if saved.is_empty() {
-            return present;
+            return Ok((present?, digest));
         }
         let mut rows = present.unwrap_or_else(|why| {
             former
@@ -49,21 +58,23 @@ impl Freight {
         for (_, (row, old)) in rows.iter_mut().zip(former).enumerate().filter(|(at, _)| saved.contains(at)) {
             row.typed = if key.is_some() { old.typed } else { Err(Error::Conflict(STANDS.into())) };
         }
-        Ok(rows)
+        Ok((rows, digest))
     }
 
     /// Whether any row of `batch` has ended under `request_key`.
     pub async fn has_begun(&self, batch: &BatchRequest, request_key: &str) -> Result<bool, Error> {
         let (weeks, key) = (batch.weeks.unwrap_or(1), Some(request_key));
         let rows = batch.rows(weeks, Reading::Former)?;
-        let saved = self.saved_among(&typed(&rows), weeks, key).boxed().await;
+        let saved = self.saved_among(&typed(&rows), &[], weeks, key).boxed().await;
         Ok(!saved.map_err(|it| it.under_key(key))?.is_empty())
     }
 
-    /// The indexes of those `rows` that were saved in some week, by any clocks that their facility has had.
+    /// The indexes of those `rows` that were saved in some week, by any clocks that their facility has had. A week
+    /// whose marker the `present` reading will find by itself does not count.
     async fn saved_among(
         &self,
         rows: &[(usize, &Typed)],
+        present: &[Row],
         weeks: u32,
         key: Option<&str>,
     ) -> Result<BTreeSet<usize>, Error> {
@@ -76,8 +87,10 @@ impl Freight {
         let (key, mut looks) =
             (key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at }), Vec::new());
         for (at, row) in rows {
+            let new =
+                present.get(*at).and_then(|it| it.typed.as_ref().ok()).filter(|it| it.misread.is_some());
             for zone in &zones[&row.facility.label()] {
-                for week in 0..weeks {
+                for week in (0..weeks).filter(|week| new.is_none_or(|new| new.order(*week, zone).is_err())) {
                     let look = async move {
                         let Ok(order) = row.order(week, zone) else { return Ok(None) };
                         self.was_saved(order, key).boxed().await.map(|was_saved| was_saved.then_some(*at))
@@ -110,6 +123,14 @@ impl Freight {
             Err(trouble) => Err(trouble),
         }
     }
+}
+
+/// A row counts by its `former` reading if that could book it, since its markers are named so.
+fn digest_of_both(present: &[Row], former: &[Row]) -> Hash {
+    let has_times = |(_, row): &(usize, &Typed)| row.times().all(|time| TypedTime::parse(time).is_ok());
+    let mut rows = BTreeMap::from_iter(typed(present));
+    rows.extend(typed(former).into_iter().filter(has_times).filter(|_| present.len() == former.len()));
+    digest_of(rows.into_values())
 }
 
 /// Each of `rows` that makes a request, with its index.

@@ -37,8 +37,8 @@ pub struct BatchKey<'a> {
 }
 
 /// The same for the same rows in any order.
-pub fn digest_of(rows: &[Row]) -> Hash {
-    let mut digests = Vec::from_iter(rows.iter().flat_map(|row| &row.typed).map(Typed::digest));
+pub fn digest_of<'a>(rows: impl IntoIterator<Item = &'a Typed>) -> Hash {
+    let mut digests = Vec::from_iter(rows.into_iter().map(Typed::digest));
     digests.sort_unstable_by_key(|digest| digest.0);
     Hash::of("rows", &digests)
 }

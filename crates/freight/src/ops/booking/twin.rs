@@ -258,9 +258,11 @@ impl Freight {
                 return Err(refusal(it));
             }
             let others = unmatched.into_iter().filter(|it| it.newest.names_load_of(order));
-            return Ok(Twin::Absent(OtherDoors(
-                others.map(|it| (it.newest.placed.span, refusal(it))).collect(),
-            )));
+            let barred = |it: &Standing| {
+                let spans = [it.newest.placed.span].into_iter().chain(self.rest_of_window(&it.first, order));
+                Vec::from_iter(spans.map(|span| (span, refusal(it))))
+            };
+            return Ok(Twin::Absent(OtherDoors(others.flat_map(barred).collect())));
         };
         // New clocks do not strand an owner's own appointments.
         let Standing { first, newest } = twin;
@@ -331,6 +333,15 @@ impl Freight {
             && maker().is_some_and(|it| it.wanted.is_window())
     }
 
+    /// The window of `order` from `first` on, unless its id shows which request booked that. The same row may have, before its
+    /// window or its hold was corrected. It then got the earliest start, and would now get that one or a later one.
+    fn rest_of_window(&self, first: &Revision, order: &Order) -> Option<Span> {
+        let (start, window) = (first.placed.span.start, order.wanted.window());
+        let may_be_its_own = (window.start..=order.wanted.latest).contains(&start)
+            && self.request_that_made(&first.placed, first.load.as_ref()?, order).is_none();
+        may_be_its_own.then_some(Span { start, ..window })
+    }
+
     /// All that this broker has claimed in the pages of `survey`.
     pub(crate) async fn traces(&self, tx: &Tx, survey: &Survey) -> Result<Vec<Trace>, Error> {
         let (own, mut traces) = (self.broker_id(), Vec::new());
@@ -387,6 +398,33 @@ impl Freight {
             Source::Batch | Source::DryRun => span.overlaps(window),
         };
         Ok(traces.into_iter().filter(|it| shifts.iter().any(|by| is_near(shifted(it.span, -by)))).collect())
+    }
+
+    /// What an earlier try of `order`, which has no twin, may have claimed. Another load's appointment is another truck's, and so
+    /// is one with other details or another door that still has its time.
+    pub(crate) async fn traces_left_by(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        order: &Order,
+    ) -> Result<Vec<Trace>, Error> {
+        let mut near = self.traces_near(tx, survey, order).await?;
+        if near.is_empty() {
+            return Ok(near);
+        }
+        let ids = Vec::from_iter(BTreeSet::from_iter(near.iter().map(|it| it.id)));
+        let stories = Box::pin(self.stories(&tx.snapshot(), &ids)).await?;
+        let firsts = stories.iter().map(|story| story.revision(0)).collect();
+        for (story, first) in stories.iter().zip(Box::pin(self.open_all(firsts, survey.header.height)).await?)
+        {
+            let (first, newest) = (Revision::new(first), story.newest());
+            let is_gone = !newest.state.holds_door() || newest.span.start != first.placed.span.start;
+            if !(first.carries(order) && first.is_placed_for(order) || first.names_load_of(order) && is_gone)
+            {
+                near.retain(|it| it.id != newest.id);
+            }
+        }
+        Ok(near)
     }
 
     /// This broker's standing appointments that have, or have had, the load of `order` at about its time. Those that have been

@@ -74,3 +74,32 @@ fn a_rows_times_and_numbers_are_taken_if_they_have_one_meaning() {
     assert_says(&row("22:00,2027-02-02 02:00,60"), "2 [");
     assert_eq!(sheet(&row("15,,60.0")), sheet(&row("2027-02-01 15:00,,60")));
 }
+
+#[test]
+fn a_row_whose_details_are_names_of_columns_is_no_header() {
+    let header = "facility,day,start,load,carrier,shift";
+    for details in ["Load,Day", "Facility,Carrier"] {
+        assert_says(&format!("{header}\n@,8:00,L1,{details}"), "2 [");
+    }
+    assert_says(&format!("{header}\nFacility:,Day:,Start:,Carrier:,Load:,Shift:"), "names the columns again");
+}
+
+#[test]
+fn a_number_in_a_title_or_a_note_is_no_time() {
+    let header = "facility,start,load,notes";
+    assert_says(&format!("Bolt Freight,2027,week 2,\n{header}\n@ 13:00,L1,"), "3 [");
+    assert_says(&format!("{header}\n@ 13:00,L1,\"Call first\nUse gates 1, 2, 3\""), "2 [");
+    assert_says("Bolt Freight,week,2,2027\nfacility,day,start,load\n@,13:00,L1", "3 [");
+}
+
+#[test]
+fn the_former_reading_refuses_what_release_9647447a_did() {
+    for cells in ["8:00,,60.0", "2027-02-01 8:00,,60", "8:00,2027-02-01 9:00,60"] {
+        let text = format!("facility,day,load,start,latest_start,minutes\nF,2027-02-01,L1,{cells}");
+        let is_taken = |reading| {
+            let row = read_sheet(&text, reading).unwrap().remove(0);
+            row.typed.and_then(|it| it.order(0, &TimeZone::UTC)).is_ok()
+        };
+        assert_eq!([Reading::Present, Reading::Former].map(is_taken), [true, false], "{cells}");
+    }
+}

@@ -127,6 +127,32 @@ fn a_trip_whose_pallets_stand_does_not_book_them_again() {
 }
 
 #[test]
+fn a_second_trucks_trip_may_have_the_same_start_and_as_many_pallets_of_one_order() {
+    let federation = federation();
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 20}));
+    for (load, door) in [("L1", "A"), ("L2", "B"), ("L1", "C")] {
+        let stop = with(wish("F", "08:00", 60, load), json!({"door": door}));
+        let space = json!({"trailer": "T", "day": DAY, "pallets": 4, "load": "PO7"});
+        let trip = acme.post("/v1/trips", json!({"appointments": [stop], "space": space}));
+        has(&trip, json!({"result": "booked", "repeat": false}));
+    }
+}
+
+#[test]
+fn a_row_gets_no_later_door_once_its_window_or_its_hold_is_corrected_too() {
+    let federation = federation();
+    let acme = &federation.peers[1];
+    for (door, first) in [("A", json!({"latest_start": at("12:00")})), ("B", json!({"hold_seconds": 600}))] {
+        let row = |driver| {
+            let rest = json!({"door": door, "latest_start": at("13:00"), "details": {"driver": driver}});
+            with(wish("F", "08:00", 60, door), rest)
+        };
+        assert_eq!([with(row("Sam"), first), row("Tom")].map(|it| acme.row(it).0), ["booked", "invalid"]);
+    }
+}
+
+#[test]
 fn a_mark_takes_effect_once_under_its_key_whether_a_kiosk_or_the_office_repeats_it() {
     let federation = federation();
     let (office, kiosk) = (&federation.peers[0], &federation.token("kiosk", "gate"));

@@ -115,6 +115,38 @@ fn a_row_that_was_booked_by_a_misreading_is_not_booked_again() {
 }
 
 #[test]
+fn a_keyed_row_is_found_by_its_misreading_and_is_booked_as_it_was_meant() {
+    let federation = with_facility();
+    let peer = &federation.peers[0];
+    let csv = "facility,start,minutes,load,Door #\nF,2100-01-04 8:00,60,L1,2\n";
+    let booked = [0, 1].map(|offset| {
+        let step = json!({"csv": csv, "weeks": 2, "offset": offset, "limit": 1});
+        keyed(peer, "k", BATCH, step).1["rows"][0]["appointment"].take()
+    });
+    let mut misread = wish("8:00", "L1");
+    misread["details"] = json!({"Door #": "2"});
+    let again = keyed(peer, "k", BATCH, json!({"appointments": [misread], "weeks": 2})).1;
+    for (week, first) in booked.iter().enumerate() {
+        has(first, json!({"door": "2"}));
+        has(&again["rows"][week], json!({"result": "already", "appointment": first}));
+    }
+}
+
+#[test]
+fn a_batch_is_the_same_request_after_a_step_that_misread_it() {
+    let federation = with_facility();
+    let csv = "facility,start,minutes,load,Door #\nF,2100-01-04 8:00,60,L1,2\n";
+    let mut misread = wish("8:00", "L1");
+    misread["details"] = json!({"Door #": "2"});
+    let steps = [(0, "csv", json!(csv)), (1, "appointments", json!([misread])), (2, "csv", json!(csv))];
+    let doors = steps.map(|(offset, field, rows)| {
+        let step = json!({field: rows, "weeks": 3, "offset": offset, "limit": 1});
+        keyed(&federation.peers[0], "k", BATCH, step).1["rows"][0]["appointment"]["door"].clone()
+    });
+    assert_eq!(doors, ["2", "1", "2"]);
+}
+
+#[test]
 fn a_trips_file_and_a_request_key_are_taken_as_people_save_and_type_them() {
     let federation = with_facility();
     let trip = json!({"appointments": [wish("08:00", "CAFE\u{301}")]});

@@ -184,9 +184,8 @@ impl Search {
             // `facility mark` spells it `no-show`.
             ("state", self.state.map(|state| state.to_lowercase().replace('-', "_"))),
             ("cancelled", self.cancelled.then(|| "true".into())),
-            ("partial", Some("true".into())),
         ];
-        let all: Appointments = gateway.get(path, &query)?;
+        let all: Appointments = in_part(|partial| gateway.get(path, &[&query[..], &[partial]].concat()))?;
         let lines = all.appointments.iter().map(in_words);
         if !all.unread.is_empty() {
             how.show(&all, Vec::from_iter(lines).join("\n"))?;
@@ -420,9 +419,26 @@ pub fn in_words(appointment: &Appointment) -> String {
     format!("{id}  {state}  {start}  {minutes} minutes  door {door} at {facility}{load}{stranded}{more}")
 }
 
+/// A list that may be partial, or else a whole one, which is all that a gateway of release 9647447a has.
+fn in_part<T>(get: impl Fn((&str, Option<String>)) -> Result<T>) -> Result<T> {
+    match get(("partial", Some("true".into()))) {
+        Err(why) if why.to_string().contains("there is no parameter partial") => get(("partial", None)),
+        answer => answer,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_is_asked_for_whole_only_if_the_gateway_has_no_partial_ones() {
+        let refusing = |why: &str| {
+            super::in_part(|(_, partial)| if partial.is_some() { anyhow::bail!("{why}") } else { Ok(()) })
+        };
+        refusing("there is no parameter partial: this request takes only day").unwrap();
+        refusing("the peer does not answer").unwrap_err();
+    }
 
     #[test]
     fn a_watch_names_what_cannot_be_read_once_and_says_when_that_is_over() {

@@ -31,9 +31,14 @@ pub fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
 }
 
 pub fn read(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<SheetRow>> {
-    let table =
-        Table::read(&decode(bytes, encoding)?, &["key", "value"], &is_booking, usize::MAX, Reading::Present)
-            .map_err(Error::msg)?;
+    let table = Table::read(
+        &decode(bytes, encoding)?,
+        &["key", "value"],
+        &|cells, _| is_booking(cells),
+        usize::MAX,
+        Reading::Present,
+    )
+    .map_err(Error::msg)?;
     let [keys, values] =
         ["key", "value"].map(|name| table.column(name).ok().flatten().expect("it is required"));
     let (mut rows, mut first_with_key) = (Vec::new(), HashMap::new());
