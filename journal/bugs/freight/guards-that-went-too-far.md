@@ -11,9 +11,9 @@ Found by separate tests of the fixes for requests, sheets and offers.
 | A row got a second door once its driver and its window or hold were corrected | An id shows only the very request that made it | A window gets no start after an appointment of its load that it may have booked | `a_row_gets_no_later_door_once_its_window_or_its_hold_is_corrected_too` |
 | A row that names a door was `taken` at an empty facility | A window's length ranked before its doors | Doors rank first | `a_window_that_needs_one_door_goes_before_a_shorter_one_that_any_door_will_do_for` |
 | `appointment list` failed at a gateway of 9647447a | It always sent `partial` | It asks again without | `a_list_is_asked_for_whole_only_if_the_gateway_has_no_partial_ones` |
-| A dry run was about 20 times slower | It read the facility's owner once more for each row, in turn | Only the rows' concurrent first look does | None, since it is speed alone |
+| A dry run was about 20 times slower | To spare its refusals a proof of freshness, it had stopped reading under a lease | It has the lease again, and its refusals still need no proof | None, since it is speed alone |
 
-For the corrected row, trying every end of the window against the id was thought of first. That is thousands of hashes for each row.
+For the corrected row, trying every end of the window against the id was thought of first. That is thousands of hashes for each row. The slow dry run was first put down to reading each row's owner twice. To read it once gained nothing.
 
 Cost: in a list of doors, a name with a comma must double a quote that comes before that comma, or it is two doors, as in 9647447a.
 A row is refused if its window would start after its load's other visit within that window, and a request key or another window booked that visit. The message names the visit.

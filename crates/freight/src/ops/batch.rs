@@ -33,7 +33,7 @@ use crate::ops::doors::Placing;
 use crate::ops::limited::Limited;
 use crate::ops::sheet::read_sheet;
 use crate::ops::site::no_facility;
-use crate::ops::write::{Ask, Written, key_of_part};
+use crate::ops::write::{Ask, Decision, Written, key_of_part};
 use crate::typed::Reading;
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
@@ -334,14 +334,23 @@ impl Freight {
         Ok(foreseen)
     }
 
-    /// Decides `order` as a booking does, after those that are `planned`, and sends nothing. It seals no load, so a refusal waits for
-    /// no further proof of freshness.
+    /// Decides `order` as a booking does, after those that are `planned`, and sends nothing. It reads under a lease, as a booking
+    /// does, and a refusal waits for no further proof of freshness.
     async fn foresee(&self, order: &Order, planned: &mut Vec<Placing>) -> Outcome {
-        let (ask, earlier) = (&Ask::of(None, &order.canonical())?, &*planned);
-        let body = |tx: Tx| async move { self.decide_booking(&tx, ask, order, earlier).await }.boxed();
+        let (ask, earlier) = (&Ask::of(None, &order.canonical())?.sealing(), &*planned);
+        let body = |tx: Tx| {
+            async move {
+                match self.decide_booking(&tx, ask, order, earlier).await {
+                    Err(trouble @ Error::Client(_)) => Err(trouble),
+                    decided => Ok(Decision::storing(decided.map(|it| it.value), &())),
+                }
+            }
+            .boxed()
+        };
         match self.rehearse(ask, body).boxed().await? {
-            Written::Now(Booking::Found(found), _) => Ok(*found),
-            Written::Now(Booking::New(placing), _) => {
+            Written::Now(Err(refusal), _) => Err(refusal),
+            Written::Now(Ok(Booking::Found(found)), _) => Ok(*found),
+            Written::Now(Ok(Booking::New(placing)), _) => {
                 let foreseen = Appointment { id: String::new(), ..placing.foreseen(order.load.clone()) };
                 planned.push(*placing);
                 Ok(Saved::now(foreseen, None))
