@@ -354,6 +354,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [After “Stop asking”, pallets could be booked twice](bugs/gateway/console-stop-asking.md)
 - [A trip was not sent if it was booked just after a stop was removed](bugs/gateway/console-trip-not-sent.md)
 - [The console did not name a facility that its feed could not read](bugs/gateway/console-unread-facility.md)
+- [Guards and orders that broke what release 9647447a did](bugs/freight/guards-that-went-too-far.md)
+- [A keyed sheet that two releases read differently](bugs/freight/keyed-sheets-across-releases.md)
 
 **Keys and tokens**
 
