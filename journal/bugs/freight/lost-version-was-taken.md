@@ -10,7 +10,7 @@
 
 **Test.** `a_lost_version_does_not_name_another_edit_…`.
 
-**Cost.** One more row for such an edit. Release 9647447a reads the piece as nothing and gives that revision another version, so reading it through one release and writing through the other gets 409.
+**Cost.** One more row for such an edit. Release 9647447a reads the piece as nothing and gives that revision and all later ones another version, so [reading through one release and writing through the other gets 409](two-versions-of-one-revision.md).
 
 **Rejected.** Digesting every load, or the generation, would void versions that 9647447a gave out.
 

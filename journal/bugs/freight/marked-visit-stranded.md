@@ -10,4 +10,4 @@
 
 **Tests.** `a_closure_strands_a_marked_visit_only_once_its_mark_is_taken_back`, `test_a_save_does_not_claim_an_earlier_closures_stranding`.
 
-**The cost.** A stranded visit that is then marked gets a `restored` revision. A holder's gateway that runs 9647447a still calls it stranded. Beside a new one, the two may correct each other, up to the eight notes that a holder writes for one claim.
+**The cost.** A stranded visit that is then marked gets a `restored` revision. A holder's gateway that runs 9647447a still calls it stranded. A new one [leaves that note alone](releases-corrected-each-other.md).

@@ -10,6 +10,6 @@
 
 **Test.** `more_changes_of_time_zone_than_a_plan_keeps_…`.
 
-**Cost.** The owner sees such an appointment as stranded even if the first zone is back.
+**Cost.** The owner sees such an appointment as stranded even if the first zone is back, [unless a note says so](rename-stranded.md).
 
 **A wrong guess.** That the holder's proof from the log had fixed this. The first test looked only at the holder's view.

@@ -10,4 +10,4 @@
 
 **Test.** `offers::a_new_slot_length_strands_nothing_within_opening_hours`.
 
-**Cost.** None.
+**Cost.** Release 9647447a [still calls it stranded](releases-corrected-each-other.md).

@@ -78,6 +78,20 @@ async fn two_gateways_feeds_tell_of_each_silent_edit_as_one_revision() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_holder_takes_back_its_own_note_unless_that_judged_the_same_plan_by_other_rules() {
+    // The first is as release 9647447a writes it.
+    for (note, sequence) in [(&b"\x01closed"[..], 1), (b"\x01\x02closed", 2)] {
+        let (dock, id, _) = Dock::with_an_appointment().await;
+        let note = Change::Of(dock.targets(1).await[0], Edit::Note(Note::first_of(note.iter().copied())));
+        dock.amend(1, 1, vec![note]).await.unwrap();
+        let shown = dock.new_desk(1).await.appointment(&id).await.unwrap();
+        assert_eq!((shown.sequence, shown.stranded), (sequence, None));
+        dock.publish_doors(&["B"]).await;
+        assert_eq!(dock.new_desk(1).await.appointment(&id).await.unwrap().sequence, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_holder_that_is_barred_from_noting_a_stranding_still_hears_of_it() {
     let (dock, _, from) = Dock::with_an_appointment().await;
     dock.brokers[0].act(Action::Bar { broker: BrokerId(1), is_barred: true }).await.unwrap();

@@ -88,10 +88,16 @@ impl EarlierClocks {
         self.proven.get(&changed)
     }
 
+    /// Whether the clocks of the time `changed` have been dropped, and the log has not proved them.
+    pub fn lacks(&self, changed: Time) -> bool {
+        self.declared.first().is_some_and(|it| Some(changed.0) <= it.after)
+            && !self.proven.contains_key(&changed)
+    }
+
     /// How the `present` clocks have moved an appointment at `start`, which its holder last `changed` then.
     pub fn shift(&self, present: &Schedule, start: Minute, changed: Time) -> Option<String> {
         let declared = self.declared.iter().find(|clocks| changed.0 <= clocks.until);
-        if declared.is_some_and(|it| Some(changed.0) <= it.after) && !self.proven.contains_key(&changed) {
+        if self.lacks(changed) {
             let id = &present.id;
             return Some(format!(
                 "the time zone of {id} has changed over {EARLIER_MAX} times since it was booked"

@@ -4,6 +4,8 @@ use proofs::claims::{Edit, Entry, Fact, Note};
 
 const STRANDED: u8 = 1;
 const RESTORED: u8 = 2;
+/// Comes before a reason, and names the rules by which a plan strands. It is a control character, which every release drops.
+const RULES: u8 = 2;
 const REASON_CHARS_MAX: usize = 300;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +23,9 @@ fn tidy(reason: &str) -> String {
 impl Notice {
     pub fn encode(&self) -> Note {
         match self {
-            Self::Stranded(reason) => Note::first_of([STRANDED].into_iter().chain(tidy(reason).into_bytes())),
+            Self::Stranded(reason) => {
+                Note::first_of([STRANDED, RULES].into_iter().chain(tidy(reason).into_bytes()))
+            }
             Self::Restored => Note::first_of([RESTORED]),
         }
     }
@@ -30,6 +34,18 @@ impl Notice {
     pub fn in_entry(entry: &Entry) -> Option<Self> {
         let Fact::Amendment { edit: Edit::Note(note), .. } = &entry.fact else { return None };
         Self::parse(note)
+    }
+
+    pub fn last_in<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<(&'a Entry, Self)> {
+        entries
+            .filter_map(|entry| Some((entry, Self::in_entry(entry)?)))
+            .max_by_key(|(entry, _)| entry.position)
+    }
+
+    /// Whether `entry` says that a claim is stranded, and comes from a release that judges plans otherwise.
+    pub fn is_by_other_rules(entry: &Entry) -> bool {
+        let Fact::Amendment { edit: Edit::Note(note), .. } = &entry.fact else { return false };
+        note.starts_with(&[STRANDED]) && !note.starts_with(&[STRANDED, RULES])
     }
 
     pub fn parse(note: &[u8]) -> Option<Self> {

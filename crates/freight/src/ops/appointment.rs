@@ -17,7 +17,7 @@ use crate::model::{keys, old_keys};
 use crate::ops::follow::lapses::LapseHeights;
 use crate::ops::frozen::{Record, Recorded};
 use crate::ops::load::Load;
-use crate::ops::story::{ChangeKind, Placed};
+use crate::ops::story::{self, ChangeKind, Placed};
 use crate::ops::survey::header_of;
 use crate::ops::version;
 use crate::ops::version::{DIGEST_MIN, Replaces};
@@ -373,6 +373,14 @@ impl Freight {
             return Err(Error::Conflict(format!(
                 "after a recovery or a restore, a sequence does not say which revision of {what} you read. Look at it \
                  again, and give its `version` as what your change replaces"
+            )));
+        }
+        let without_load =
+            story::version(placed.id, &placed.door, placed.span, placed.state, placed.sequence);
+        if read == without_load && read != placed.version && placed.remarks.is_load_in_version {
+            return Err(Error::Conflict(format!(
+                "that version does not say whether the load of {what} has been changed, since it is from before a recovery \
+                 or from a gateway of an earlier release. Look at it through this gateway, and give that `version`"
             )));
         }
         let found = if is_sequence { placed.sequence.into() } else { placed.version };

@@ -298,11 +298,26 @@ impl Terms {
         is_affected.then(|| self.earlier_clocks.shift(&self.schedule, span.start, changed)).flatten()
     }
 
+    /// A time whose clocks the holder of `claims` booked them by. Once a plan has dropped those, only the holder looks them up in
+    /// the log. A note that the appointment is restored says that they were back, unless the holder has since denied that.
+    fn clocks_accepted(&self, claims: &[Arc<Claim>]) -> Time {
+        let changed = last_changed(claims);
+        if !self.earlier_clocks.lacks(changed) {
+            return changed;
+        }
+        let counts =
+            |it: &&Entry| it.party() == Party::Holder || Notice::in_entry(it) == Some(Notice::Restored);
+        match Notice::last_in(claims.iter().flat_map(|claim| &claim.amendments).filter(counts)) {
+            Some((entry, Notice::Restored)) => changed.max(entry.time),
+            _ => changed,
+        }
+    }
+
     pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
         let is_marked = *state == State::Booked && mark_of(claims, self.owner).is_some();
         (state.holds_door() && !is_marked)
-            .then(|| self.strands(door, *span, *holder, last_changed(claims), now))
+            .then(|| self.strands(door, *span, *holder, self.clocks_accepted(claims), now))
             .flatten()
     }
 
@@ -320,13 +335,18 @@ impl Terms {
     }
 
     pub fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
-        self.strands_by_own_rules(door, *span, *holder, last_changed(claims), now).is_some()
+        self.strands_by_own_rules(door, *span, *holder, self.clocks_accepted(claims), now).is_some()
     }
 
-    /// What the holder of `stretch` has yet to be told.
+    /// What the holder of `stretch` has yet to be told. Clocks that the plan has dropped are left for the holder to judge.
     pub fn notice_due(&self, stretch: &Stretch, now: Minute) -> Option<Notice> {
+        let is_guess = || {
+            self.earlier_clocks.lacks(self.clocks_accepted(&stretch.claims))
+                && self.schedule.strands_rest(&stretch.door, stretch.span, now).is_none()
+        };
         match (self.strands_stretch(stretch, now), stretch.notice()) {
             (Some(_), Some(Notice::Stranded(_))) => None,
+            (Some(_), _) if is_guess() => None,
             (Some(why), _) => Some(Notice::Stranded(why)),
             (None, Some(Notice::Stranded(_))) if stretch.span.end > now => Some(Notice::Restored),
             (None, _) => None,

@@ -134,12 +134,24 @@ impl Freight {
         }
     }
 
+    /// Whether the plan in force allows `placed`, though one of its holder's programs has noted by other rules that it does not.
+    /// That program would answer each `restored` with another `stranded`.
+    fn would_be_contradicted(&self, placed: &Placed, now: Minute) -> bool {
+        Notice::last_in(placed.claims.iter().flat_map(|claim| &claim.amendments)).is_some_and(|(last, _)| {
+            last.party() == Party::Holder
+                && Notice::is_by_other_rules(last)
+                && self.height_of(last.moment()) > placed.site.saved_at()
+                && placed.stranding(now).is_none()
+        })
+    }
+
     async fn write_own_notes(&self, ids: &[Id]) -> Result<(), Error> {
         let attempts = &AtomicUsize::new(0);
         let body = |tx: Tx| async move {
             let (stories, now) = (Box::pin(self.stories(&tx.snapshot(), ids)).await?, self.now());
             let is_guarded = attempts.fetch_add(1, Relaxed) < GUARDED_ATTEMPTS;
-            let notes = stories.iter().filter_map(|story| story.own_note(now));
+            let open = stories.iter().filter(|story| !self.would_be_contradicted(&story.newest(), now));
+            let notes = open.filter_map(|story| story.own_note(now));
             let amendments = list(notes.map(|note| Amendment { is_guarded, ..note }))?;
             if let Some(Amendment { resource, .. }) = amendments.first() {
                 if is_guarded {

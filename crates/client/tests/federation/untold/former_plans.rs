@@ -130,3 +130,22 @@ async fn a_feed_finds_a_silent_change_of_time_zone_once_the_archive_is_back() {
     let told = tokio::time::timeout(Duration::from_secs(180), feed.next()).await.unwrap().unwrap();
     assert_eq!(told.changes[0].kind, freight::ChangeKind::Stranded);
 }
+
+#[tokio::test(start_paused = true)]
+async fn once_the_first_of_many_time_zones_is_back_only_another_strands_an_appointment() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let edit = async |changes: PlanChanges, stranding| {
+        dock.desks[0].change_facility("F", &changes, Default::default(), stranding, None).await.map(drop)
+    };
+    let zone = |zone: &str| PlanChanges { time_zone: Some(zone.into()), ..Default::default() };
+    for name in ["Asia/Tokyo", "UTC"].repeat(5) {
+        edit(zone(name), Stranding::Allow).await.unwrap();
+    }
+    let before = dock.new_desk(1).await.appointment(&id).await.unwrap();
+    edit(PlanChanges { name: Some("Dock".into()), ..Default::default() }, Stranding::Refuse).await.unwrap();
+    let after = dock.new_desk(1).await.appointment(&id).await.unwrap();
+    assert_eq!((after.sequence, after.stranded), (before.sequence, None));
+    assert_eq!(dock.desks[0].day("F", DAY).await.unwrap().holdings[0].stranded, None);
+    let refused = edit(zone("Asia/Tokyo"), Stranding::Refuse).await;
+    assert!(matches!(refused, Err(freight::Error::Strands(_))), "{refused:?}");
+}

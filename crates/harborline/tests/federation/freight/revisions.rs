@@ -79,3 +79,32 @@ fn a_lost_version_does_not_name_another_edit_of_a_booking_that_was_sent_again() 
     peer.refuses(409, &cancel(&lost[1]), Value::Null, "has been changed");
     assert_eq!(peer.expect(200, &cancel(&present), Value::Null)["result"], "done");
 }
+
+/// Cancels an appointment that was booked and edited since a recovery, by the version that release 9647447a gives it. That is
+/// the version that the same requests got before the recovery.
+fn cancel_by_an_earlier_releases_version() -> Value {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.settle();
+    let edit = || {
+        let booked = peer.once("order", "POST /v1/appointments", &wish("F", "10:00", 30, "L"));
+        let path = format!("/v1/appointments/{}", booked["appointment"]["id"].as_str().unwrap());
+        peer.expect(200, &format!("PATCH {path}"), json!({"load": "M"}));
+        path
+    };
+    let version = recover_without(&mut federation, || peer.get(&edit())["version"].take());
+    peer.ask(&format!("DELETE {}?replaces={version}", edit()), &[], "").1
+}
+
+#[test]
+fn the_refusal_of_an_earlier_releases_version_names_its_cause() {
+    let answer = cancel_by_an_earlier_releases_version().to_string();
+    assert!(answer.contains("a gateway of an earlier release"), "{answer}");
+}
+
+#[test]
+#[should_panic(expected = "the releases' versions differ")]
+fn an_earlier_releases_version_names_an_appointment_that_was_edited_since_a_recovery() {
+    assert_eq!(cancel_by_an_earlier_releases_version()["result"], "done", "the releases' versions differ");
+}
