@@ -356,6 +356,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The console did not name a facility that its feed could not read](bugs/gateway/console-unread-facility.md)
 - [Guards and orders that broke what release 9647447a did](bugs/freight/guards-that-went-too-far.md)
 - [A keyed sheet that two releases read differently](bugs/freight/keyed-sheets-across-releases.md)
+- [One broker's gateways of two releases corrected each other's notes](bugs/freight/releases-corrected-each-other.md)
+- [After ten changes of time zone, every edit saved a false stranding](bugs/freight/rename-stranded.md)
+- [Two releases give one revision two versions](bugs/freight/two-versions-of-one-revision.md)
 
 **Keys and tokens**
 
