@@ -32,7 +32,7 @@ def verdict(call):
     status, answer = call["status"], call["answer"]
     if status in (None, 504) or answer.get("result") == "unknown":
         return UNKNOWN
-    return SAVED if status == 200 and answer.get("result", "done") in ("booked", "done") else NO
+    return SAVED if status == 200 and answer.get("result", "done") in ("booked", "done", "partial") else NO
 
 
 def words(call):

@@ -103,7 +103,7 @@ class Office:
         began = time.time()
         status, answer = peer.call(request["method"], request["path"], request["body"], request["key"], timeout)
         self.record.write("call", **request, peer=peer.name, began=began, ended=time.time(), status=status, answer=answer)
-        if status == 200 and isinstance(answer, dict) and answer.get("result") in ("booked", "done"):
+        if status == 200 and isinstance(answer, dict) and answer.get("result") in ("booked", "done", "partial"):
             self.booked.add(request["kind"])
         return status, answer
 

@@ -415,6 +415,19 @@ class DockChecker(Checker):
             and self.are_taken(facility, choices, [height], own)
         )
 
+    def read_free(self, call: dict, answer: dict) -> None:
+        if not answer.get("refusal"):
+            super().read_free(call, answer)
+            return
+        facility, broker = call["about"]["facility"], call["broker"]
+        plan = self.plan(facility)
+        if "barred" in answer["refusal"]:
+            is_true = self.may_be(True, plan.owner, broker, call["began"], call["ended"])
+        else:
+            counts = (self.count(broker, facility, start, answer["height"]) for start in plan.slots(call["about"]["day"])[:1])
+            is_true = any(count >= plan.plan.get("limit_per_day", NEVER) for count in counts)
+        self.expect(is_true and not answer["free"], "the free doors are wrong", answer["refusal"], call)
+
     def read_visits(self, call: dict, answer: dict) -> None:
         facility = fold(call["about"]["facility"])
         newest = filter(None, (at(revisions, answer["height"]) for revisions in self.model.by_facility[facility]))
