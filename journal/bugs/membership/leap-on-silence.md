@@ -41,4 +41,4 @@ Only the blocks that they share are seconded. The script in which all the contac
 `an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe` passed with the fix of the mender, and failed once the fixes to the client and the archive had joined that and changed its run. Its last newcomer did not serve within 900 s.
 The mender was suspected, wrongly: it had not begun. Three newcomers in turn had no pin, and each walked from genesis at about 80 epochs a minute, while the log made 55. Given 480 s more, the last caught up, and every other check passed.
 
-That run keeps its seed and its limits, as the expected failure `a_newcomer_with_only_genesis_catches_up_while_an_archive_of_500_epochs_is_handed_on`. The test of the archive now gives every newcomer a pin, which eases it. Undo that once the walk is fixed.
+The test keeps its seed, workload and limits, and is expected to fail at that wait until the walk is fixed. Giving every newcomer a pin made it pass, and was undone, since that eased the test.

@@ -164,11 +164,7 @@ async fn enrol(sim: &Sim, client: &Client, peer: usize) -> Result<(), Error> {
     let (federation, (code, invitation, card)) = (client.genesis().federation(), invite(sim, client, peer));
     client.broker(code).join(invitation, card).await?;
     let closing = federation.settings.closing(client.tip().epoch.previous());
-    let pin = client
-        .header(closing)
-        .await
-        .ok()
-        .filter(|pin| pin.height.0 > 0 && (sim.chance(0.5) || sim.plan.pins_all));
+    let pin = client.header(closing).await.ok().filter(|pin| pin.height.0 > 0 && sim.chance(0.5));
     sim.with(|world| {
         let contacts = world.contacts();
         for host in world.hosts.iter_mut().filter(|host| host.peer == peer) {

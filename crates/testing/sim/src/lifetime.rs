@@ -85,7 +85,6 @@ impl Plan {
             churn_from: 0,
             awaits_first_block: false,
             has_own_peers: false,
-            pins_all: false,
             latency_ms: one_of(&[1, 5, 20, 60], rng),
             slowness_ms: one_of(&[1, 5, 30], rng),
             loss: 0.0,

@@ -63,8 +63,6 @@ pub struct Plan {
     pub awaits_first_block: bool,
     /// Whether each client has an honest peer of its own to second checkpoints, as a gateway or a command has.
     pub has_own_peers: bool,
-    /// Whether every newcomer has an invitation's pin. Otherwise half have only genesis.
-    pub pins_all: bool,
     /// The most that a message usually takes, and a job or a sync.
     pub latency_ms: u64,
     pub slowness_ms: u64,
@@ -168,7 +166,6 @@ impl Plan {
             churn_from: 0,
             awaits_first_block: false,
             has_own_peers: false,
-            pins_all: false,
             rest_ms: one_of(&[200, 1000, 4000], rng),
             flood_per_s: 10,
             limits: None,

@@ -742,11 +742,6 @@ fn assert_few_epochs_were_unsafe(report: Report) {
 /// meanwhile.
 #[test]
 fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
-    assert_few_epochs_were_unsafe(pass(Plan { pins_all: true, ..hand_on_500_epochs(true) }));
-}
-
-#[test]
-fn a_newcomer_with_only_genesis_catches_up_while_an_archive_of_500_epochs_is_handed_on() {
     let miss = "in vain for a newcomer to serve";
     may_fail(pass_until(hand_on_500_epochs(true), miss).map(assert_few_epochs_were_unsafe).is_some(), miss);
 }
