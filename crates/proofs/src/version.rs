@@ -18,9 +18,11 @@ pub struct Protocol(pub u8);
 impl Protocol {
     /// The rules of release 882db9df.
     pub const V1: Self = Self(1);
+    /// The rules of release 9647447a.
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// This release's version. New federations start on it.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// The newest that this process runs: [`Self::NEWEST`], unless a test has it play the next release.
     pub fn known() -> Self {
@@ -69,7 +71,7 @@ impl fmt::Display for Protocol {
 }
 
 /// The version of the genesis file of a federation that starts on each protocol version, oldest first.
-pub const GENESIS: [(Protocol, u8); 2] = [(Protocol::V1, 9), (Protocol::V2, 10)];
+pub const GENESIS: [(Protocol, u8); 3] = [(Protocol::V1, 9), (Protocol::V2, 10), (Protocol::V3, 11)];
 /// That of release 7089d78. [`crate::legacy`] reads it, only to check an export.
 pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
