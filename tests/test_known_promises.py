@@ -20,6 +20,5 @@ def test_the_small_promises_of_commands_and_routes_are_kept():
     play("rest/small_ones.py", rests_on_timing=True)
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_python_connects_through_a_folder_that_has_no_data():
-    play("record/small_ones.py", rests_on_timing=True)
+    play("record/small_ones.py")

@@ -140,10 +140,40 @@ def test_a_receiver_that_asks_to_be_left_is_left_and_misses_nothing(federation, 
         with pytest.raises(queue.Empty):
             receiver.calls.get(timeout=4)
         assert f"answered {status}" in command("list")
+        with running("doctor", "--dir", federation.folder / federation.peers[3]["name"]) as doctor:
+            assert f"left-{status} is not posting" in doctor.stdout.read()
         receiver.status = 204
         command("resume", f"left-{status}")
         bodies = [receiver.calls.get(timeout=60)[2] for _ in range(2)]
         assert bodies[0] == receiver.first[2] and b"L2" in bodies[1]
+
+
+def test_a_restarted_webhook_still_waits_as_it_was_asked_and_then_posts_pallets_in_their_turn(tmp_path):
+    federation, run = Federation(tmp_path / "federation"), f"/v1/trailers/T/{at(2, 0).date()}"
+    with running("dev", "--dir", federation.folder) as dev, receiving() as receiver:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        home = federation.folder / federation.peers[3]["name"]
+        federation.add_facility("b1", "F")
+        federation.ask("b1", f"PUT {run}", {"pallets": 9})
+        federation.ask("b3", f"POST {run}/space", {"pallets": 2, "load": "L1"})
+        receiver.status = 429
+        federation.run("webhook", "add", "tms", f"http://127.0.0.1:{receiver.server_port}/in", "--dir", home)
+        id = federation.book("b3", "F", at(2, 15).isoformat(), "L1")
+        receiver.calls.get(timeout=PATIENCE_SECONDS)
+        while "answered 429" not in federation.run("webhook", "list", "--dir", home):
+            time.sleep(0.1)
+        os.kill(federation.peers[3]["pid"], signal.SIGKILL)
+        receiver.status = 204
+        federation.ask("b1", f"DELETE {run}/holders/b3")
+        federation.ask("b1", f"POST /v1/facilities/F/appointments/{id}/state", {"state": "evicted"})
+        with running("peer", "--dir", home) as peer:
+            assert any("serving" in line for line in peer.stdout)
+            while receiver.calls.empty() and "as it asked" not in federation.run("webhook", "list", "--dir", home):
+                time.sleep(0.1)
+            assert receiver.calls.empty()
+            federation.run("webhook", "resume", "tms", "--dir", home)
+            posted = [json.loads(receiver.calls.get(timeout=PATIENCE_SECONDS)[2])["type"] for _ in range(3)]
+            assert posted == ["appointment.booked", "space.stranded", "appointment.evicted"]
 
 
 def test_a_post_has_the_time_of_its_change(federation):
@@ -189,7 +219,7 @@ def test_a_calendar_follows_bookings_moves_and_cancellations_with_a_token_that_c
         assert max(map(len, feed.split(b"\r\n"))) <= 75
         return {str(event["uid"]).split("@")[0]: event for event in Calendar.from_ical(feed).walk("VEVENT")}
 
-    reader, booker = (federation.run("token", "create", scope, "--scope", scope) for scope in ["read", "book"])
+    reader, wide, booker = (federation.run("token", "create", scope, "--scope", scope) for scope in ["calendar", "read", "book"])
     federation.add_facility("b1", "ORD-17")
     federation.add_facility("b1", "MDW-2")
     load = "L1; 22 pallets, \\ crème fraîche " + "é" * 40 + "x" * 80
@@ -198,6 +228,9 @@ def test_a_calendar_follows_bookings_moves_and_cancellations_with_a_token_that_c
     federation.book("b2", "ORD-17", at(1, 15).isoformat(), "a rival's")
     before = events(reader)
     assert list(before) == [first, second] and list(events(reader, "&facility=mdw-2")) == [second]
+    [notice] = events(wide).values()
+    assert "NEW URL" in notice["summary"] and "--scope calendar" in notice["description"]
+    assert notice.start < at(0, 0).date() < at(50, 0).date() < notice.end
     event = before[first]
     assert (event.start, event.duration, event["sequence"]) == (at(1, 15), timedelta(minutes=90), 0)
     assert (event["summary"], event["location"]) == (f"{load} at ORD-17", "ORD-17, door 1")
@@ -208,8 +241,9 @@ def test_a_calendar_follows_bookings_moves_and_cancellations_with_a_token_that_c
 
     with pytest.raises(HTTPError, match="401"):
         fetch(f"{federation.peers[0]['http']}/v1/status?token={reader}")
+    federation.run("token", "revoke", "calendar")
     federation.run("token", "revoke", "read")
-    for token in [reader, booker, federation.peers[0]["token"], ""]:
+    for token in [reader, wide, booker, federation.peers[0]["token"], ""]:
         with pytest.raises(HTTPError, match="401"):
             events(token)
 
@@ -219,7 +253,7 @@ def test_an_edit_that_strands_an_appointment_reaches_its_holders_webhook_and_cal
     id = federation.book("b2", "DTW-3", at(2, 15).isoformat(), "L9", door="1")
     plan = federation.ask("b1", "GET /v1/facilities/DTW-3")
     plan = {name: plan[name] for name in ["name", "time_zone", "slot_minutes", "doors", "hours"]}
-    token = federation.run("token", "create", "calendar", "--scope", "read", "--broker", "b2")
+    token = federation.run("token", "create", "calendar", "--scope", "calendar", "--broker", "b2")
     with receiving() as receiver:
         federation.run("webhook", "add", "tms", f"http://127.0.0.1:{receiver.server_port}/in", "--broker", "b2")
         for sequence, (kind, doors) in enumerate([("stranded", ["9"]), ("restored", plan["doors"])], start=1):

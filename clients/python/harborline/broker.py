@@ -2,6 +2,8 @@
 
 import inspect
 import json
+import os
+import sys
 import tomllib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -30,7 +32,12 @@ def connect(peer: str | PathLike[str], *, patience: float = 60) -> "Broker":
     folder = Path(peer)
     settings = tomllib.loads((folder / "settings.toml").read_text())
     secrets = tomllib.loads((folder / "secrets.toml").read_text())
-    pin = folder / "pin"
+    pin, data = folder / "pin", folder / "data"
+    # A peer that has yet to start, or has been wiped, has none. It must be able to use one that root makes.
+    with suppress(FileExistsError, PermissionError):
+        data.mkdir(mode=0o700)
+        if sys.platform != "win32":
+            os.chown(data, folder.stat().st_uid, -1, follow_symlinks=False)
     return Broker(
         (folder / "genesis").read_bytes(),
         bytes.fromhex(secrets["identity"]),
@@ -38,7 +45,7 @@ def connect(peer: str | PathLike[str], *, patience: float = 60) -> "Broker":
         contacts=settings.get("contacts", ()),
         pin=pin.read_bytes() if pin.exists() else None,
         # The peer's gateway keeps this file too, so a program starts from the highest block that either has seen.
-        header_file=folder / "data" / "gateway.header",
+        header_file=data / "gateway.header",
         patience=patience,
     )
 

@@ -2,6 +2,7 @@
 
 import createClient, { type Client } from "openapi-fetch";
 import type { components, paths } from "./schema.js";
+import { fetchAt } from "./socket.js";
 import { type FollowOptions, resume, type StreamEvent, type Streams } from "./streams.js";
 import { settle, takesRequestKey, type WriteOptions } from "./writes.js";
 
@@ -14,6 +15,8 @@ export interface Options extends Partial<WriteOptions> {
   /** The gateway, such as `https://dispatch.acme.example:7443`. */
   url: string;
   token: string;
+  /** The path of the gateway's Unix socket. With it, every call goes there, and none to `url`'s port. */
+  socket?: string;
 }
 
 type Params<Path extends keyof Streams> = Omit<paths[Path]["get"]["parameters"], "header" | "cookie">;
@@ -34,7 +37,8 @@ export interface Harborline extends Pick<Client<paths>, "GET" | "POST" | "PUT" |
 export function connect({
   url,
   token,
-  fetch = globalThis.fetch,
+  socket,
+  fetch = socket ? fetchAt(socket) : globalThis.fetch,
   writeTimeoutMs = 120_000,
   silenceMs = 45_000,
   onRetry,

@@ -1,6 +1,6 @@
 import { connect } from "harborline";
 
-const harbor = connect({ url: process.env.GATEWAY ?? "", token: process.env.TOKEN ?? "" });
+const harbor = connect({ url: process.env.GATEWAY ?? "", token: process.env.TOKEN ?? "", socket: process.env.SOCKET });
 const day = new Date(Date.now() + 7 * 86_400_000).toISOString().slice(0, 10);
 
 const { data, error } = await harbor.POST("/v1/appointments", {

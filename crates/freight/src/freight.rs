@@ -23,6 +23,8 @@ use crate::{Error, Keyring, Secret};
 pub struct Freight {
     shared: Arc<Shared>,
     floor: Height,
+    /// Only in a handle that serves one call.
+    proof: Option<client::Fresh>,
 }
 
 /// The records of what each broker cancelled under protocol version 1, once those are frozen.
@@ -44,12 +46,19 @@ struct Shared {
 }
 
 impl Freight {
-    /// Finds the broker's keyring.
+    /// Finds the broker's keyring, and whether it allows leases.
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
         let (client, id) = (broker.client(), broker.id().await?);
         let name = client.broker_name(id).await?.to_string();
-        let keyring = Mutex::new(Arc::new(secret.keyring(client, &name).await?));
-        let (known, plans, cancellations, bars, markers) = Default::default();
+        let keyring = secret.keyring(client, &name).await?;
+        let terms = client.get(&crate::model::keys::sealing_terms(&name), keyring.height).await?;
+        let keyring = Mutex::new(Arc::new(keyring));
+        let known = crate::state::known::Known::default();
+        known.allows_leases.store(
+            crate::state::keyring::allows_leases(terms.rows[1].value()),
+            std::sync::atomic::Ordering::Relaxed,
+        );
+        let (plans, cancellations, bars, markers) = Default::default();
         let shared = Arc::new(Shared {
             broker,
             id,
@@ -62,17 +71,26 @@ impl Freight {
             bars,
             markers,
         });
-        Ok(Self { shared, floor: Height(0) })
+        Ok(Self { shared, floor: Height(0), proof: None })
     }
 
     /// The same handle, whose reads are no lower than `height`. They then need no proof of freshness, and go on in a stall.
     pub fn at_least(&self, height: Height) -> Self {
-        Self { shared: self.shared.clone(), floor: self.floor.max(height) }
+        Self { floor: self.floor.max(height), ..self.clone() }
     }
 
     /// The same handle, for reads that need only be as new as all that the client has seen.
     pub(crate) fn at_tip(&self) -> Self {
         self.at_least(self.client().tip().height)
+    }
+
+    /// A handle for the rest of the present call, whose transactions share one proof of freshness.
+    pub(crate) async fn proved(&self) -> Result<Self, Error> {
+        Ok(Self { proof: Some(self.client().fresh().await?), ..self.clone() })
+    }
+
+    pub(crate) fn proof(&self) -> Option<client::Fresh> {
+        self.proof
     }
 
     /// The name of the broker that this handle books for.

@@ -2,7 +2,7 @@
 
 use axum::extract::{Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use freight::{Appointment, Error};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp, ToSpan};
@@ -38,8 +38,8 @@ END:VTIMEZONE";
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct UrlToken {
-    /// In place of the `Authorization` header. A URL ends up in logs, so use a token of scope `calendar`. One of scope
-    /// `read` is taken too.
+    /// In place of the `Authorization` header. A URL ends up in logs, so only a token of scope `calendar` gets the
+    /// appointments.
     pub token: Option<String>,
 }
 
@@ -67,7 +67,7 @@ pub async fn calendar(
     // Days are by each facility's clocks, whose date may be one before or after that of UTC.
     let days = Vec::from_iter((-DAYS_BACK - 1..=DAYS_AHEAD + 1).map(|days| today + days.days()));
     let listed = match (wanted.facility.as_deref(), wanted.visitors) {
-        (facility, false) => freight.appointments_at(facility, &days).await,
+        (facility, false) => freight.search_days(facility, &days, facility.is_none()).await,
         (Some(facility), true) => {
             async { freight.dock(facility)?.visits_on(days[0], days[days.len() - 1]).await }.await
         }
@@ -90,10 +90,42 @@ pub async fn calendar(
         let planned = plans.get(&appointment.facility).filter(|_| appointment.state.holds_door());
         event(appointment, planned.map_or(revised, |planned| revised.max(*planned)))
     });
-    let (name, events) = (text(freight.broker_name()), String::from_iter(events));
-    let feed = format!("{PREFACE}\nX-WR-CALNAME:{name} appointments\n{ZONE}\n{events}END:VCALENDAR");
+    let gaps = listed.unread.iter().map(|name| {
+        let title = format!("APPOINTMENTS AT {name} ARE MISSING FROM THIS CALENDAR");
+        notice(&title, "That facility cannot be read now. Its appointments still stand.", now)
+    });
+    Ok(feed(&format!("{} appointments", freight.broker_name()), events.chain(gaps)))
+}
+
+/// What is shown in place of the appointments, if the URL has a token that can read everything else too. A calendar program
+/// would answer a refusal by showing old events for ever.
+pub fn for_read_token() -> Response {
+    let advice = "This URL has a token of scope read, which gives away all that the firm can read. Ask whoever runs \
+        Harborline to revoke that token, and to run: harborline token create NAME --scope calendar --link";
+    feed(
+        "Harborline",
+        [notice("THIS CALENDAR SHOWS NO APPOINTMENTS: SUBSCRIBE TO A NEW URL", advice, Timestamp::now())],
+    )
+}
+
+fn feed(name: &str, events: impl IntoIterator<Item = String>) -> Response {
+    let (name, events) = (text(name), String::from_iter(events));
+    let feed = format!("{PREFACE}\nX-WR-CALNAME:{name}\n{ZONE}\n{events}END:VCALENDAR");
     let feed = String::from_iter(feed.lines().map(folded));
-    Ok(([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed))
+    ([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed).into_response()
+}
+
+/// An event on every day that the feed covers.
+fn notice(title: &str, advice: &str, now: Timestamp) -> String {
+    let today = TimeZone::UTC.to_datetime(now).date();
+    let [start, end] =
+        [-DAYS_BACK, DAYS_AHEAD + 1].map(|days| (today + days.days()).strftime("%Y%m%d").to_string());
+    let (id, stamp) = (proofs::Hash::of("calendar notice", &title), now.strftime("%Y%m%dT%H%M%SZ"));
+    let [title, advice] = [title, advice].map(text);
+    format!(
+        "BEGIN:VEVENT\nUID:{id}@harborline\nDTSTAMP:{stamp}\nDTSTART;VALUE=DATE:{start}\nDTEND;VALUE=DATE:{end}\n\
+         TRANSP:TRANSPARENT\nSUMMARY:{title}\nDESCRIPTION:{advice}\nEND:VEVENT\n"
+    )
 }
 
 /// Every change keeps the event's id and raises its sequence, so a calendar updates the event instead of adding one.

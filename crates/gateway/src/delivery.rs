@@ -12,7 +12,7 @@ use jiff::fmt::rfc2822::DateTimeParser;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
 /// The longest `Retry-After` that is obeyed, since every later change waits too.
-const WAIT_MAX: Duration = Duration::from_secs(3600);
+pub const WAIT_MAX: Duration = Duration::from_secs(3600);
 
 /// What is posted. It is the same at each attempt.
 pub struct Message {

@@ -42,7 +42,9 @@ pub async fn admit(
     };
     let (secret, sessions) = (bearer(headers), &gateway.tokens.sessions);
     let session = secret.and_then(|secret| sessions.find(secret, caller.is_loopback));
-    let grant = secret.and_then(find).or_else(|| match path {
+    let in_header = secret.and_then(find);
+    let is_subscriber = in_header.is_none() && path == calendar::PATH;
+    let grant = in_header.or_else(|| match path {
         calendar::PATH => subscriber(),
         sessions::PATH if request.method() == Method::POST => {
             gateway.tokens.with_digest(&sessions.redeem(secret?)?, caller.is_loopback)
@@ -69,7 +71,7 @@ pub async fn admit(
     }
     let Some(grant) = grant else {
         let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create`. The token in \
-            this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope calendar or read";
+            this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope calendar";
         let why = secret.and_then(|secret| sessions.why_refused(secret, caller.is_loopback));
         return Err(Refusal(Kind::Unauthenticated, why.unwrap_or(advice).into()));
     };
@@ -94,6 +96,9 @@ pub async fn admit(
     }
     if !has_place {
         return Err(Refusal::too_many("connections"));
+    }
+    if is_subscriber && token.scope != Scope::Calendar {
+        return Ok(calendar::for_read_token());
     }
     // The body stays paid for until the handler has done with it.
     let room = Room::new(gateway.body_bytes.share(&grant.body_bytes).into());

@@ -97,6 +97,13 @@ pub async fn log_stalls(gateway: Arc<Gateway>) {
     loop {
         let status = status_of(&gateway);
         let (height, age_ms) = (status.height, status.age_ms);
+        // Blocks are coming, and a lease tells old ones from a fast clock.
+        if status.serving
+            && status.stuck.as_ref().is_some_and(|stuck| stuck.may_be_moving)
+            && let Ok(Ok(writer)) = tokio::time::timeout(STUCK_AFTER, gateway.writer()).await
+        {
+            writer.client().keep_lease();
+        }
         if let Some(fault) = fault(&status).filter(|_| status.stuck.is_some()) {
             if warned_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
                 tracing::warn!(height, age_ms, "{fault}");

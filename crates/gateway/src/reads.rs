@@ -136,9 +136,16 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
 /// What `/v1/status` says now.
 pub fn status_of(gateway: &Gateway) -> Status {
     let peer::Status { node, serving, trouble, has_met_another, still_for } = gateway.peer.status();
-    // A block's date may be ahead of this machine's clock.
-    let age = home::now().since(node.tip.time).max(still_for);
-    let attendance = node.pool.roster().attendance;
+    // This machine's clock may be fast or slow.
+    let by_the_log = gateway.client.get().and_then(|client| client.age_by_the_log(node.tip.time));
+    let age = by_the_log.into_iter().fold(home::now().since(node.tip.time), Ord::min).max(still_for);
+    let mut attendance = node.pool.roster().attendance;
+    // A recovery takes the firms that gave no salvage out of the roster's count.
+    if let Some(registry) =
+        node.registry.as_ref().filter(|_| gateway.config.genesis.federation().settings.origin > Height(0))
+    {
+        attendance.total = attendance.total.max(registry.enrolled_stake());
+    }
     let outdated = node.outdated.map(|why| format!("This peer no longer votes or answers, since {why}."));
     let trouble = trouble.or(outdated);
     let shards = gateway.config.genesis.federation().settings.shards;

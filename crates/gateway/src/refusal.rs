@@ -72,7 +72,9 @@ impl Refusal {
         matches!(self.0, Kind::Unauthenticated | Kind::OutOfScope)
     }
 
+    /// Its answer has a `Retry-After`, as that of any overload does.
     pub fn too_many(what: &str) -> Self {
+        client::note_retry_after(std::time::Duration::from_secs(1));
         let why = format!("this token has too many {what} at the gateway: try again with fewer");
         Self(Kind::Unavailable, why)
     }

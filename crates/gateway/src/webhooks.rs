@@ -15,6 +15,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use client::Kind;
 use freight::{AppointmentChange, AppointmentChanges, StrandedSpace};
+use futures::future::Either;
 use jiff::Timestamp;
 use proofs::{BlockId, Height, Protocol};
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,9 @@ pub struct Subscription {
     /// Whether its receiver has asked for no more posts.
     #[serde(default)]
     is_stopped: bool,
+    /// Until when its receiver has asked to be left, in Unix milliseconds.
+    #[serde(default)]
+    left_until: u64,
     #[serde(skip)]
     resumed: Arc<Notify>,
     #[serde(skip)]
@@ -268,18 +272,20 @@ impl Sender {
                     batch.map_err(|why| why.to_string())?;
                 waiting = (!unread.is_empty())
                     .then(|| format!("cannot read {}, whose changes wait", unread.join(", ")));
-                let heights = changes.iter().map(|it| it.height);
-                if let Some(last) = heights.chain(stranded_spaces.iter().map(|it| it.height)).max() {
-                    self.note_posted(Height(last)).await.map_err(|Refusal(_, why)| why)?;
+                let changes = changes.iter().map(|it| (it.height, Either::Left(it)));
+                let mut posts = Vec::from_iter(
+                    changes.chain(stranded_spaces.iter().map(|it| (it.height, Either::Right(it)))),
+                );
+                posts.sort_by_key(|(height, _)| *height);
+                if let Some((last, _)) = posts.last() {
+                    self.note_posted(Height(*last)).await.map_err(|Refusal(_, why)| why)?;
                 }
-                for change in changes {
-                    let message = self.message(&change).await.map_err(|Refusal(_, why)| why)?;
-                    self.deliver(&message).await;
-                    self.pause = PAUSE_MIN;
-                }
-                for space in stranded_spaces {
-                    let message = self.message_of_space(&space).await.map_err(|Refusal(_, why)| why)?;
-                    self.deliver(&message).await;
+                for (_, post) in posts {
+                    let message = match post {
+                        Either::Left(change) => self.message(change).await,
+                        Either::Right(space) => self.message_of_space(space).await,
+                    };
+                    self.deliver(&message.map_err(|Refusal(_, why)| why)?).await;
                     self.pause = PAUSE_MIN;
                 }
             }
@@ -363,14 +369,22 @@ impl Sender {
         let resumed = self.to.resumed.clone();
         loop {
             let is_resumed = resumed.notified();
-            let secrets = self
+            let now = home::now().0;
+            let terms = self
                 .own(&mut self.gateway.webhooks.rows())
                 .filter(|own| !own.is_stopped)
-                .map(|own| own.secrets(home::now().0));
-            let Some(secrets) = secrets else {
+                .map(|own| (own.secrets(now), own.left_until.saturating_sub(now)));
+            let Some((secrets, left_ms)) = terms else {
                 is_resumed.await;
                 continue;
             };
+            // Only what an earlier run was asked is still to be waited for.
+            if std::mem::take(&mut self.to.left_until) > 0 && left_ms > 0 {
+                let left = Duration::from_millis(left_ms).min(delivery::WAIT_MAX);
+                self.rest_for(format!("the receiver is left for {} s as it asked", left.as_secs()), left)
+                    .await;
+                continue;
+            }
             let began = tokio::time::Instant::now();
             let posted = message.post(&self.agent, &self.to.url, &secrets).await;
             let result = if posted.is_ok() { "delivered" } else { "failed" };
@@ -378,6 +392,12 @@ impl Sender {
             match posted {
                 Ok(()) => return,
                 Err(Failure::Passing(why, least)) => {
+                    let until = home::now().0 + least.as_millis() as u64;
+                    if !least.is_zero()
+                        && let Err(Refusal(_, why)) = self.store(|own| own.left_until = until)
+                    {
+                        tracing::warn!(webhook = self.name, "{why}");
+                    }
                     self.rest_for(why, pause_after(self.pause, began.elapsed()).max(least)).await
                 }
                 Err(Failure::Gone) => match self.store(|own| own.is_stopped = true) {
@@ -523,7 +543,7 @@ pub async fn rotate_webhook(
 /// Post again at once, after a receiver's 410 or `Retry-After`. No change is skipped.
 #[utoipa::path(post, path = "/v1/webhooks/{name}/resume", responses((status = 200, description = "The webhook", body = Webhook)))]
 pub async fn resume_webhook(State(gateway): Shared, Path(name): Path<String>) -> Reply<Webhook> {
-    let to = change(&gateway, &name, |to| to.is_stopped = false)?;
+    let to = change(&gateway, &name, |to| (to.is_stopped, to.left_until) = (false, 0))?;
     to.resumed.notify_waiters();
     Ok(Json(to.show(&name)))
 }

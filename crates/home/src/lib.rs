@@ -36,6 +36,8 @@ const NEVER_VOTED: &str = "never-voted";
 const MAY_ROLL_BACK: &str = "may-roll-back";
 /// Vouches for the gateway's list of revocations. An empty one says that the list may be old.
 pub const REVOKED_STAMP: &str = "revoked.stamp";
+/// The browsers that are signed in over TLS.
+pub const SESSIONS: &str = "sessions.toml";
 
 /// How the name of a folder begins that has what is left of an earlier federation.
 const RETIRED: &str = "retired-";
@@ -334,11 +336,12 @@ impl Home {
         self.0.join(MAY_ROLL_BACK).try_exists().unwrap_or(true)
     }
 
-    /// Comes before anything takes the word of a stopped peer's WAL, or of its list of revocations.
+    /// Comes before anything takes the word of a stopped peer's WAL, its list of revocations or its sessions.
     pub fn heed_may_roll_back(&self) -> Result<()> {
         if self.may_roll_back() {
             self.doubt_disk()?;
             write_private(&self.0.join(REVOKED_STAMP), &[])?;
+            remove_if_present(&self.0.join(SESSIONS))?;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ Found by a separate test of the core, with clocks that libfaketime had set wrong
 The cause was that a block's age was the machine's time less the block's date. The tests are in `harborline/tests/federation/wrong_clocks.rs`.
 
 **A wrong guess.** To go only by when the block came looked right, and would pass a fast clock. But a peer that a liar feeds old blocks, one a second, would then be healthy.
-The peer cannot tell those two apart from its blocks, so a clock that is over 5 s fast still fails health.
+Blocks cannot tell those two apart, but a lease can: it ties a moment of this machine's to the date of a block that was made then.
+So while a gateway has a lease, it also reckons a block's age by the log's clock. A fast clock fails health only for the seconds until it has one, and `doctor` still names the clock.
 
 **The cost.** In a stall, `stop` of a peer that started under 5 s ago waits for one more question.

@@ -30,6 +30,8 @@ These are by reading.
 | `landing` | The next start may take an earlier header for the tip, and catches up |
 | `archive-*` | [The peer refills them](../archive/repair-undone.md) |
 
-## What is left
+## Damage in place
 
-A file of blocks that is garbled in place, and keeps its length, is mended only at the next start. So is one that is deleted, without its index, between being measured and being written. What is damaged is never served.
+A file that was garbled and kept its length was at first mended only at the next start. Each taking of stock now also checks up to 8 MB of items against their checksums, going round the files. A file that has more bad items than last time counts as a loss.
+The test is `a_flipped_bit_in_an_item_or_its_line_is_reported_once`. Stock still takes at most a 500th of one thread's time, so a large store is gone round more slowly. A line that a crash tore costs one needless round of mending after each start.
+What is damaged is never served.

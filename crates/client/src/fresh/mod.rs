@@ -25,6 +25,10 @@ const PROMPT: Duration = Duration::from_millis(300);
 /// A busy client has a dozen proofs a second, and under load some of them are prompt by luck.
 const LATE_SPELL: Duration = Duration::from_secs(1);
 
+/// A client's proof of freshness. It serves each request that its caller had been asked for before it was begun.
+#[derive(Clone, Copy, Debug)]
+pub struct Fresh(pub(crate) Height);
+
 impl Freshness {
     fn note_round_trip(&self, took: Duration) {
         *self.round_trip.lock() = took;
@@ -44,6 +48,11 @@ impl Client {
     pub async fn fresh_height(&self) -> Result<Height, Error> {
         let height = self.core.fresh_height(self.core.deadline()).await?;
         self.core.report(self.tip()).await.map(|_| height)
+    }
+
+    /// As [`Self::fresh_height`], for [requests](crate::Request::fresh_by) to share.
+    pub async fn fresh(&self) -> Result<Fresh, Error> {
+        self.fresh_height().await.map(Fresh)
     }
 
     /// The `min_height` for a read that must be proved fresh, and also be no lower than a height seen elsewhere.

@@ -31,6 +31,11 @@ impl Client {
         self.keep_lease();
     }
 
+    /// The age of a block of this `date` by the log's clock, which the client knows only while it has a lease.
+    pub fn age_by_the_log(&self, date: proofs::Time) -> Option<Duration> {
+        Some(self.core.lease()?.age_of(date, self.core.clocks()))
+    }
+
     /// Whether what was read under `lease`, which is one of this client's, is still recent enough to seal to.
     pub fn holds(&self, lease: &Lease) -> bool {
         self.core.holds(lease)

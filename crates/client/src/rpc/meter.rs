@@ -39,6 +39,11 @@ pub(crate) fn note_sending() {
 
 pub(crate) fn note_refusal(error: &Error) {
     if let Error::Overloaded { retry_after } | Error::Overdrawn { retry_after } = error {
-        _ = RETRY_AFTER.try_with(|noted| noted.set(Some(*retry_after)));
+        note_retry_after(*retry_after);
     }
+}
+
+/// Has [`with_retry_after`] give `wait`.
+pub fn note_retry_after(wait: Duration) {
+    _ = RETRY_AFTER.try_with(|noted| noted.set(Some(wait)));
 }

@@ -58,6 +58,8 @@ impl Clocks {
 impl Lease {
     /// Whoever replaces a sealing key waits this long, so no release may lengthen it.
     pub const TERM: Duration = Duration::from_secs(60);
+    /// A nonce may wait this long for an idle log's next block.
+    const BLOCK_WAIT: Duration = Duration::from_secs(3);
 
     /// For a nonce that was drawn no earlier than `drawn`, and whose receipt has come by `now`.
     pub(crate) fn new(drawn: Clocks, now: Clocks, height: Height, dated: Time) -> Self {
@@ -67,6 +69,13 @@ impl Lease {
     /// `tip` is the date of the newest header. Dates are compared only with dates, since a wall clock may be set wrong.
     fn age(&self, now: Clocks, tip: Time) -> Duration {
         now.since(self.drawn).max(tip.since(self.dated) + self.round_trip)
+    }
+
+    /// How old a block of this `date` is by the log's clock, however this machine's is set. A receipt that was held back
+    /// makes blocks seem older, and not newer.
+    pub(crate) fn age_of(&self, date: Time, now: Clocks) -> Duration {
+        let since_block = now.since(self.drawn).saturating_sub(self.round_trip.min(Self::BLOCK_WAIT));
+        Time(self.dated.0.saturating_add(since_block.as_millis() as u64)).since(date)
     }
 
     pub(crate) fn holds(&self, now: Clocks, tip: Time) -> bool {
@@ -147,6 +156,16 @@ mod tests {
         leases.add(Lease::new(clocks(1059, 59), now, Height(8), tip));
         leases.add(late);
         assert_eq!(leases.current(now, tip).unwrap().height, Height(8));
+    }
+
+    #[test]
+    fn a_blocks_age_is_by_the_logs_clock_and_a_receipt_that_was_held_back_hides_none_of_it() {
+        let now = clocks(1030, 30);
+        assert_eq!([5029, 5002].map(|at| lease().age_of(date(at), now).as_secs()), [1, 28]);
+        assert_eq!(
+            Lease::new(clocks(1000, 0), now, Height(7), date(5002)).age_of(date(5002), now).as_secs(),
+            27
+        );
     }
 
     #[test]

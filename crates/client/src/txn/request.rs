@@ -149,6 +149,11 @@ impl<'a> Request<'a> {
         Self { must_be_fresh: true, ..self }
     }
 
+    /// Takes `proof` for its own. Its caller had been asked for this request before that proof was begun.
+    pub fn fresh_by(self, proof: crate::Fresh) -> Self {
+        Self { is_fresh: true, min_height: self.min_height.max(proof.0), ..self }
+    }
+
     /// Reads only once the client has a lease, and [keeps](Client::keep_lease) that. A body that is sure to call
     /// [`Tx::require_recent`] then runs once, and not twice.
     pub fn leased(self) -> Self {

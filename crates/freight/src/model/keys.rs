@@ -66,7 +66,7 @@ pub fn seal_to(broker: &str) -> Key {
     key(format!("@{broker}/.keys/seal-to"))
 }
 
-/// While this row has a value, whoever seals to the broker first proves freshness, and relies on no lease.
+/// Unless this row is `false`, whoever seals to the broker first proves freshness, and relies on no lease.
 pub fn seal_fresh(broker: &str) -> Key {
     key(format!("@{broker}/.keys/seal-fresh"))
 }

@@ -101,6 +101,16 @@ impl Freight {
         facility: Option<&str>,
         days: &[Date],
     ) -> Result<Appointments, Error> {
+        self.search_days(facility, days, false).await
+    }
+
+    /// The same, as a list that may be [`partial`](Search::partial).
+    pub async fn search_days(
+        &self,
+        facility: Option<&str>,
+        days: &[Date],
+        partial: bool,
+    ) -> Result<Appointments, Error> {
         let days = days.iter().map(|day| parse_day(&day.to_string())).collect::<Result<BTreeSet<_>, _>>()?;
         require!(!days.is_empty(), "name at least one day");
         let facility = facility.map(|id| Name::new("facility", id)).transpose()?;
@@ -109,7 +119,7 @@ impl Freight {
             Some(id) => Some(self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
             None => None,
         };
-        self.list(snapshot, title.as_ref(), &days, &Search::default(), |_| true).await
+        self.list(snapshot, title.as_ref(), &days, &Search { partial, ..Search::default() }, |_| true).await
     }
 
     /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted.

@@ -236,7 +236,8 @@ impl Freight {
                 Err(why) => rows.push(BatchRow::new(origin, Err(why))),
             }
         }
-        let (recent, mut planned) = (&self.at_tip(), BTreeMap::<_, Vec<_>>::new());
+        let recent = &if batch.dry_run { self.proved().await?.at_tip() } else { self.clone() };
+        let mut planned = BTreeMap::<_, Vec<_>>::new();
         for wave in &self.waves(valid) {
             let sharing = wave.iter().map(|(_, order)| order).enumerate();
             let sharing = sharing.filter(|(_, it)| !batch.dry_run && limited.contains(&it.facility.label()));
@@ -334,8 +335,7 @@ impl Freight {
         Ok(foreseen)
     }
 
-    /// Decides `order` as a booking does, after those that are `planned`, and sends nothing. It reads under a lease, as a booking
-    /// does, and a refusal waits for no further proof of freshness.
+    /// Decides `order` as a booking does, after those that are `planned`, and sends nothing.
     async fn foresee(&self, order: &Order, planned: &mut Vec<Placing>) -> Outcome {
         let (ask, earlier) = (&Ask::of(None, &order.canonical())?.sealing(), &*planned);
         let body = |tx: Tx| {

@@ -46,7 +46,7 @@ pub struct AppointmentRequest {
     #[schema(minimum = 1, maximum = 1440, example = 90)]
     #[serde(default, deserialize_with = "crate::model::number::whole")]
     pub minutes: u32,
-    /// Sealed, as are the details, to this broker and the facility's owner.
+    /// Up to 200 bytes of UTF-8. Sealed, as are the details, to this broker and the facility's owner.
     #[schema(example = "L123")]
     pub load: String,
     /// Without it, the first door that is free.

@@ -46,7 +46,7 @@ pub struct SpaceRequest {
     #[schema(minimum = 1, maximum = 1000, example = 4)]
     #[serde(deserialize_with = "crate::model::number::whole")]
     pub pallets: u16,
-    /// Sealed, as are the details, to this broker and the run's owner.
+    /// Up to 200 bytes of UTF-8. Sealed, as are the details, to this broker and the run's owner.
     #[schema(example = "L123")]
     pub load: String,
     #[schema(value_type = Option<Object>)]

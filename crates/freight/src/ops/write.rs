@@ -115,7 +115,7 @@ impl<'a> Ask<'a> {
     }
 
     /// For a request that seals a load. An old announcement may name a stolen key, and even a transaction that conflicts
-    /// is seen. So the sealing keys must be read under a [`client::Lease`], or else be proved fresh.
+    /// is seen. So the sealing keys must be proved fresh, unless their brokers allow a [`client::Lease`].
     pub fn sealing(self) -> Self {
         Self { uses_sealing_key: true, ..self }
     }
@@ -231,7 +231,8 @@ impl Freight {
         };
         let request = self.broker().request().named_by(&namer).min_height(self.floor());
         let request = ask.key.iter().map(RequestKey::as_typed).fold(request, client::Request::key);
-        let request = if ask.uses_sealing_key && is_upgraded { request.leased() } else { request };
+        let request = self.proof().into_iter().fold(request, client::Request::fresh_by);
+        let request = if ask.uses_sealing_key && is_upgraded { self.to_seal(request) } else { request };
         match request.offer(&(), &[], evidence, attempt).await {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
                 Ok(Written::Earlier(value, position))

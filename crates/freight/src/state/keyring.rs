@@ -111,6 +111,11 @@ async fn with_older(
     Ok(keys)
 }
 
+/// Whether a broker whose [`keys::seal_fresh`] has `value` lets loads be sealed to it under a lease.
+pub(crate) fn allows_leases(value: Option<&Value>) -> bool {
+    value.is_some_and(|value| value.as_bytes() == b"false")
+}
+
 impl Keyring {
     /// A grant must fit in a value, so it has only this many of the newest keys.
     const KEYS_MAX: usize = 500;
@@ -138,7 +143,7 @@ impl Keyring {
 
     /// The write that has every broker prove freshness before it seals a load to `broker`, or lets them use leases again.
     pub fn demand_fresh_proofs(broker: &str, is_demanded: bool) -> (Key, Option<Value>) {
-        (keys::seal_fresh(broker), is_demanded.then(|| Value::new("true").expect("it is short")))
+        (keys::seal_fresh(broker), Some(Value::new(is_demanded.to_string()).expect("it is short")))
     }
 
     pub fn keys(&self) -> &[SealingKey] {

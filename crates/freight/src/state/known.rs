@@ -24,6 +24,8 @@ type CellsRead = (claims::Name, [Page; 2], Option<usize>);
 pub struct Known {
     /// The broker's announced sealing key, and the lease that it was last read under.
     pub present_key: Mutex<Option<(SealingKey, client::Lease)>>,
+    /// Whether the broker allowed leases when that was last read. Each attempt reads it again.
+    pub allows_leases: std::sync::atomic::AtomicBool,
     /// By name, and for a trailer by the page of its run. A deed is permanent.
     pub titles: Cache<(claims::Name, Option<Page>), Title, 8192>,
     /// By the key of version 1's plan or run.

@@ -83,7 +83,7 @@ impl Tokens {
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
         let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
         let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
-        let sessions = Sessions::open(file.with_file_name("sessions.toml"))?;
+        let sessions = Sessions::open(file.with_file_name(home::SESSIONS))?;
         let first_digests = FirstDigests::open(file.with_file_name("rotated.toml"))?;
         let by_digest = Stored::<Grant>::open(file)?;
         for (digest, grant) in by_digest.rows().iter_mut() {

@@ -225,6 +225,16 @@ mod tests {
     }
 
     #[test]
+    fn no_session_outlasts_a_restart_where_the_folder_may_roll_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let start = || Tokens::open(dir.path().join("tokens.toml"), "secret").unwrap();
+        let session = begin(&start(), digest("ann"), false).unwrap();
+        std::fs::write(dir.path().join("may-roll-back"), "").unwrap();
+        home::Home::at(dir.path()).heed_may_roll_back().unwrap();
+        assert!(start().sessions.find(&session, false).is_none());
+    }
+
+    #[test]
     fn a_tokens_oldest_session_gives_way() {
         let dir = tempfile::tempdir().unwrap();
         let tokens = Tokens::open(dir.path().join("tokens.toml"), "secret").unwrap();

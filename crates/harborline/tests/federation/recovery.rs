@@ -197,6 +197,17 @@ fn a_test_federation_is_recovered_twice_and_then_grows() {
 }
 
 #[test]
+fn a_firm_that_a_recovery_did_without_counts_as_absent() {
+    let mut federation = Federation::start("--shards 1");
+    federation.peers[1].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    let status = federation.peers[0].get("/v1/status");
+    assert!(status["present_percent"] == 75 && status["presence_warning"].is_string(), "{status}");
+}
+
+#[test]
 fn a_rivals_file_of_last_blocks_that_lacks_them_is_refused() {
     let (federation, booked) = crashed_after_a_booking();
     let left = &federation.peers[..3];

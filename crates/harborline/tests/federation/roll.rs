@@ -37,6 +37,10 @@ impl Federation {
         said
     }
 
+    pub fn allow_leases(&self, broker: usize) {
+        self.until_it_waits(&format!("rekey --sealing-only --fresh-proofs false --broker b{broker}"));
+    }
+
     /// Runs the peer that `words` start, until it serves.
     pub fn serving(&self, words: &str) -> Running {
         let peer = Running::start(&mut self.command(words));

@@ -38,11 +38,21 @@ fn a_slow_clock_hides_no_stall() {
 }
 
 #[test]
-fn a_fast_clock_is_named_and_lets_no_needed_voter_stop() {
+fn a_fast_clock_lets_no_needed_voter_stop() {
     let federation = Federation::start("--shards 1 --epoch-blocks 10000");
     let _heir = federation.join("heir", "");
     let Some(_fast) = restart_with_clock(&federation.peers[0], 30) else { return };
-    wait_for_fault(&federation.peers[0], "clock is fast");
     federation.out("retire p0");
     federation.run("stop --dir p0").says(1, "its votes in");
+}
+
+#[test]
+fn a_peer_with_a_fast_clock_is_healthy_once_it_has_proved_that_the_log_moves_and_until_that_stops() {
+    let federation = Federation::start("--shards 1");
+    let fast = &federation.peers[0];
+    let Some(_running) = restart_with_clock(fast, 30) else { return };
+    eventually("it is healthy", || (fast.ask("GET /v1/health", &[], "").0 == 200).then_some(()));
+    federation.run("doctor --dir p0").says(1, "clock");
+    federation.peers[2..].iter().for_each(Peer::kill);
+    wait_for_fault(fast, "the log is stuck");
 }

@@ -234,7 +234,7 @@ impl Registry {
     }
 
     /// The stake of the brokers that have an enrolled voter, whether or not that voter has ever been present.
-    pub(crate) fn enrolled_stake(&self) -> u64 {
+    pub fn enrolled_stake(&self) -> u64 {
         let has_voter = |id| self.peers_of(id).any(|(_, entry)| entry.peer.voter.is_some());
         self.brokers().filter(|(id, _)| has_voter(*id)).map(|(_, broker)| u64::from(broker.stake)).sum()
     }

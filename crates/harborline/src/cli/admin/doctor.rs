@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use gateway::health::REVOKED;
 use gateway::shapes::Status;
+use gateway::webhooks::WebhookList;
 use home::Home;
 use links::Fault;
 use operator::dial::dial;
@@ -42,6 +43,7 @@ pub async fn run(home: &Home, json: bool) -> ExitCode {
         );
         found.extend([("peer", peer(home).await), ("port", port), ("others", others), ("clock", clock)]);
         found.extend(relays.transpose().map(|relays| ("relays", relays)));
+        found.extend(stalled_webhooks(home).await.into_iter().map(|why| ("webhook", Err(anyhow!(why)))));
         if matches!(lacks_key, Ok(Ok(true))) {
             let advice =
                 "it lacks its broker's present sealing key, so it cannot open loads: run `harborline grant`";
@@ -101,6 +103,14 @@ async fn peer(home: &Home) -> Result<String> {
         }
         Status { height, .. } => Ok(format!("process {pid} is serving, at height {height}")),
     }
+}
+
+/// Nothing, if the peer does not answer, which [`peer`] reports.
+async fn stalled_webhooks(home: &Home) -> Vec<String> {
+    let gateway = Remote::to(home).map(Remote::impatient);
+    let listed = spawn_blocking(|| gateway?.get::<WebhookList>("/v1/webhooks", &[])).await;
+    let all = listed.into_iter().flatten().flat_map(|list| list.webhooks);
+    all.filter_map(|each| Some(format!("{} is not posting: {}", each.name, each.error?))).collect()
 }
 
 /// A kiosk needs none.

@@ -155,10 +155,11 @@ pub enum Command {
         /// Keep the root key, and replace only the key for sealed loads, as `revoke` does
         #[arg(long, conflicts_with = "file")]
         sealing_only: bool,
-        /// Whether every booking that is sealed to your broker must first prove that it has your newest key. That
-        /// doubles its wait. Otherwise a proof lasts a minute. The choice stays until you give this flag again
-        // Off by default, since it costs each booking a second trip through the log. Turn it on if a partner's frozen
-        // machine must never seal to a stolen key: see journal/decisions/one-trip.md.
+        /// Whether every booking that is sealed to your broker must first prove that it has your newest key, as it must by
+        /// default. With `false` a proof lasts a minute, and a frozen machine may seal loads to a stolen key. The choice stays
+        /// until you give this flag again
+        // Leases save a trip through the log where both firms allow them. They are off by default for that leak: see
+        // journal/bugs/keys/sealed-under-a-lease.md.
         #[arg(long, conflicts_with = "file", value_name = "BOOL")]
         fresh_proofs: Option<bool>,
         #[command(flatten)]

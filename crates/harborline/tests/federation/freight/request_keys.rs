@@ -120,6 +120,7 @@ async fn a_keyed_edit_is_not_refused_for_an_appointment_that_was_cancelled_befor
     let id = acme.appoint(wish("F", "08:00", 30, "L1"));
     owner.expect(200, "PUT /v1/facilities/F?strand=true", slots(&["B"], 30));
     owner.expect(200, "PUT /v1/facilities/F", slots(&["B"], 20));
+    (0..2).for_each(|broker| federation.allow_leases(broker));
     let (lagging, _) = federation.lagging_program(0).await;
     has(&acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null), json!({"result": "done"}));
 

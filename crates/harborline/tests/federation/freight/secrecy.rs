@@ -323,11 +323,27 @@ async fn a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_booking_that_begins_after_rekey_sends_nothing_under_the_old_key_though_its_client_lags() {
     let (federation, sealing) = before_a_rekey();
+    (0..2).for_each(|broker| federation.allow_leases(broker));
+    nothing_is_sealed_to_the_old_key(&federation, sealing, Federation::out).await;
+}
+
+/// To a machine that is frozen with its clocks, the command's wait takes no time.
+#[tokio::test(flavor = "multi_thread")]
+async fn by_default_a_machine_that_was_frozen_through_a_rekey_sends_nothing_under_the_old_key() {
+    let (federation, sealing) = before_a_rekey();
+    nothing_is_sealed_to_the_old_key(&federation, sealing, Federation::until_it_waits).await;
+}
+
+async fn nothing_is_sealed_to_the_old_key(
+    federation: &Federation,
+    sealing: [u8; 32],
+    run: fn(&Federation, &str) -> String,
+) {
     federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 1}));
     federation.peers[0].appoint(wish("F", "12:00", 60, "L0"));
     let programs =
         futures::future::join_all((0..4).map(|_| federation.program_lagging_through_rekey(1))).await;
-    federation.out("rekey new.root --broker b1");
+    run(federation, "rekey new.root --broker b1");
 
     let door = |clock| AppointmentRequest::new("F", &at(clock), 60, LOAD);
     let (doors, pallet) = (

@@ -181,12 +181,13 @@ async fn rests_on_a_later_proof(client: &Client, sent: &Sent, slept_at_first_rea
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_gateways_first_booking_waits_for_no_proof_whatever_its_disk_held() {
+async fn under_leases_a_gateways_first_booking_waits_for_no_proof_whatever_its_disk_held() {
     /// A gateway looks for its enrolment, waits for its first renewal, and then for an idle log's block.
     const LEASE_IS_DUE: Duration = Duration::from_secs(20);
     let federation = Federation::start("--peers 8 --voters 4 --brokers 4");
     let [owner, damaged, _, _, unused, wiped, ..] = &federation.peers[..] else { unreachable!() };
     owner.expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
+    (0..2).for_each(|broker| federation.allow_leases(broker));
     let _kiosk = federation.join("kiosk", "--kiosk --broker b0");
     damaged.kill();
     std::fs::write(damaged.data.join("gateway.header"), [0; 700]).unwrap();
@@ -215,6 +216,7 @@ async fn a_gateways_first_booking_waits_for_no_proof_whatever_its_disk_held() {
 async fn a_minutes_sleep_ends_any_proof_even_one_made_within_the_request() {
     let federation = Federation::start("--peers 2");
     federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
+    (0..2).for_each(|broker| federation.allow_leases(broker));
     let (client, sent, sleep) = federation.sleeping_client();
     let (_, freight) = federation.program(&client, 1).await;
     client.fresh_height().await.unwrap();
@@ -237,10 +239,10 @@ async fn a_minutes_sleep_ends_any_proof_even_one_made_within_the_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_first_booking_proves_freshness_unless_either_broker_demands_it() {
+async fn every_booking_proves_freshness_unless_both_brokers_allow_leases() {
     let federation = Federation::start("--peers 2");
-    federation.peers[0].expect(200, "PUT /v1/facilities/F0", plan(&["1-9"]));
-    federation.peers[1].expect(200, "PUT /v1/facilities/F1", plan(&["1-9"]));
+    federation.peers[0].expect(200, "PUT /v1/facilities/F0", plan(&["1-20"]));
+    federation.peers[1].expect(200, "PUT /v1/facilities/F1", plan(&["1-20"]));
     let (client, sent) = federation.tapped_client(Duration::ZERO);
     let programs = [federation.program(&client, 0).await.1, federation.program(&client, 1).await.1];
     let book = async |broker: usize, facility, key: Option<&str>| {
@@ -248,6 +250,12 @@ async fn only_a_first_booking_proves_freshness_unless_either_broker_demands_it()
         programs[broker].book(&request, key).await
     };
     assert!(proves_freshness(&sent, book(1, "F0", Some("first"))).await);
+    assert!(proves_freshness(&sent, book(1, "F1", None)).await);
+    federation.allow_leases(1);
+    assert!(proves_freshness(&sent, book(1, "F0", None)).await);
+    assert!(proves_freshness(&sent, book(1, "F0", None)).await, "the owner has not allowed leases");
+    federation.allow_leases(0);
+    book(0, "F1", None).await.unwrap();
     assert!(!proves_freshness(&sent, book(1, "F0", Some("second"))).await);
     assert!(!proves_freshness(&sent, book(1, "F0", None)).await);
     let id = book(1, "F0", None).await.unwrap().value.id;
@@ -275,6 +283,7 @@ async fn only_a_first_booking_proves_freshness_unless_either_broker_demands_it()
 async fn no_answer_rests_on_the_lease_of_a_program_that_lags() {
     let federation = Federation::start("--peers 2");
     let [owner, acme] = &federation.peers[..] else { panic!() };
+    (0..2).for_each(|broker| federation.allow_leases(broker));
     for (facility, is_keyed) in [("F", false), ("G", true)] {
         let request = |clock| AppointmentRequest::new(facility, &at(clock), 60, "L");
         let (lagging, _) = federation.lagging_program(1).await;
@@ -301,6 +310,7 @@ async fn no_answer_rests_on_the_lease_of_a_program_that_lags() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_program_that_lags_does_not_store_taken_beside_a_holder_that_has_been_expelled() {
     let federation = Federation::start("--peers 5");
+    (0..2).for_each(|broker| federation.allow_leases(broker));
     federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     federation.peers[4].appoint(wish("F", "08:00", 60, "L0"));
     federation.out("resolution propose change --remove b4");
@@ -315,6 +325,7 @@ async fn a_program_that_lags_does_not_store_taken_beside_a_holder_that_has_been_
 async fn a_program_that_lags_does_not_store_an_old_count_of_the_pallets_left() {
     let federation = Federation::start("--peers 2");
     federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), serde_json::json!({"pallets": 4}));
+    (0..2).for_each(|broker| federation.allow_leases(broker));
     let request = |pallets| SpaceRequest { pallets, load: "L".into(), details: None };
     let (_, owner) = federation.program(&federation.tapped_client(Duration::ZERO).0, 0).await;
     let (lagging, _) = federation.lagging_program(1).await;

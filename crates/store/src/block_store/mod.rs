@@ -2,8 +2,10 @@
 //!
 //! Each range of heights, or of epochs, has a file of sealed items and a small file that says where each is.
 //! Both only grow, so no crash can harm what was synced, and a flipped bit costs one item. A reader believes
-//! only the item's checksum, and so needs no lock against the writer. A file that is shorter than it was has been
-//! harmed from outside, which is reported as a loss.
+//! only the item's checksum, and so needs no lock against the writer. A file that is shorter than it was, or
+//! has more items that fail their checksums, is reported as a loss.
+
+mod scrub;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -87,6 +89,7 @@ pub struct Reader {
     /// The least lengths that each file and its index should have. It is held while they are measured.
     lens: Mutex<BTreeMap<String, [u64; 2]>>,
     has_lost: AtomicBool,
+    scrub: Mutex<scrub::Scrub>,
     archive: Volumes,
     /// With whether there are more, which could not be opened.
     pub retired: OnceLock<(Vec<Stored>, bool)>,
@@ -166,6 +169,7 @@ impl BlockStore for Reader {
         let all = Vec::from_iter(self.lens.lock().keys().cloned());
         // An error shows no loss, and the file is measured again next time.
         all.iter().for_each(|file| _ = self.measure(file));
+        _ = self.scrub.lock().step(self);
         self.archive.take_stock();
     }
 
@@ -234,6 +238,7 @@ impl Writer {
             last_share: AtomicU64::new(0),
             lens: Mutex::default(),
             has_lost: AtomicBool::new(false),
+            scrub: Mutex::default(),
             archive,
             retired: OnceLock::new(),
         });
