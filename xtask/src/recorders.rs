@@ -43,7 +43,7 @@ pub fn jobs(root: &Path, has_networks: bool, skipped: &mut Vec<String>) -> Vec<J
     let mut parts = vec!["self-tests"];
     // The firewall tells peers apart by their groups, and only the real root has more than one.
     if has_networks && succeeds("unshare", &["--net", "--mount", "--setgid=20000", "true"]) {
-        parts.extend(["keys-short", "freight-short"]);
+        parts.extend(["keys-short", "freight-short", "requests-short", "twins-short"]);
     } else {
         skipped.push("the outside check's short runs, for lack of root, iproute2 or nftables".into());
     }
