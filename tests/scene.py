@@ -1,7 +1,7 @@
-"""Runs the scripts in scenes/, each of which shows a known issue on real peers.
+"""Runs the scripts in scenes/, each of which looks for one bug on real peers.
 
 A script exits with 1 while its bug is there, with 0 once that is fixed, and with 2 if a step before the bug failed.
-To run one by hand, name the program in HARBORLINE. With `--control` it leaves out the bug's trigger, and must pass.
+To run one by hand, set the variables as `play` does. With `--control` it leaves out the bug's trigger, and must pass.
 """
 
 import contextlib
@@ -27,7 +27,7 @@ def play(script: str, rests_on_timing: bool = False) -> None:
     environment = ENVIRONMENT | {
         "HARBORLINE": str(PROGRAM),
         "HARBORLINE_PYTHON": sys.executable,
-        "HARBORLINE_SOURCE": str(HERE.parent),
+        "PYTHONPATH": f"{HERE / 'scenes'}:{HERE.parent / 'outside/requests'}",
         "PATH": os.environ["PATH"] + ":/usr/sbin",
     }
     if sys.platform != "linux" or subprocess.run([*ALONE, "true"], env=environment, check=False).returncode:

@@ -4,25 +4,23 @@ A leader needs 3.5 s to send it to three seats, and the seats give up after abou
 --control sends the same bytes as 45 writes, over the same links.
 """
 import base64
+import os
 import threading
+import time
 
-from common import *
+from common import CONTROL, Scene, run, say
 
 UPLOAD_KB_PER_S, VALUES = 625, 45
 
 
 def case():
-    with Federation(4) as f:
-        for peer in f.peers:
-            path = peer.folder / "settings.toml"
-            path.write_text(f"upload_kb_per_s = {UPLOAD_KB_PER_S}\n" + path.read_text())
-        f.start()
+    with Scene(4, upload_kb_per_s=UPLOAD_KB_PER_S) as f:
         waits, is_over = [], threading.Event()
 
         def book():  # Another broker books one slot after another.
             while not is_over.is_set():
                 began = time.time()
-                f.peers[1].call("/v1/bookings", {"any_of": [[f"dock/slots/{len(waits)}"]], "value": "load"})
+                f.post(f.peers[1], "/v1/bookings", {"any_of": [[f"dock/slots/{len(waits)}"]], "value": "load"})
                 waits.append(time.time() - began)
 
         (rival := threading.Thread(target=book, daemon=True)).start()
@@ -33,7 +31,7 @@ def case():
         for turn in range(2):
             rows = {f"@b0/documents/{n}": {"base64": base64.b64encode(os.urandom(16384)).decode()} for n in range(VALUES)}
             began = time.time()
-            results += [f.peers[0].put(each).get("result") for each in ([{k: v} for k, v in rows.items()] if CONTROL else [rows])]
+            results += [f.put(f.peers[0], each).get("result") for each in ([{k: v} for k, v in rows.items()] if CONTROL else [rows])]
             say(f"b0 wrote {VALUES} values of 16 KiB: {results[-1]} after {time.time() - began:.1f} s")
         is_over.set()
         rival.join()
@@ -42,4 +40,4 @@ def case():
         return sum(slow) > 20 or set(results) != {"done"}
 
 
-main(case)
+run(case)

@@ -4,9 +4,11 @@ The 34 MB of rows need 48 s on those links. After four minutes it has been sent 
 --control has links that are ten times as fast.
 """
 import re
+import shutil
+import time
 import urllib.request
 
-from common import *
+from common import CONTROL, Scene, run, say
 
 UPLOAD_KB_PER_S = 2500 if CONTROL else 250
 
@@ -18,21 +20,17 @@ def sent_megabytes(peer):
 
 
 def case():
-    with Federation(4, "--keys", 300_000, "--epoch-blocks", 1000) as f:  # A real federation's epochs
-        for peer in f.peers:
-            path = peer.folder / "settings.toml"
-            path.write_text(f"upload_kb_per_s = {UPLOAD_KB_PER_S}\n" + path.read_text())
-        f.start()
+    with Scene(4, flags=["--keys", 300_000, "--epoch-blocks", 1000], upload_kb_per_s=UPLOAD_KB_PER_S) as f:  # A real federation's epochs
         *fellows, wiped = f.peers
         rows = wiped.folder / "data/rows"
         whole = rows.stat().st_size
         say(f"the rows take {whole >> 20} MB, which three uplinks carry in {whole / 3 / UPLOAD_KB_PER_S / 1000:.0f} s")
-        wiped.kill()
+        f.kill(wiped)
         shutil.rmtree(wiped.folder / "data")
-        wiped.start()
+        f.start(wiped)
         for _ in range(12):
             time.sleep(20)
-            status = wiped.status()
+            status = f.status(wiped)
             say(f"height {status['height']}, serving: {status['serving']}, kept {rows.stat().st_size >> 20} MB, fellows have sent {sum(map(sent_megabytes, fellows)):.0f} MB")
             if status["serving"]:
                 return False
@@ -40,4 +38,4 @@ def case():
         return True
 
 
-main(case)
+run(case)

@@ -1,5 +1,11 @@
 """Four small faults of the clients. Name some, or run all. It needs $HARBORLINE_PYTHON."""
-from common import *
+import datetime
+import os
+import shutil
+import sys
+
+from common import CONTROL, Scene, run
+from federation import day
 
 if os.environ.get("HAS_CLIENT") != "1" and "HARBORLINE_PYTHON" in os.environ:
     os.execve(os.environ["HARBORLINE_PYTHON"], [os.environ["HARBORLINE_PYTHON"], *sys.argv], os.environ | {"HAS_CLIENT": "1"})
@@ -51,7 +57,7 @@ def python_without_data(f):
 
 def case():
     named = [word for word in sys.argv[1:] if word != "--control"]
-    with Federation(4) as f:
+    with Scene(4) as f:
         seen = {each.__name__: each(f) for each in (python_after_chdir, python_time_that_does_not_exist, load_is_lost, python_without_data) if each.__name__ in named or not named}
     for name, what in seen.items():
         print(f"{name}: {what or 'holds'}")

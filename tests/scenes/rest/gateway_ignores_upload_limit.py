@@ -4,8 +4,11 @@ It books a sheet of appointments through that peer, and counts the bytes that ot
 it, by the kernel's counters. It needs `ss`. --control: the sheet goes through another peer's gateway.
 """
 import re
+import subprocess
+import time
 
-from common import *
+from common import CONTROL, Scene, limit_upload, run
+from federation import day
 
 LIMIT = 100
 
@@ -19,11 +22,10 @@ def sent(peer):
 
 
 def case():
-    with Federation(5, 4, ["--voters", 4]) as f:
+    with Scene(5, 4, ["--voters", 4]) as f:
         owner, limited = f.peers[1], f.peers[4]
         f.kill(limited)
-        settings = limited.folder / "settings.toml"
-        settings.write_text(f"upload_kb_per_s = {LIMIT}\n" + re.sub(r"(?m)^upload_kb_per_s.*\n", "", settings.read_text()))
+        limit_upload(limited, LIMIT)
         f.start(limited)
         f.wait(limited)
         f.facility(owner, "ORD", ["1-40"])

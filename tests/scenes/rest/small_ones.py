@@ -1,11 +1,15 @@
 """Small broken promises. Name some cases to run only those. --control leaves out each one's trigger."""
 import contextlib
 import http.server
+import json
 import resource
 import socket
+import sys
 import threading
+import time
 
-from common import *
+from common import CONTROL, Scene, run
+from federation import ENV, day
 
 
 def paged_dry_run(f, owner, visitor):
@@ -101,7 +105,7 @@ def case():
     cases = [paged_dry_run, series_has_no_date_warning, move_of_nothing, lapse_is_not_told, load_within_its_schema,
              restart_forgets_retry_after, refusal_lacks_retry_after]
     seen = 0
-    with Federation(4) as f:
+    with Scene(4) as f:
         for each in [each for each in cases if each.__name__ in sys.argv] or cases:
             is_there, what = each(f, *f.peers[:2])
             print("BUG " if is_there else "fine", each.__name__, what)
