@@ -6,7 +6,7 @@ from typing import Any
 
 from check_appointments import about, at_facility, bare, holders, holds, revisions, state, streams
 from check_keys import past, row
-from check_log import GONE, INF, OWNERS, REVOKED, RUN, TIP, VICTIM, by_op, good, may_save, need
+from check_log import GONE, INF, OWNERS, REVOKED, RUN, TIP, VICTIM, by_op, first_at, good, may_save, need, secs
 from check_views import same
 
 # Pallets
@@ -47,6 +47,7 @@ for load, ids in ids_of.items():
     need(len(ids) <= (bool(may_save(cs)) if cs[0]["key"] else len(may_save(cs))), "P25,P28/pallets once", cs[0])
 
 # Streams
+read_back = {c["id"]: c["answer"]["height"] for c in good("story") if c.get("final")}
 for name, events in streams.items():
     kind, _, which = name.partition(" ")
     last = events[-1]["data"]["height"]
@@ -71,6 +72,13 @@ for name, events in streams.items():
         )
         continue
     changes = [change for e in events for change in e["data"]["changes"]]
+    # A hold may lapse after its history was read back.
+    for change in list(changes):
+        it = change["appointment"]
+        if it["change"] == "lapsed" and change["height"] > read_back.get(it["id"], INF):
+            is_true = state(it["id"], TIP)["state"] == "lapsed" and change["height"] == first_at(secs(it["lapses_at"]))
+            need(is_true, "P149/lapses in its block", None, it)
+            changes.remove(change)
     ids = at_facility[which] if kind == "visits" else [id for id in revisions if holders[id] == which]
     blind = {
         x["height"] for e in events if e["peer"] == RUN["stolen"] for x in e["data"]["changes"] if x["height"] > REVOKED

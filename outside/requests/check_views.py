@@ -120,14 +120,14 @@ for c in good("day") + good("free") + good("report"):
             if s > T[h] + 60
             and not any(it["door"] == d and overlap(span(it), (s, s + slot)) for it in standing(facility, h))
         ]
+        if "limit_per_day" in plan and is_full(c, c["broker"], first, h):
+            expected = []
         same(
             c,
             [(secs(it["start"]), it["door"]) for it in a["free"] if secs(it["start"]) > T[h] + 60],
             expected,
             "P199/free",
         )
-        if "limit_per_day" in plan and is_full(c, c["broker"], first, h):
-            need(not a["free"], "P199/free though at the limit", c)
     else:
         its = [
             (holders[id], it["state"], it["state"] == "evicted" and revisions[id][it["sequence"] - 1][1]["state"])
