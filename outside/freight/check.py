@@ -98,6 +98,11 @@ def postdated(dates):
     return heights
 
 
+# Release 9647447a gives a lapse no revision, words a declined request as an eviction, and offers doors past a limit or a bar.
+BESIDE = "by release 9647447a: "
+BUGS_BESIDE = {"a facility's visitors are wrong", "a history is wrong", "a repeat's `current` is wrong", "an appointment is shown wrongly", "the free doors are wrong"}
+
+
 class Checker:
     def __init__(self, events):
         is_old = events[0].get("protocol", 1) == 1
@@ -130,6 +135,8 @@ class Checker:
         return [event for event in self.events if event["what"] == what]
 
     def expect(self, holds, kind, detail, call=None):
+        if call and call.get("is_beside") and kind in BUGS_BESIDE:
+            kind = BESIDE + kind
         if not holds:
             where = f"request {call['request']} ({call['method']} {call['path']}, key {call['key']}) at {call['peer']}: " if call else ""
             self.violations.append((kind, where + str(detail)))
@@ -700,10 +707,17 @@ class Checker:
         is_news = is_stranded != (revision.shown["change"] == "stranded") or any(plan.strands(revision) != is_stranded for plan in since if plan.height <= height or plan in judges)
         return is_news and kind == ("stranded" if is_stranded else "restored") and any(plan.strands(revision) == is_stranded for plan in judges)
 
+    def as_both_tell(self, changes):
+        """Of these heights, kinds and appointments, what a feed must tell whichever release serves it."""
+        if not self.events[0].get("has_two_releases"):
+            return list(changes)
+        return [(height, kind, shown | {"stranded": bool(shown["stranded"])} if kind == "evicted" and "stranded" in shown else shown) for height, kind, shown in changes if kind != "lapsed"]
+
     def in_order(self, name, broker, changes):
         """Each of `changes` is a height, a kind, an appointment and whether it is unsaved. The saved ones must be all of the broker's, once each and in order."""
-        wanted = {(each.id, each.sequence): (each.height, each.shown["change"], each.shown) for revisions in self.model.by_broker[broker] for each in revisions}
-        found = [((change[2]["id"], change[2]["sequence"]), change[:3]) for change in changes if not change[3]]
+        keyed = lambda changes: [((change[2]["id"], change[2]["sequence"]), change) for change in self.as_both_tell(changes)]
+        wanted = dict(keyed((each.height, each.shown["change"], each.shown) for revisions in self.model.by_broker[broker] for each in revisions))
+        found = keyed(change[:3] for change in changes if not change[3])
         what = name.split()[0]
         for height, kind, shown, is_unsaved in changes:
             if is_unsaved:
@@ -763,7 +777,7 @@ def main(path, kind=Checker):
         print(f"Across the upgrade, {repeats} request keys were repeated, and old appointments were next", ", ".join(f"{change} ({count})" for change, count in later.items()))
         if not (repeats and later["moved"] and later["cancelled"]):
             violations.append(("the run proves nothing", "no old appointment was moved, none was cancelled, or no old key was repeated"))
-    return known.report(violations)
+    return known.report(violations, [BESIDE])
 
 
 if __name__ == "__main__":

@@ -87,6 +87,7 @@ class Office:
         self.troubled = set()  # the peers that a fault is on now
         self.appointments = {broker: {} for broker in federation.brokers}  # id -> its site, and the starts that were asked for
         self.spaces = {broker: {} for broker in federation.brokers}  # id -> its run's path
+        self.beside = None  # the last release's program, if some peers run that
         self.protocol = 2  # 1 until every gateway has seen the switch
         self.old_keys = 0  # how many of `keyed` were first sent to the old program
         self.forged = set()  # the keys that a cheat has tried to write
@@ -100,9 +101,9 @@ class Office:
         return []
 
     def ask(self, peer, request, timeout=None):
-        began = time.time()
+        began, is_beside = time.time(), peer.program == self.beside
         status, answer = peer.call(request["method"], request["path"], request["body"], request["key"], timeout)
-        self.record.write("call", **request, peer=peer.name, began=began, ended=time.time(), status=status, answer=answer)
+        self.record.write("call", **request, peer=peer.name, is_beside=is_beside, began=began, ended=time.time(), status=status, answer=answer)
         if status == 200 and isinstance(answer, dict) and answer.get("result") in ("booked", "done", "partial"):
             self.booked.add(request["kind"])
         return status, answer

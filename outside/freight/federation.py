@@ -213,7 +213,7 @@ class Federation:
         for peer in self.everyone():
             self.command("upgrade", "ready", "--dir", peer.name)
         for peer in self.peers:
-            until(180, f"{peer.name} to see the switch", lambda: peer.status().get("protocol") == 2)
+            until(180, f"{peer.name} to see the switch", lambda: (status := peer.status()).get("protocol") == status.get("newest_protocol", 0))
 
     def wait_until_all_have_seats(self):
         """Until then a founder has all of its broker's seats, and two founders that are down stop the log."""

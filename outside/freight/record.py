@@ -22,8 +22,9 @@ def record_run(how):
         path = federation.dir / "record.jsonl"
         record, stop = Record(path), threading.Event()
         office = (DockOffice if how.dock else Office)(federation, record)
+        office.beside = how.beside and federation.peers[0].program
         office.protocol = until(30, "a status", federation.peers[0].status).get("protocol", 1)
-        record.write("run", seed=how.seed, protocol=office.protocol, liars=len(federation.liars), peers={peer.name: peer.broker for peer in federation.peers})
+        record.write("run", seed=how.seed, protocol=office.protocol, has_two_releases=bool(how.beside), liars=len(federation.liars), peers={peer.name: peer.broker for peer in federation.peers})
         federation.wait_until_all_have_seats()
         receive_webhooks(record, how.base_port, stop)
         for peer in federation.peers:
@@ -85,7 +86,7 @@ def amid_faults(strike, step):
 
 
 def side_by_side(office, how, strike):
-    """Half of each broker's gateways go to the new program. Then the halves trade places, and at last all are new."""
+    """Half of each broker's gateways go to the new program. Then the halves trade places, and at last all are new, and the log switches."""
     federation = office.federation
     halves = [[peer for broker in federation.brokers for peer in federation.of(broker)[first::2]] for first in (0, 1)]
     for new in [*halves, federation.peers]:
@@ -95,6 +96,7 @@ def side_by_side(office, how, strike):
         if new is not federation.peers:
             amid_faults(strike, lambda: time.sleep(how.seconds))
     federation.program = federation.peers[0].program
+    amid_faults(strike, federation.switch)
 
 
 def upgrade(office, how, strike):
