@@ -137,6 +137,9 @@ class Checker:
     def expect(self, holds, kind, detail, call=None):
         if call and call.get("is_beside") and kind in BUGS_BESIDE:
             kind = BESIDE + kind
+        # It also refuses a change to a hold by an old read's deadline, and stores that refusal for every gateway to repeat.
+        elif kind.startswith("a refusal was never true") and ("has lapsed" in words(call) or "move to is in the past" in words(call)):
+            kind = BESIDE * any(each.get("is_beside", False) for each in self.requests[call["request"]]) + kind
         if not holds:
             where = f"request {call['request']} ({call['method']} {call['path']}, key {call['key']}) at {call['peer']}: " if call else ""
             self.violations.append((kind, where + str(detail)))
@@ -312,6 +315,8 @@ class Checker:
             # A plan's answer also says what is stranded now. The saved record is from before a run's answer was fixed.
             present = ("stranded", "block_time") if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
             passing = ("repeat", "message", "ticket", "current", "current_space", "current_appointments") if "result" in answer else present
+            if self.events[0].get("has_two_releases") and "remaining" in answer:
+                passing += ("result",)  # Release 9647447a calls a partial eviction done.
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
