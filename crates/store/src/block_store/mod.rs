@@ -114,6 +114,12 @@ impl Reader {
         Ok(lens)
     }
 
+    fn measure_all(&self) {
+        let all = Vec::from_iter(self.lens.lock().keys().cloned());
+        // An error shows no loss, and the file is measured again next time.
+        all.iter().for_each(|file| _ = self.measure(file));
+    }
+
     /// The items of `file` whose lines are `wanted`, newest first and still sealed.
     fn items(&self, file: String, wanted: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = Vec<u8>> {
         let mut index = self.archive.read_file(&index_of(&file), 0, u64::MAX).unwrap_or_default();
@@ -166,9 +172,7 @@ impl BlockStore for Reader {
     }
 
     fn take_stock(&self) {
-        let all = Vec::from_iter(self.lens.lock().keys().cloned());
-        // An error shows no loss, and the file is measured again next time.
-        all.iter().for_each(|file| _ = self.measure(file));
+        self.measure_all();
         _ = self.scrub.lock().step(self);
         self.archive.take_stock();
     }
@@ -374,7 +378,7 @@ mod tests {
     fn a_lost_file_is_reported_once_whatever_comes_upon_it_and_a_pruned_one_never() {
         let put = |writer: &mut Writer, height| writer.put(Title::Header(Height(height)), vec![7]).unwrap();
         let finders: [&dyn Fn(&mut Writer); 2] =
-            [&|writer| writer.reader.take_stock(), &|writer| put(writer, 2)];
+            [&|writer| writer.reader.measure_all(), &|writer| put(writer, 2)];
         for (find, name) in finders.into_iter().flat_map(|it| [(it, "blocks-0"), (it, "blocks-0.index")]) {
             let disk = Simulated::default();
             let open =
@@ -388,7 +392,7 @@ mod tests {
                 assert_eq!(writer.reader.take_loss(), expected);
             }
             writer.prune(Height(0)..Height(2000), Epoch(0)..Epoch(0)).unwrap();
-            writer.reader.take_stock();
+            writer.reader.measure_all();
             assert_eq!((disk.len("blocks-0").unwrap(), writer.reader.take_loss()), (0, None));
         }
     }
