@@ -81,7 +81,7 @@ pub async fn calendar(
     let client = gateway.client().await?;
     let tip = client.tip();
     let has_old = listed.changed.len() < listed.appointments.len() && tip.protocol >= Protocol::V2;
-    let switched = if has_old { client.block_time(tip.protocol_since).await.ok() } else { None };
+    let switched = if has_old { client.block_time(tip.v2_since).await.ok() } else { None };
     // A plan can strand an appointment with no revision, and a calendar then goes by the later stamp.
     let plans =
         freight.plan_dates(listed.appointments.iter().map(|it| it.facility.clone()).collect()).await?;

@@ -266,6 +266,7 @@ impl Genesis {
 
     /// This federation's first header, which closes epoch 0.
     pub fn header(&self) -> Header {
+        let protocol = self.registry().protocol();
         Header {
             height: self.federation.settings.origin,
             epoch: Epoch(0),
@@ -285,8 +286,8 @@ impl Genesis {
             load: 0,
             weight: 0,
             quiet: u8::MAX,
-            protocol: self.registry().protocol(),
-            protocol_since: self.registry().protocol_since(),
+            protocol,
+            v2_since: self.predecessor().map_or(Height(0), |old| old.last.header.next_v2_since(protocol)),
             nonces: None,
             keys_changed: Height(0),
             expelled: None,

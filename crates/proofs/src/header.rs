@@ -44,8 +44,9 @@ pub struct Header {
     pub quiet: u8,
     /// The version of the rules that decided this block.
     pub protocol: Protocol,
-    /// The height of the first block under that version, or 0 if the log was founded on it.
-    pub protocol_since: Height,
+    /// The height of the first block after version 1, which no later switch moves. It is 0 while the log runs version 1,
+    /// and in a log that never did.
+    pub v2_since: Height,
     /// Version 1 has none.
     pub nonces: Option<Nonces>,
     /// The last block, up to this one, that wrote any broker's [key material](crate::Key::is_key_material). Version 1 does
@@ -68,7 +69,7 @@ extended! {
     Header {
         height, epoch, round, time, lot, table, outcomes, window, delta, registry, brokers, draw, next_pool, body,
         transactions, load, weight, quiet,
-    } + { protocol, protocol_since, nonces, keys_changed, expelled }
+    } + { protocol, v2_since, nonces, keys_changed, expelled }
 }
 
 /// A header with the log before it, which together give the log's root.
@@ -79,6 +80,17 @@ pub struct Leaf {
 }
 
 impl Header {
+    /// Whether version 1 decided this block, or any before it.
+    pub fn has_run_v1(&self) -> bool {
+        self.protocol == Protocol::V1 || self.v2_since > Height(0)
+    }
+
+    /// The [`Self::v2_since`] of the next header, which is of `protocol`.
+    pub fn next_v2_since(&self, protocol: Protocol) -> Height {
+        let ends_v1 = self.protocol == Protocol::V1 && protocol > Protocol::V1;
+        if ends_v1 { self.height.next() } else { self.v2_since }
+    }
+
     pub fn has_nonces(&self, root: Hash) -> bool {
         self.nonces.is_some_and(|nonces| nonces.root == root)
     }

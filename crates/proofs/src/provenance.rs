@@ -154,7 +154,7 @@ impl Provenance {
         let checkpoint =
             self.checkpoint.map(|found| found.0.verify(genesis, &trusted, found.1)).transpose()?;
         trusted = checkpoint.clone().unwrap_or(trusted);
-        Outdated::unless_known(trusted.protocol, trusted.protocol_since).map_err(Outdated::refusal)?;
+        Outdated::unless_known(trusted.protocol, trusted.height).map_err(Outdated::refusal)?;
         let first = trusted.epoch.next();
         for (roster, sealed) in self.epochs {
             let is_closing = trusted.height == federation.settings.closing(trusted.epoch);

@@ -45,14 +45,14 @@ impl Genesis {
 
     /// Whether the store under `header` may have rows that protocol version 1 wrote, in this log or in one that it imported.
     pub fn may_have_old_rows(&self, header: &crate::Header) -> bool {
-        header.protocol == Protocol::V1 || header.protocol_since > Height(0) || self.imported_real_rows()
+        header.has_run_v1() || self.imported_real_rows()
     }
 
     /// No block after the height returned, and up to `header`, wrote any broker's [key material](crate::Key::is_key_material).
     pub fn keys_unchanged_since(&self, header: &crate::Header) -> Height {
         match header.protocol {
             Protocol::V1 => header.height,
-            _ => header.keys_changed.max(header.protocol_since).max(self.federation().settings.origin),
+            _ => header.keys_changed.max(header.v2_since).max(self.federation().settings.origin),
         }
     }
 

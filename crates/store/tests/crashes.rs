@@ -43,7 +43,7 @@ fn leaf(height: u64) -> Leaf {
         weight: 0,
         quiet: 0,
         protocol: Default::default(),
-        protocol_since: Height(0),
+        v2_since: Height(0),
         nonces: None,
         keys_changed: Height(0),
         expelled: None,

@@ -84,7 +84,7 @@ impl Freight {
             return Ok(makers);
         }
         // The rows are frozen, so they need share neither a transaction's height nor its deadline.
-        let makers = if self.client().tip().protocol_since > Height(0) {
+        let makers = if self.client().tip().v2_since > Height(0) {
             let present = self.present_key(tx, ask).await.ok();
             let days = Box::pin(self.old_days(present.as_ref())).await?;
             Box::pin(self.first_makers(&self.at_tip().snapshot().await?, which, days)).await?

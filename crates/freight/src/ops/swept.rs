@@ -38,7 +38,8 @@ pub async fn rows_ever(
             .map(|section| entries.iter().filter(|entry| entry.section() == section).count() >= most);
     let key = |by, position| {
         let fact = Fact::Amendment { by, target: Target::Claim(position), edit: Edit::Confirm };
-        Entry { page, holder, position, time: Default::default(), fact }.copy_key(resource)
+        Entry { page, holder, position, time: Default::default(), fact, protocol: Default::default() }
+            .copy_key(resource)
     };
     if has_more_evictions {
         let all = KeyRange::strictly_between(&ranges[1].after, &key(Party::Owner, Position::default()));

@@ -91,7 +91,15 @@ mod tests {
         };
         let (holder, time) = (BrokerId(random.random_range(1..3)), Time(height));
         let value = Value::new(codec::encode(&(time, &fact))).ok();
-        let key = Entry { page: page(0), holder, position: position(height), time, fact }.key(&dock());
+        let key = Entry {
+            page: page(0),
+            holder,
+            position: position(height),
+            time,
+            fact,
+            protocol: proofs::Protocol::V2,
+        }
+        .key(&dock());
         Row { key, value, writer: Default::default(), position: Default::default() }
     }
 

@@ -66,8 +66,8 @@ pub fn in_words(protocol: Protocol, ready_for: Option<Protocol>) -> String {
     let newest = Protocol::known();
     let next_step = if protocol >= newest {
         String::new()
-    } else if ready_for >= Some(newest) {
-        format!(" This peer is ready for version {newest}.")
+    } else if let Some(next) = ready_for.filter(|next| *next > protocol) {
+        format!(" This peer is ready for version {next}.")
     } else {
         format!(" To move to version {newest}, run `harborline upgrade ready` for each peer.")
     };

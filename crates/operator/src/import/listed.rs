@@ -134,9 +134,9 @@ impl Listed {
         };
         let unimported = || format!("cannot import {}", path.display());
         owners.check_same_firms(&old).with_context(unimported)?;
-        // The import that founded a log of version 2 has settled its trailers.
+        // The import that founded a log on a later version has settled its trailers.
         let header = &old.leaf.header;
-        let ran_version_1 = header.protocol == Protocol::V1 || header.protocol_since > Height(0);
+        let ran_version_1 = header.has_run_v1();
         let history = |row: &Row, writes: Writes, last: Position| {
             // A deed that is made up for a plan is no older than that plan, or its holder could evict earlier bookings.
             let ordered = (header.protocol > Protocol::V1 && writes.count > 1)

@@ -1,18 +1,55 @@
 //! The rows of a page, and their copies. All that a reader needs is in a row's key and value, which a restore keeps.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::keys::{COPIES, LABEL_END, Party, Position, Reading, Spelling};
 use super::{Area, Copies, Edit, Hold, Kind, Name, Page, Resource, RowName, Section, Tag, Target};
-use crate::codec::decode;
+use crate::codec::invalid;
 use crate::row::Row;
-use crate::{BrokerId, Key, Time};
+use crate::version::extended;
+use crate::{BrokerId, Key, Protocol, Time};
 
 /// What a block adds to the rows of its claims, besides its height.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
     pub generation: u32,
     pub time: Time,
+    pub protocol: Protocol,
+}
+
+/// Version 2 began claims, and its stamps and rows name no version.
+fn named(protocol: Protocol) -> Option<Protocol> {
+    (protocol > Protocol::V2).then_some(protocol)
+}
+
+/// Undoes [`named`].
+fn meant(name: Option<Protocol>) -> Option<Protocol> {
+    name.map_or(Some(Protocol::V2), named)
+}
+
+struct EncodedStamp {
+    generation: u32,
+    time: Time,
+    protocol: Option<Protocol>,
+}
+
+extended!(EncodedStamp { generation, time } + { protocol });
+
+impl BorshSerialize for Stamp {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { generation, time, protocol } = *self;
+        EncodedStamp { generation, time, protocol: named(protocol) }.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Stamp {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let EncodedStamp { generation, time, protocol } = EncodedStamp::deserialize_reader(reader)?;
+        let protocol = meant(protocol).ok_or_else(|| invalid("a stamp names too early a version"))?;
+        Ok(Self { generation, time, protocol })
+    }
 }
 
 /// One row of a page.
@@ -24,6 +61,8 @@ pub struct Entry {
     /// The time of the row's block.
     pub time: Time,
     pub fact: Fact,
+    /// The version that wrote the row, by whose rules it counts for good.
+    pub protocol: Protocol,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,9 +115,17 @@ impl Entry {
         self.copy_spelled(resource).key()
     }
 
+    /// Appends the value of the row, and of its copy.
+    pub(super) fn write_value(&self, value: &mut Vec<u8>) {
+        (self.time, &self.fact).serialize(value).expect("a vector takes any bytes");
+        value.extend(named(self.protocol).map(|protocol| protocol.0));
+    }
+
     fn of(row: &Row, page: Page, holder: BrokerId) -> Option<Self> {
-        let (time, fact) = decode(row.value.as_ref()?.as_bytes()).ok()?;
-        Some(Self { page, holder, position: RowName::parse(row.key.name())?.position, time, fact })
+        let mut value = row.value.as_ref()?.as_bytes();
+        let (time, fact) = BorshDeserialize::deserialize(&mut value).ok()?;
+        let protocol = meant(value.first().copied().map(Protocol)).filter(|_| value.len() <= 1)?;
+        Some(Self { page, holder, position: RowName::parse(row.key.name())?.position, time, fact, protocol })
     }
 
     /// Reads a row of a resource's page. There is nothing for any other row, such as a plan.

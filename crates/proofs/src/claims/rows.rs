@@ -1,7 +1,5 @@
 //! The rows that seats write for a transaction's claims. They follow from the block's body alone.
 
-use borsh::BorshSerialize;
-
 use super::keys::{LANES, Position};
 use super::{Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, Resource, Stamp};
 use crate::codec::encode;
@@ -42,7 +40,8 @@ impl<'a> Commit<'a> {
             (resource, *page, *holder, fact)
         });
         claims.chain(amendments).zip(0..).map(move |((resource, page, holder, fact), row)| {
-            (resource, Entry { page, holder, position: self.position_of(row), time: self.stamp.time, fact })
+            let Stamp { time, protocol, .. } = self.stamp;
+            (resource, Entry { page, holder, position: self.position_of(row), time, fact, protocol })
         })
     }
 
@@ -51,7 +50,7 @@ impl<'a> Commit<'a> {
         let mut value = Vec::with_capacity(128);
         for (resource, entry) in self.entries() {
             value.clear();
-            (entry.time, &entry.fact).serialize(&mut value).expect("a vector takes any bytes");
+            entry.write_value(&mut value);
             write(entry.spelled(resource).bytes(), &value);
             write(entry.copy_spelled(resource).bytes(), &value);
         }

@@ -15,7 +15,14 @@ fn position(height: u64) -> Position {
 }
 
 fn entry((height, fact): (u64, Fact)) -> Entry {
-    Entry { page: page(0), holder: HOLDER, position: position(height), time: Time(height), fact }
+    Entry {
+        page: page(0),
+        holder: HOLDER,
+        position: position(height),
+        time: Time(height),
+        fact,
+        protocol: proofs::Protocol::V2,
+    }
 }
 
 fn claim(lane: u16) -> Fact {

@@ -206,8 +206,13 @@ impl State {
         payload: &Payload,
     ) -> Result<Ran, Vec<u16>> {
         let height = self.id.height.next();
-        let stamp = Stamp { generation: pool.federation().generation.0, time: opening.time };
-        let (mut candidates, reserved) = self.candidates(payload, stamp, pool.protocol_since());
+        let stamp = Stamp {
+            generation: pool.federation().generation.0,
+            time: opening.time,
+            protocol: pool.protocol(),
+        };
+        let floor = self.header().next_v2_since(pool.protocol());
+        let (mut candidates, reserved) = self.candidates(payload, stamp, floor);
         let weights = &payload.prepared.weights;
         let order = lottery(&opening.lot, &candidates);
         let charges = if pool.protocol() >= Protocol::V2 {

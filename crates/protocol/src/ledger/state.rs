@@ -259,7 +259,7 @@ impl State {
                 parent.quiet.saturating_add(1)
             },
             protocol: pool.protocol(),
-            protocol_since: pool.protocol_since(),
+            v2_since: parent.next_v2_since(pool.protocol()),
             nonces: None,
             keys_changed: match writes_key_material && pool.protocol() >= proofs::Protocol::V2 {
                 true => height,

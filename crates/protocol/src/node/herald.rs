@@ -72,6 +72,8 @@ impl Herald {
 
         // Once the log has switched there is no way back, and so nothing left for the operator to decide.
         let ready = self.allowed.max(cx.chain.tip().protocol).min(Protocol::known());
+        // A log takes one step at a time.
+        let ready = ready.min(cx.chain.tip().protocol.next());
         let is_due = |action: &Action| entry.ready < ready && action.protocol() <= cx.chain.tip().protocol;
         let readiness = Some(Action::Ready(ready)).filter(is_due);
         self.readiness.say(cx, place, readiness);

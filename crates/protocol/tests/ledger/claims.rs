@@ -511,7 +511,7 @@ fn version_1_has_no_claims_and_those_that_read_before_the_switch_are_too_old() {
     }
     log.switch();
     log.idle(1);
-    let first = log.tip.header().protocol_since.0;
+    let first = log.tip.header().v2_since.0;
     assert_eq!(log.submit(log.claim(1, door(0)).read_at(first - 1).sign()), Some(Verdict::TooOld));
     assert!(is_claimed(&log.submit(log.claim(1, door(0)).read_at(first).sign())));
 }
@@ -540,7 +540,7 @@ fn version_1s_freight_is_frozen_from_the_first_height_that_a_take_may_read_at() 
     ];
     keys.iter().for_each(|key| assert_eq!(put(&mut log, 0, key), COMMITTED));
     log.switch();
-    assert_eq!(log.tip.id.height, log.tip.header().protocol_since);
+    assert_eq!(log.tip.id.height, log.tip.header().v2_since);
     keys.iter()
         .for_each(|key| assert_eq!(put(&mut log, 0, key), Some(Verdict::Denied(Denial::Key { name: 0 }))));
     assert_eq!(put(&mut log, 0, "@b0/.freight/loads/1"), COMMITTED);

@@ -95,7 +95,11 @@ fn any_transaction(log: &Log, model: &Model, dice: &mut Dice) -> (SignedTransact
 }
 
 fn stamp(log: &Log) -> Stamp {
-    Stamp { generation: log.genesis.federation().generation.0, time: log.tip.header().time }
+    Stamp {
+        generation: log.genesis.federation().generation.0,
+        time: log.tip.header().time,
+        protocol: log.tip.header().protocol,
+    }
 }
 
 #[derive(Default)]

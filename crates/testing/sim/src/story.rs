@@ -309,8 +309,7 @@ impl World {
     fn report(&mut self) -> Report {
         let (archive, mut block_stores, mut living) = (self.archive(), Vec::new(), Vec::new());
         let Self { hosts, outside, .. } = self;
-        if hosts.iter().filter_map(|host| host.status()).any(|(node, _)| node.tip.protocol_since > Height(0))
-        {
+        if hosts.iter().filter_map(|host| host.status()).any(|(node, _)| node.tip.v2_since > Height(0)) {
             outside.report.add("switches of protocol version", 1);
         }
         for host in hosts.iter_mut() {

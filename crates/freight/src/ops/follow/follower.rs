@@ -17,7 +17,7 @@ pub struct Follower {
 /// The last height under version 1, once the client knows of the switch.
 fn last_old_height(client: &Client) -> Option<Height> {
     let tip = client.tip();
-    (tip.protocol >= Protocol::V2).then(|| tip.protocol_since.minus(1))
+    (tip.protocol >= Protocol::V2).then(|| tip.v2_since.minus(1))
 }
 
 impl Follower {

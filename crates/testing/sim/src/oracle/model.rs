@@ -64,7 +64,11 @@ impl Model {
 
     pub fn replay(&mut self, header: &Header, body: &Body) {
         body.folds.iter().for_each(|_| self.count("folds"));
-        let stamp = Stamp { generation: self.genesis.federation().generation.0, time: header.time };
+        let stamp = Stamp {
+            generation: self.genesis.federation().generation.0,
+            time: header.time,
+            protocol: header.protocol,
+        };
         for (index, decided) in (0..).zip(&body.transactions) {
             self.run(Position { height: header.height, index }, stamp, header, decided);
         }
@@ -106,7 +110,7 @@ impl Model {
         let mut expected = self.judge(offer, writer, position.height, age);
         if let Some(claims) = &offer.claims {
             assert!(header.protocol >= proofs::Protocol::V2, "a block of version 1 has claims");
-            if writer.is_some() && offer.read_height < header.protocol_since {
+            if writer.is_some() && offer.read_height < header.v2_since {
                 expected = Expected::TooOld;
             }
             self.pages.check(claims, decided.writer.broker, offer.read_height, *verdict);
