@@ -9,13 +9,13 @@ use proofs::pool::Roster;
 use protocol::runtime::Disk;
 use protocol::storage::{BlockStoreItem, Record};
 
-/// The version of a WAL that takes a step under `before`, and then a roster of protocol version 2.
-fn version_after(before: Protocol) -> u8 {
+/// The version of a WAL that takes a step under `before`, and then a roster of the version `after`.
+fn version_after(before: Protocol, after: Protocol) -> u8 {
     let (log, disk) = (Log::busy(1), Simulated::default());
     let open = || Store::open(Arc::new(disk.clone()), log.genesis.id()).unwrap();
     let (mut store, mut step) = (open().0, log.block(1).step.clone());
     Arc::make_mut(&mut step).leaf.header.protocol = before;
-    let roster = Roster { protocol: Protocol::V2, ..log.pool(1).roster().clone() };
+    let roster = Roster { protocol: after, ..log.pool(1).roster().clone() };
     store.apply(Disk::Append(Record::StateDelta(step))).unwrap();
     store.apply(Disk::Persist(BlockStoreItem::Roster(roster.into()))).unwrap();
     store.commit().unwrap();
@@ -26,10 +26,11 @@ fn version_after(before: Protocol) -> u8 {
 
 #[test]
 fn a_switch_of_protocol_version_raises_it_for_good() {
-    assert_eq!(version_after(Protocol::V1), 4);
+    assert_eq!(version_after(Protocol::V1, Protocol::V2), 4);
+    assert_eq!(version_after(Protocol::V2, Protocol::V3), 5);
 }
 
 #[test]
 fn a_log_that_had_switched_already_keeps_the_one_that_the_last_release_opens() {
-    assert_eq!(version_after(Protocol::V2), 3);
+    assert_eq!(version_after(Protocol::V2, Protocol::V2), 3);
 }

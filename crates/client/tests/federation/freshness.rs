@@ -315,7 +315,7 @@ async fn proofs_are_fresh_and_prompt_while_the_log_switches_versions() {
         (header.protocol, header.nonces.is_some())
     };
     let kinds = join_all((1..150).map(|nth| prove(&client, nth))).await;
-    assert_eq!((kinds[0], kinds[148]), ((Protocol::V1, false), (Protocol::V2, true)));
+    assert_eq!((kinds[0], kinds[148]), ((Protocol::V1, false), (Protocol::NEWEST, true)));
     assert!(!kinds.contains(&(Protocol::V1, true)));
-    assert_eq!(prove(&away, 0).await, (Protocol::V2, true));
+    assert_eq!(prove(&away, 0).await, (Protocol::NEWEST, true));
 }

@@ -36,7 +36,7 @@ pub fn run(Command::Ready { dir }: Command) -> Result<()> {
         "nothing changed: {} holds no peer and no federation. Give --dir",
         dir.display()
     );
-    homes.iter().try_for_each(|home| home::write_private(&consent(home), &[]))?;
+    homes.iter().try_for_each(|home| home::write_private(&consent(home, Protocol::known()), &[]))?;
     let peers = if homes.len() == 1 { "The peer is".into() } else { format!("{} peers are", homes.len()) };
     say!(
         "{peers} ready for protocol version {}. A peer that is down tells the log when it starts. A log that runs an \
@@ -47,15 +47,16 @@ pub fn run(Command::Ready { dir }: Command) -> Result<()> {
 }
 
 /// The name has the version, so that consent to one upgrade is not taken for consent to the next.
-fn consent(home: &Home) -> PathBuf {
-    home.dir().join(format!("ready-for-protocol-{}", Protocol::known()))
+fn consent(home: &Home, protocol: Protocol) -> PathBuf {
+    home.dir().join(format!("ready-for-protocol-{protocol}"))
 }
 
 /// Runs until the log has switched. It repeats itself, since a peer that stops for a full disk starts afresh.
 pub async fn pass_on_consent(home: Home, peer: Peer) {
     while peer.status().node.tip.protocol < Protocol::known() {
-        if consent(&home).try_exists().unwrap_or(false) {
-            peer.say_ready(Protocol::known());
+        let is_given = |protocol: &Protocol| consent(&home, *protocol).try_exists().unwrap_or(false);
+        if let Some(protocol) = (Protocol::V2.0..=Protocol::known().0).map(Protocol).rfind(is_given) {
+            peer.say_ready(protocol);
         }
         tokio::time::sleep(LOOK_GAP).await;
     }

@@ -21,7 +21,7 @@ fn entry((height, fact): (u64, Fact)) -> Entry {
         position: position(height),
         time: Time(height),
         fact,
-        protocol: proofs::Protocol::V2,
+        protocol: harborline_proofs::Protocol::V2,
     }
 }
 

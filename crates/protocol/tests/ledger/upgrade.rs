@@ -42,7 +42,7 @@ fn once_all_are_ready_the_next_draw_switches_and_header_pool_and_registry_agree(
         let (state, pool) = (&log.block(height).state, log.pool(height));
         let (header, registry) = (log.certified(height), &state.registry);
         let wanted = if height < 17 { (Protocol::V1, Height(0)) } else { (Protocol::V2, Height(17)) };
-        assert_eq!((header.protocol, header.protocol_since), wanted);
+        assert_eq!((header.protocol, header.v2_since), wanted);
         assert_eq!((pool.protocol(), pool.protocol_since()), wanted);
         assert_eq!((registry.protocol(), registry.protocol_since()), wanted);
         assert!(!(5..17).contains(&height) || header.quiet == 1, "blocks come at full pace until the switch");
@@ -103,7 +103,7 @@ fn a_peer_that_keeps_taking_its_readiness_back_cannot_undo_a_switch_or_empty_the
             assert_eq!(log.submit(log.act("b0.0", Action::Move(address.parse().unwrap()))), COMMITTED);
             assert!((1..brokers).all(|broker| is_drawn(&log, &format!("b{broker}.0"))));
         }
-        assert_eq!(log.tip.header().protocol_since, Height(17));
+        assert_eq!(log.tip.header().v2_since, Height(17));
     }
 }
 
@@ -115,7 +115,7 @@ fn nine_tenths_switch_after_the_delay_and_the_rest_have_no_seats_until_they_are_
     assert!(is_drawn(&log, "b9.0"));
     run_to(&mut log, 100);
     // Block 8 starts the 60 blocks' delay, and block 72 is the first to close an epoch after it.
-    assert_eq!(log.tip.header().protocol_since, Height(81));
+    assert_eq!(log.tip.header().v2_since, Height(81));
     assert!((81..=100).all(|height| log.pool(height).members().len() == 9));
     ready(&mut log, 9..10);
     run_to(&mut log, 120);
@@ -131,17 +131,17 @@ fn the_delay_starts_again_if_too_little_stake_is_ready_at_an_epochs_end() {
     run_to(&mut log, 100);
     assert_eq!(log.submit(log.ready("late")), COMMITTED);
     run_to(&mut log, 180);
-    assert_eq!(log.tip.header().protocol_since, Height(177));
+    assert_eq!(log.tip.header().v2_since, Height(177));
 }
 
 #[test]
 fn only_an_enrolled_peer_is_ready_and_only_once_for_the_next_version() {
     let mut log = Log::default();
     let mut say = |signer, version| log.submit(log.act(signer, Action::Ready(Protocol(version))));
-    assert_eq!(say("stranger", 3), refused(Refusal::NotEnrolled));
-    assert_eq!([say("b0.0", 4), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
-    assert_eq!(say("b0.0", 3), COMMITTED);
-    assert_eq!([0, 2, 3].map(|version| say("b0.0", version)), [refused(Refusal::Needless); 3]);
+    assert_eq!(say("stranger", 4), refused(Refusal::NotEnrolled));
+    assert_eq!([say("b0.0", 5), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
+    assert_eq!(say("b0.0", 4), COMMITTED);
+    assert_eq!([0, 3, 4].map(|version| say("b0.0", version)), [refused(Refusal::Needless); 3]);
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn a_recovery_keeps_the_version_and_forgets_a_switch_that_was_to_come() {
 
 #[test]
 fn a_genesis_file_has_the_version_of_the_protocol_that_it_starts_on() {
-    for (protocol, version, other) in [(Protocol::V1, 9, 10), (Protocol::V2, 10, 9)] {
+    for (protocol, version, other) in [(Protocol::V1, 9, 10), (Protocol::V2, 10, 9), (Protocol::V3, 11, 10)] {
         let genesis = found_on(protocol, &[(1, 1); 4], settings());
         let mut file = genesis.to_file();
         assert_eq!(Genesis::from_file(&file).unwrap().header().protocol, protocol);
@@ -175,7 +175,7 @@ fn a_genesis_file_has_the_version_of_the_protocol_that_it_starts_on() {
         restored.v2.first_generation = Generation(3);
         let restored = Genesis::new(restored).ok().map(|it| Genesis::from_file(&it.to_file()).unwrap());
         let found = restored.map(|it| (it.federation().generation, it.id() == genesis.id()));
-        assert_eq!(found, (protocol == Protocol::V2).then_some((Generation(3), false)));
+        assert_eq!(found, (protocol >= Protocol::V2).then_some((Generation(3), false)));
     }
 }
 
@@ -211,12 +211,32 @@ fn a_log_that_is_recovered_at_any_height_around_the_switch_ends_on_version_2_wit
         for _ in 0..18 {
             log.idle(1);
             let (header, registry) = (log.tip.header(), &log.tip.registry);
-            assert_eq!(
-                (header.protocol, header.protocol_since),
-                (registry.protocol(), registry.protocol_since())
-            );
+            assert_eq!((header.protocol, header.v2_since), (registry.protocol(), registry.protocol_since()));
         }
         assert_eq!((log.tip.header().protocol, log.opening().0.members().len()), (Protocol::V2, 4), "{last}");
+    }
+}
+
+#[test]
+fn neither_a_second_switch_nor_a_recovery_moves_the_end_of_version_1() {
+    for (first, end) in [(Protocol::V1, Height(17)), (Protocol::V2, Height(0))] {
+        let mut log = Log::new(found_on(first, &[(1, 1); 4], settings()));
+        while log.tip.header().protocol < Protocol::V3 {
+            ready(&mut log, 0..4);
+            let later = log.tip.id.height.0 + 24;
+            run_to(&mut log, later);
+        }
+        let check = |log: &Log| {
+            let header = log.tip.header();
+            assert_eq!((header.protocol, header.v2_since), (Protocol::V3, end));
+            assert_eq!(log.genesis.may_have_old_rows(header), first == Protocol::V1);
+        };
+        check(&log);
+        let kept = log.tip.clone();
+        let mut log = log.recovered(&kept);
+        check(&log);
+        log.idle(1);
+        check(&log);
     }
 }
 
@@ -243,12 +263,12 @@ fn a_leaders_root_of_nonces_is_in_a_blocks_identity_only_from_version_2() {
     }
 }
 
-const V3: Protocol = Protocol(3);
+const NEXT: Protocol = Protocol(Protocol::NEWEST.0 + 1);
 
 #[test]
 fn three_founders_of_four_force_a_switch_but_only_once_the_ready_can_carry_the_log() {
     let mut log = Log::default();
-    let force = [GovernanceOp::ForceSwitch(V3)];
+    let force = [GovernanceOp::ForceSwitch(NEXT)];
     assert_eq!(log.submit(log.resolve(&[0, 1], &force)), refused(Refusal::TooFewApprovals));
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &force)), COMMITTED);
     ready(&mut log, 0..2);
@@ -256,15 +276,15 @@ fn three_founders_of_four_force_a_switch_but_only_once_the_ready_can_carry_the_l
     assert_eq!(log.tip.registry.switch(), Switch::Forced);
     ready(&mut log, 2..3);
     run_to(&mut log, 50);
-    assert_eq!((log.tip.header().protocol, log.tip.header().protocol_since), (V3, Height(49)));
+    assert_eq!((log.tip.header().protocol, log.tip.registry.protocol_since()), (NEXT, Height(49)));
     assert!(!log.tip.registry.is_upgrading(), "the resolution forces no later switch");
 }
 
 /// Two of three have two-thirds of the stake, and the floor would keep the third in 67 seats.
 #[test]
 fn a_forced_switch_never_leaves_the_log_without_a_quorum() {
-    let mut log = Log::new(found_on(Protocol::V2, &[(1, 1); 3], settings()));
-    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(V3)])), COMMITTED);
+    let mut log = Log::new(found_on(Protocol::NEWEST, &[(1, 1); 3], settings()));
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(NEXT)])), COMMITTED);
     ready(&mut log, 0..2);
     run_to(&mut log, 40);
     assert_eq!(log.tip.registry.switch(), Switch::Forced);
@@ -279,17 +299,17 @@ fn a_postponed_switch_waits_for_its_time_though_all_are_ready_and_a_fixed_one_ca
     // A block takes 200 ms.
     let until = Time(log.tip.header().time.0 + 200 * 100);
     assert_eq!(postpone(&mut log, Protocol::V2, until), refused(Refusal::SwitchFixed));
-    assert_eq!(postpone(&mut log, V3.next(), until), refused(Refusal::NotUpgraded));
-    assert_eq!(postpone(&mut log, V3, until), COMMITTED);
+    assert_eq!(postpone(&mut log, NEXT.next(), until), refused(Refusal::NotUpgraded));
+    assert_eq!(postpone(&mut log, NEXT, until), COMMITTED);
     ready(&mut log, 0..4);
     run_to(&mut log, 103);
     assert!(log.tip.header().quiet > 3, "the log idles meanwhile");
     let recovered = log.tip.registry.recovered(settings(), &log.tip.leaf, |_| true, &Dropped::default());
     assert_eq!([log.tip.registry.switch(), recovered.unwrap().switch()], [Switch::Postponed(until); 2]);
     run_to(&mut log, 104);
-    assert_eq!(postpone(&mut log, V3, Time(u64::MAX)), refused(Refusal::SwitchFixed));
+    assert_eq!(postpone(&mut log, NEXT, Time(u64::MAX)), refused(Refusal::SwitchFixed));
     run_to(&mut log, 113);
-    assert_eq!(log.tip.header().protocol_since, Height(113));
+    assert_eq!(log.tip.header().v2_since, Height(113));
 }
 
 #[test]

@@ -15,6 +15,12 @@ fn version_1_is_frozen() {
     assert_eq!(digests(stored(Protocol::V1)), include_str!("encodings-v1.txt"));
 }
 
+/// The same for release 9647447a.
+#[test]
+fn version_2_is_frozen() {
+    assert_eq!(digests(stored(Protocol::V2)), include_str!("encodings-v2.txt"));
+}
+
 #[test]
 fn what_is_sent_signed_or_stored_keeps_its_encoding() {
     let messages = TARGETS.iter().find(|target| target.name == "messages").unwrap();

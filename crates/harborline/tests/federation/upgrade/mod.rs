@@ -6,7 +6,7 @@ mod freight;
 mod rolling;
 mod version_2;
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -153,7 +153,7 @@ fn a_federation_of_the_last_release_opens_and_switches_with_all_that_it_stored()
     let federation = &old.federation;
     federation
         .run("status")
-        .says(0, "protocol version 1. To move to version 2, run `harborline upgrade ready`");
+        .says(0, "protocol version 1. To move to version 3, run `harborline upgrade ready`");
 
     // Three of four are too few, however long they wait.
     for peer in &federation.peers[..3] {
@@ -175,23 +175,51 @@ fn a_federation_of_the_last_release_opens_and_switches_with_all_that_it_stored()
     federation.run("resolution propose force --force-switch").says(1, "pass `--stake BROKER=0`");
 
     federation.switch();
-    federation.run("status").says(0, "The log runs protocol version 2.");
-    last.put(json!({"@b3/across": "under version 2"}));
+    federation.run("status").says(0, "The log runs protocol version 3.");
+    last.put(json!({"@b3/across": "under version 3"}));
     let freight = ["before-recovery", "after-rekey", "move", "cancel", "pallets-kept", "release"];
     check_request_keys(&old, &freight);
     has(&old.repeat("refused").1, json!({"result": "taken", "holders": ["b1"]}));
     check_all(&old);
     let history = federation.run("history @b3/across");
-    ["under version 1", "under version 2"].iter().for_each(|value| history.says(0, value));
+    ["under version 1", "under version 3"].iter().for_each(|value| history.says(0, value));
     federation.run("receipt @b3/across across.receipt").says(0, "Saved");
-    federation.run("verify across.receipt --genesis genesis --trust-witnesses").says(0, "under version 2");
+    federation.run("verify across.receipt --genesis genesis --trust-witnesses").says(0, "under version 3");
     federation.run("invite --root b1.root --dir p1").says(0, "");
 
     old.federation.stop(Signal::TERM);
     old.federation.run("dev recover").says(0, "4 peers are now in federation");
     old.federation.resume();
-    has(&old.federation.peers[0].get("/v1/status"), json!({"protocol": 2}));
+    has(&old.federation.peers[0].get("/v1/status"), json!({"protocol": 3}));
     check_freight(&old);
+}
+
+#[test]
+fn a_feed_tells_of_what_each_version_booked_after_two_switches() {
+    let old = Version1::open();
+    let (federation, peer) = (&old.federation, &old.federation.peers[1]);
+    let book = |load: &str, hour: u8| {
+        let start = format!("{DAY}T{hour}:00:00-06:00");
+        let wish = json!({"facility": "ORD-17", "start": start, "minutes": 30, "load": load});
+        has(&peer.post("/v1/appointments", wish), json!({"result": "booked"}));
+    };
+    // This is the consent that release 9647447a leaves, which reaches no further than its own version.
+    for peer in &federation.peers {
+        std::fs::write(federation.path(&format!("{}/ready-for-protocol-2", peer.name)), "").unwrap();
+    }
+    eventually("the log switches", || (peer.get("/v1/status")["protocol"] == 2).then_some(()));
+    book("second", 16);
+    has(&peer.get("/v1/status"), json!({"protocol": 2, "ready_for_protocol": 2}));
+    federation.switch();
+    book("third", 17);
+
+    let from = old.answer("undelivered")["height"].as_u64().unwrap() - 1;
+    let stream = peer.send(&format!("GET /v1/appointment-changes?from={from}"), &[], "");
+    let lines = BufReader::new(stream.into_body().into_reader()).lines().map(Result::unwrap);
+    let steps = lines.filter_map(|line| serde_json::from_str::<Value>(line.strip_prefix("data:")?).ok());
+    let changes = steps.flat_map(|step| step["changes"].as_array().cloned().unwrap_or_default());
+    let loads = changes.map(|change| change["appointment"]["load"].clone());
+    assert_eq!(Vec::from_iter(loads.take_while(|load| load != "third")), ["undelivered", "second"]);
 }
 
 #[test]
@@ -209,7 +237,7 @@ fn a_recovery_under_version_1_stays_on_it_and_can_switch_later() {
 #[test]
 fn a_new_federation_starts_on_the_newest_version_and_only_a_peers_folder_can_be_made_ready() {
     let federation = Federation::start("--peers 1");
-    has(&federation.peers[0].get("/v1/status"), json!({"protocol": 2, "ready_for_protocol": 2}));
+    has(&federation.peers[0].get("/v1/status"), json!({"protocol": 3, "ready_for_protocol": 3}));
     federation.run("upgrade ready --dir p0/data").says(1, "holds no peer and no federation");
     federation.run("upgrade ready --dir nowhere").says(1, "holds no peer and no federation");
 }
@@ -231,7 +259,7 @@ fn peers_stop_voting_and_clients_refuse_once_a_certified_roster_names_an_unknown
         let status = eventually("the peer says why", || status().filter(|it| it["trouble"].is_string()));
         let first = status["height"].as_u64().unwrap() + 1;
         assert!(
-            status["trouble"].to_string().contains(&format!("version 3 from height {first}")),
+            status["trouble"].to_string().contains(&format!("version 4 from height {first}")),
             "{status}"
         );
         for command in ["get dock/a", "put dock/a 1", "export snapshot"] {

@@ -110,9 +110,7 @@ fn check_files(old: &Version2) {
     old.federation.run("verify rows.snapshot --genesis genesis").says(0, "has all");
 }
 
-#[test]
-fn all_that_a_federation_of_protocol_version_2_gave_out_means_the_same_and_no_repeat_books_again() {
-    let old = &Version2::open();
+fn check_all(old: &Version2) {
     check_webhook(old);
     check_reads(old);
     check_cursors(old);
@@ -127,6 +125,28 @@ fn all_that_a_federation_of_protocol_version_2_gave_out_means_the_same_and_no_re
     has(&old.federation.peers[1].post("/v1/appointments", wish.clone()), json!({"result": "taken"}));
     wish["door"] = "2".into();
     has(&old.federation.peers[1].post("/v1/appointments", wish), json!({"result": "booked"}));
+}
+
+#[test]
+fn all_that_a_federation_of_protocol_version_2_gave_out_means_the_same_and_no_repeat_books_again() {
+    check_all(&Version2::open());
+}
+
+#[test]
+fn a_federation_of_protocol_version_2_switches_and_is_recovered_with_all_that_it_gave_out() {
+    let mut old = Version2::open();
+    old.federation.run("status").says(0, "protocol version 2. To move to version 3");
+    old.federation.switch();
+    check_all(&old);
+
+    let day = |old: &Version2| old.federation.peers[0].get("/v1/facilities/ORD-17/day?day=2100-01-04");
+    let held = |old: &Version2| super::rows(&day(old)["holdings"], &["load", "holder", "door", "start"]);
+    let before = held(&old);
+    old.federation.stop(Signal::TERM);
+    old.federation.run("dev recover").says(0, "4 peers are now in federation");
+    old.federation.resume();
+    has(&old.federation.peers[0].get("/v1/status"), json!({"protocol": 3}));
+    assert_eq!(held(&old), before);
 }
 
 #[test]
