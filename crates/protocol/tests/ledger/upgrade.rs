@@ -309,7 +309,7 @@ fn a_postponed_switch_waits_for_its_time_though_all_are_ready_and_a_fixed_one_ca
     run_to(&mut log, 104);
     assert_eq!(postpone(&mut log, NEXT, Time(u64::MAX)), refused(Refusal::SwitchFixed));
     run_to(&mut log, 113);
-    assert_eq!(log.tip.header().v2_since, Height(113));
+    assert_eq!(log.tip.registry.protocol_since(), Height(113));
 }
 
 #[test]
