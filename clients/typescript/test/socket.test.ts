@@ -18,6 +18,7 @@ test("writes and streams go to the socket, and the port gets nothing even while 
   const gateway = createServer(async (request, response) => {
     if (request.method === "GET") return void response.write("event: changes\nid: 1\ndata: {}\n\n");
     response.setHeader("content-type", "application/json");
+    response.setHeader("idempotency-key", request.headers["idempotency-key"] ?? "");
     response.end(JSON.stringify({ result: "booked", message: await text(request) }));
   });
   await Promise.all([once(thief.listen(0, "127.0.0.1"), "listening"), once(gateway.listen(socket), "listening")]);

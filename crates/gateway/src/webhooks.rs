@@ -420,9 +420,12 @@ impl Sender {
         let (genesis, timestamp) =
             (&self.gateway.config.genesis, self.timestamp(Height(stranded.height)).await?);
         let id = stranded.space.id.as_deref().unwrap_or_default();
-        let what = if stranded.evicted { format!("evicted-{}", stranded.height) } else { "stranded".into() };
+        let (what, log) = match stranded.evicted {
+            true => (format!("evicted-{}", stranded.height), genesis.id_at(Height(stranded.height))),
+            false => ("stranded".into(), genesis.id()),
+        };
         Ok(Message {
-            id: format!("{id}-{what}{}", tag(genesis, genesis.id())),
+            id: format!("{id}-{what}{}", tag(genesis, log)),
             body: serde_json::json!({"type": "space.stranded", "timestamp": timestamp, "data": stranded})
                 .to_string(),
         })
@@ -446,7 +449,16 @@ impl Sender {
         let genesis = &self.gateway.config.genesis;
         let tag = tag(genesis, genesis.id_at(Height(*height)));
         // An unsaved change has the sequence of the revision before it, and must not be dropped as a repeat of that.
-        let suffix = if *unsaved { format!("-{kind}-{since}") } else { String::new() };
+        let protocol =
+            async || Ok::<_, Refusal>(self.gateway.client().await?.header(Height(*height)).await?.protocol);
+        let suffix = if *unsaved {
+            format!("-{kind}-{since}")
+        } else if appointment.holder.is_some() && protocol().await? >= Protocol::V3 {
+            // A visitor's own program can use an id again. Before version 3, release 9647447a may post the same change.
+            format!("-at-{height}")
+        } else {
+            String::new()
+        };
         let visit = appointment.holder.as_ref().map(|name| format!("{name}-")).unwrap_or_default();
         Ok(Message {
             id: format!("{visit}{}-{}{suffix}{tag}", appointment.id, appointment.sequence),

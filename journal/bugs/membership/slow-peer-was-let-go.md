@@ -11,5 +11,6 @@ Found by a separate test of the core.
 **The cost.** Stopping a frozen peer takes one more question to the log, and 10 s if no member answers. An enrolled peer can still always be stopped.
 
 **A wrong guess.** The first fix took unreadable settings for a slow peer too, and `stop` then failed. A separate test of the fix found that.
+The second let any peer with such settings go, and another test stopped the log that way. `stop` now asks the peers that genesis names. The test is `a_slip_in_a_retired_voters_settings_does_not_let_it_go`.
 
 **What is left.** If the peer is silent and no other member answers in 10 s, as when all of its folder's contacts have gone, `stop` still takes it to be enrolled.

@@ -227,7 +227,7 @@ impl Freight {
         let title = self.title_to_survey(snapshot, facility, wanted.span()).await?;
         self.check_clock(tx, order)?;
         let likely_id = self
-            .likely_key()
+            .likely_key(tx)
             .filter(|_| order.source != Source::DryRun && ask.naming_key().is_none())
             .and_then(|key| unnamed_ids(ask, &key).next());
         let secret = self.prepare_record(tx, ask, &title, likely_id);

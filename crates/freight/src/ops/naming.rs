@@ -56,7 +56,9 @@ impl Freight {
         let present = keyring.find(announced);
         if ask.uses_sealing_key {
             let allows_leases = self.allows_leases(tx, self.broker_name()).await?;
-            *self.known().present_key.lock() = present.clone().zip(tx.lease().filter(|_| allows_leases));
+            let read = present.clone().zip(tx.snapshot().header());
+            *self.known().present_key.lock() =
+                read.map(|(key, header)| (key, header.height, tx.lease().filter(|_| allows_leases)));
             if present.is_none() {
                 tx.require_fresh()?;
             }
@@ -70,9 +72,10 @@ impl Freight {
 
     /// What [`Self::present_key`] is likely to give, so that rows named under it can be fetched with the announcement.
     /// A keeper sees those names, so the key must be as recent as one that a load is sealed to.
-    pub(crate) fn likely_key(&self) -> Option<SealingKey> {
-        let (key, lease) = self.known().present_key.lock().clone()?;
-        self.client().holds(&lease).then_some(key)
+    pub(crate) fn likely_key(&self, tx: &Tx) -> Option<SealingKey> {
+        let (client, (key, read_at, lease)) = (self.client(), self.known().present_key.lock().clone()?);
+        let is_proved = tx.is_fresh() && client.genesis().keys_unchanged_since(&client.tip()) <= read_at;
+        (is_proved || lease.is_some_and(|lease| client.holds(&lease))).then_some(key)
     }
 
     async fn announcement(&self, tx: &Tx) -> Result<Option<Position>, Error> {
@@ -104,7 +107,7 @@ impl Freight {
             }
             Ok::<_, Error>(places)
         };
-        if let Some(likely) = self.likely_key() {
+        if let Some(likely) = self.likely_key(tx) {
             let markers = Vec::from_iter(under(&likely, &self.keyring())?.into_iter().map(|place| place.key));
             try_join(tx.prefetch(&markers), tx.prefetch_shared(&keys::sealing_terms(self.broker_name())))
                 .await?;

@@ -144,13 +144,17 @@ impl Freight {
                     // The first answer had the revision that stood then, or else the first one.
                     let mut answers = Vec::new();
                     if let Some(story) = &story {
-                        let mut all = (0..story.moments().count()).rev().map(|nth| story.revision(nth));
-                        let then = all.find(|it| {
+                        let all = (0..story.moments().count()).rev().map(|nth| story.revision(nth));
+                        let then = all.filter(|it| {
                             self.height_of(it.moment) <= Some(height)
                                 && it.state.holds_door()
                                 && is_wanted(it)
                         });
-                        answers.extend([story.revision(0)].into_iter().filter(is_wanted).chain(then));
+                        // A restore does not keep the order of a marker and the revisions, so the earliest that fits is taken.
+                        let count = if height == Height(0) { usize::MAX } else { 1 };
+                        answers.extend(
+                            [story.revision(0)].into_iter().filter(is_wanted).chain(then.take(count)),
+                        );
                     }
                     let answers = self.open_all(answers, header_of(snapshot).height).await?;
                     let is_alike = |(_, its): &(_, Option<Load>)| {

@@ -22,8 +22,8 @@ type CellsRead = (claims::Name, [Page; 2], Option<usize>);
 
 #[derive(Default)]
 pub struct Known {
-    /// The broker's announced sealing key, and the lease that it was last read under.
-    pub present_key: Mutex<Option<(SealingKey, client::Lease)>>,
+    /// The broker's announced sealing key, the height at which it was last read, and the lease that it may be used under.
+    pub present_key: Mutex<Option<(SealingKey, proofs::Height, Option<client::Lease>)>>,
     /// Whether the broker allowed leases when that was last read. Each attempt reads it again.
     pub allows_leases: std::sync::atomic::AtomicBool,
     /// By name, and for a trailer by the page of its run. A deed is permanent.

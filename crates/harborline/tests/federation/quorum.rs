@@ -241,6 +241,15 @@ fn a_retired_voter_that_is_slow_to_answer_is_not_let_go() {
 }
 
 #[test]
+fn a_slip_in_a_retired_voters_settings_does_not_let_it_go() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+    let _heir = federation.join("heir", "");
+    federation.out("retire p0");
+    fs::write(federation.path("p0/settings.toml"), "name = ").unwrap();
+    federation.run("stop --dir p0").says(1, "--force");
+}
+
+#[test]
 fn a_slip_in_a_running_peers_settings_does_not_keep_it_from_being_stopped() {
     let federation = Federation::start("--shards 1");
     fs::write(federation.path("p0/settings.toml"), "name = ").unwrap();

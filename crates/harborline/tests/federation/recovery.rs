@@ -199,13 +199,16 @@ fn a_test_federation_is_recovered_twice_and_then_grows() {
 
 #[test]
 fn a_firm_that_a_recovery_did_without_counts_as_absent() {
-    let mut federation = Federation::start("--shards 1");
-    federation.peers[1].book(SLOT, "load L1");
-    federation.stop(Signal::TERM);
-    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
-    federation.resume();
+    let (federation, booked) = crashed_after_a_booking();
+    let left = &federation.peers[..4];
+    let salvages = salvages(&federation, left);
+    federation.out(&format!("recover draft {salvages} --accept-loss unproved --dir p0 --out new"));
+    (0..5).for_each(|broker| federation.run(&format!("sign new --broker b{broker}")).says(0, "signed"));
+    left.iter()
+        .for_each(|peer| _ = federation.out(&format!("accept new --blocks new.blocks --dir {}", peer.name)));
+    let _running = find_the_booking(left, &booked);
     let status = federation.peers[0].get("/v1/status");
-    assert!(status["present_percent"] == 75 && status["presence_warning"].is_string(), "{status}");
+    assert!(status["present_percent"] == 80 && status["presence_warning"].is_string(), "{status}");
 }
 
 #[test]

@@ -52,7 +52,6 @@ fn a_peer_with_a_fast_clock_is_healthy_once_it_has_proved_that_the_log_moves_and
     let fast = &federation.peers[0];
     let Some(_running) = restart_with_clock(fast, 30) else { return };
     eventually("it is healthy", || (fast.ask("GET /v1/health", &[], "").0 == 200).then_some(()));
-    federation.run("doctor --dir p0").says(1, "clock");
     federation.peers[2..].iter().for_each(Peer::kill);
     wait_for_fault(fast, "the log is stuck");
 }

@@ -75,7 +75,17 @@ impl Root {
         let height = self.order(BrokerOp::Rekey { root, witness: None }).await.context(Unfinished(
             "the new key can open old loads, but has not been seen to replace the root key",
         ))?;
-        Self { keys, ..self.clone() }.seal_to(Some(old)).await.map(|()| height).context(Unfinished(
+        let new = Self { keys, ..self.clone() };
+        let finish = async {
+            // A command that ran beside this one may have enrolled the old root key, and can no longer revoke that.
+            let own = self.client.registry(Topic::Broker(self.broker)).await?;
+            let stray = own.peers_of(self.broker).find(|(_, entry)| entry.peer.key == old.root().peer_key());
+            if let Some((id, _)) = stray {
+                new.order_unless(proofs::registry::Refusal::NoSuch, BrokerOp::Revoke(id)).await?;
+            }
+            new.seal_to(Some(old)).await
+        };
+        finish.await.map(|()| height).context(Unfinished(
             "the root key is replaced, but loads may still be sealed to the old key. Run this again",
         ))
     }

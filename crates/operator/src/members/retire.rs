@@ -222,12 +222,17 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         // A peer that is not running, or that has failed, is handing nothing on.
         _ => return Ok(()),
     };
-    let (client, key) =
-        match crate::connect(home.dir()).and_then(|(client, _)| Ok((client, home.secrets()?.key()))) {
-            // Its folder, and not the peer, is why there is no status. A slip in the settings must not keep a peer running.
-            Err(_) if has_archive.is_none() => return Ok(()),
-            found => found?,
+    let connect = || {
+        // A slip in the settings must neither keep a peer running nor let it go, so genesis then names whom to ask.
+        let without_settings = || {
+            let genesis = std::sync::Arc::new(home::read_front(home.dir())?);
+            anyhow::Ok(client::Config { pin: home.pin()?, ..client::Config::new(genesis) })
         };
+        let config = crate::client_config(home.dir()).or_else(|_| without_settings())?;
+        anyhow::Ok((Client::connect(config)?, home.secrets()?.key()))
+    };
+    let (client, key) = connect()
+        .context("nothing changed: it is not known whether the log needs this peer. Mend its folder, or stop it with --force")?;
     // The client asks its own peer first.
     let patience = if has_archive.is_some() { PATIENCE } else { 2 * PROOF_TIME_MAX };
     // The peer itself takes a few blocks to be sure.
@@ -255,8 +260,11 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     let has_pieces = has_archive != Some(false) || !home.retired_before(client.genesis()).is_empty();
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
     let was_enrolled = has_archive == Some(true) || enrolment.is_some();
-    let former_broker = was_enrolled.then_some(BrokerId(home.settings()?.broker));
-    let reasons = reasons_to_stay(&client, (former_broker, &key), has_pieces, &shards).await;
+    let reasons = async {
+        let former_broker = was_enrolled.then_some(BrokerId(home.settings()?.broker));
+        reasons_to_stay(&client, (former_broker, &key), has_pieces, &shards).await
+    };
+    let reasons = reasons.await;
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {
         return Ok(());
     }

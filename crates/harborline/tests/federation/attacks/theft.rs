@@ -352,6 +352,25 @@ fn a_rekey_whose_grants_fail_does_not_say_that_it_saved_nothing() {
     federation.out("peers --root new.root");
 }
 
+/// This is the state that a `grant` leaves if a `rekey` overtakes it.
+#[test]
+fn a_rekey_revokes_an_old_root_key_that_another_command_has_enrolled() {
+    let federation = Federation::start("--peers 2");
+    federation.out("keygen new.root --name b0");
+    let (old, new) =
+        (root(&federation, 0), SecretKey::from_seed(Hash::of("root", &line(&federation, "new.root", 0)).0));
+    federation.until_it_waits("rekey new.root --broker b0");
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(&federation);
+        let card =
+            Card::sign((client.genesis().id(), BrokerId(0)), &old, "stray".parse().unwrap(), None, None);
+        client.broker(new).order(BrokerId(0), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
+    });
+    assert!(federation.out("peers --root new.root").contains("stray"));
+    federation.until_it_waits("rekey new.root --broker b0");
+    assert!(!federation.out("peers --root new.root").contains("stray"));
+}
+
 #[test]
 fn a_rekey_that_was_cut_short_after_its_order_is_finished_by_the_same_command() {
     let federation = Federation::start("--peers 2");

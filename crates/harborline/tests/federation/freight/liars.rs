@@ -23,12 +23,16 @@ use crate::upgrade::fixture::Version1;
 impl Federation {
     /// Has `broker` claim `lane` of b0's facility F or trailer T, for all of [`DAY`].
     pub(super) fn seize(&self, broker: usize, kind: Kind, lane: Lane, id: &str) {
+        self.seize_on(page(), broker, kind, lane, id);
+    }
+
+    fn seize_on(&self, page: Page, broker: usize, kind: Kind, lane: Lane, id: &str) {
         let name = Name::new(kind, if kind == Kind::Facility { "f" } else { "t" }).unwrap();
         let take = Take {
             resource: Resource { name, owner: BrokerId(0) },
             tag: Tag(hex::FromHex::from_hex(id).unwrap()),
             hold: None,
-            wishes: List::first_of(Wish::new(page().span(), lane.into(), 1)),
+            wishes: List::first_of(Wish::new(page.span(), lane.into(), 1)),
         };
         self.sign(broker, &fixtures::claims::taking([take])).unwrap();
     }
@@ -590,4 +594,43 @@ fn a_long_cell_that_was_written_under_a_plan_of_short_ones_disputes_no_appointme
     };
     check(&old.federation);
     check(&old.federation.restored());
+}
+
+#[test]
+fn after_a_restore_a_generated_key_still_gives_its_first_answer() {
+    let flags = format!("--peers 2 --seed {}", rand::random::<u64>());
+    let old = Federation::start(&flags);
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let book = |at: &Federation| {
+        at.peers[1].once("harborline-generated:k", "POST /v1/appointments", &wish("F", "08:00", 60, "L1"))
+    };
+    let id = book(&old)["appointment"]["id"].as_str().unwrap().to_owned();
+    old.peers[0].expect(
+        200,
+        &format!("POST /v1/facilities/F/appointments/{id}/state"),
+        json!({"state": "no_show"}),
+    );
+    old.settle();
+    old.close().out("export snapshot");
+    let again = book(&Federation::start(&format!("{flags} --import {}", old.path("snapshot").display())));
+    assert_eq!(
+        [&again["appointment"]["state"], &again["current"]["state"]],
+        ["booked", "no_show"],
+        "{again}"
+    );
+}
+
+#[test]
+fn a_visitor_that_uses_an_id_again_on_another_day_hides_nothing_from_the_owners_webhook() {
+    let (federation, receiver) =
+        (Federation::start("--peers 2"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let url = format!("http://{}/", receiver.local_addr().unwrap());
+    federation.peers[0].post("/v1/webhooks", json!({"name": "w", "facility": "F", "url": url}));
+    receiver.set_nonblocking(true).unwrap();
+    let ids = [page(), Page::new(page().day() + 9).unwrap()].map(|page| {
+        federation.seize_on(page, 1, Kind::Facility, Lane::new(0).unwrap(), &"7".repeat(20));
+        super::owners::posts(&receiver, 1).remove(0).0
+    });
+    assert_ne!(ids[0], ids[1]);
 }

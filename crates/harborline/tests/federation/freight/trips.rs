@@ -273,6 +273,7 @@ async fn every_booking_proves_freshness_unless_both_brokers_allow_leases() {
     for (flag, is_demanded) in [("--fresh-proofs true", true), ("", true), ("--fresh-proofs false", false)] {
         federation.until_it_waits(format!("rekey --sealing-only --broker b0 {flag}").trim());
         client.fresh_height().await.unwrap();
+        book(0, "F1", None).await.expect("a program learns its own broker's choice by booking");
         assert_eq!(proves_freshness(&sent, book(1, "F0", None)).await, is_demanded);
         assert_eq!(proves_freshness(&sent, book(0, "F1", Some(&format!("own{flag}")))).await, is_demanded);
         assert!(!proves_freshness(&sent, book(1, "F1", None)).await);
