@@ -176,7 +176,7 @@ impl Root {
     }
 
     /// Gives an order that may have been obeyed already, which the refusal `needless` would show.
-    async fn order_unless(&self, needless: Refusal, order: BrokerOp) -> Result<()> {
+    pub(super) async fn order_unless(&self, needless: Refusal, order: BrokerOp) -> Result<()> {
         match self.client.broker(self.keys.root()).order(self.broker, order).await {
             Err(Error::Refused(why)) if why == needless => Ok(()),
             done => Ok(done.map(drop)?),
