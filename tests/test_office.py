@@ -13,7 +13,7 @@ from urllib.error import HTTPError
 from urllib.request import Request
 
 import pytest
-from conftest import Federation, fetch, running
+from conftest import Federation, fetch, running, wait_for_port
 from icalendar import Calendar
 from standardwebhooks import Webhook, WebhookVerificationError
 
@@ -166,8 +166,8 @@ def test_a_restarted_webhook_still_waits_as_it_was_asked_and_then_posts_pallets_
         receiver.status = 204
         federation.ask("b1", f"DELETE {run}/holders/b3")
         federation.ask("b1", f"POST /v1/facilities/F/appointments/{id}/state", {"state": "evicted"})
-        with running("peer", "--dir", home) as peer:
-            assert any("serving" in line for line in peer.stdout)
+        with running("peer", "--dir", home):
+            wait_for_port(int(federation.peers[3]["http"].rsplit(":", 1)[1]))
             while receiver.calls.empty() and "as it asked" not in federation.run("webhook", "list", "--dir", home):
                 time.sleep(0.1)
             assert receiver.calls.empty()

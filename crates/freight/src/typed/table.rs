@@ -104,7 +104,11 @@ impl Table {
         if !is_one_row(&header) {
             return Err("a quoted name of a column goes on into a row. Remove the stray quote".into());
         }
-        if let Some(above) = lines(title).position(|(_, line)| row_in(line).is_some()) {
+        let quoted_row_in =
+            |line| row_of(&Vec::from_iter(records(line, separator).next()?.ok()?.iter().map(str::trim)));
+        if let Some(above) =
+            lines(title).position(|(_, line)| row_in(line).or_else(|| quoted_row_in(line)).is_some())
+        {
             let row = above + 1;
             return Err(format!(
                 "row {row} looks like a booking, but is above the row that names the columns. Move it down"

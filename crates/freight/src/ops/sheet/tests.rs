@@ -51,6 +51,14 @@ fn a_header_may_wrap_but_a_second_one_may_not_differ() {
 }
 
 #[test]
+fn a_booking_above_the_header_is_noticed_though_a_quoted_cell_has_a_comma() {
+    assert_says(
+        "\"Acme, Inc.\",@,8:00,L1\ncarrier,facility,day,start,load\nx,@,9:00,L2",
+        "row 1 looks like a booking",
+    );
+}
+
+#[test]
 fn no_row_is_dropped_however_its_time_is_spelled() {
     for time in ["0800", "800", "8", "8am", "8 PM", "Noon", "8.00", "8h", "0800-0900", "2027-02-01 8am"] {
         assert_says(
