@@ -15,7 +15,16 @@ The store measures a volume before each write and sync, since a write at the old
 
 **Wrong guess.** That to heed audits would be enough. With 64 vaults, each is audited once in 64 epochs. And a panel samples bundles at random, so it stops noticing once most of them are newer than the loss.
 
+## Protocol version 3
+
+A holder that could not refill still got its places back on its old word. Now its reports are set aside when it fails two audits running (`Assignment::doubt`), so its spares go only for what it reports again.
+A report used to repeat what the log had already, and now has only what the holder has seen, or one that was under way would bring the old word back.
+
+The first plan was to erase the reports. But a laptop that sleeps fails audits too, and a holder with no reports is let go at once, perhaps with the only pieces. So the old word still says what its successors must have.
+
+**Tests.** `the_spares_of_a_holder_that_failed_its_audits_stay_until_it_has_reported_again`, `a_holder_that_failed_its_audits_is_kept_while_it_may_have_what_its_spares_lack`.
+
 ## What is left
 
-A holder that cannot refill, or that lies, still gets its places back on its old word. The next protocol version should empty an assignment's `epochs` and `has_snapshot` when it fails two audits running, so that it returns, and its spares go, only after a new report.
+A liar can report again. Its places are among the 66 that a quorum allows for.
 Bits that rot in place are found only when the page is read, by an audit or at a start.

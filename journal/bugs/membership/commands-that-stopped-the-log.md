@@ -31,6 +31,8 @@ To leave every sleeper out of a recovery's first draw would block a firm whose o
 And one dead voter beside a live one that took no calls seemed to leave no quorum to lose. Since the log has just moved, a change that then gives any silent broker more seats is refused.
 The tests are `a_replaced_voter_stays_until_the_pool_that_may_have_it_is_drawn` and `a_live_voter_that_takes_no_calls_does_not_turn_the_check_off`.
 
-**What is left.** A replacement whose new peer is not started stalls a small federation until it is. `enrol` only says so, since the documented order is to enrol first. Two changes that race, or a command of 9647447a, can still stop the log. In protocol version 3, `carry_out` should end a resolution as failed if the line had a quorum before it and has none after,
-and `check_log_outlives` should count `Leaving` as gone. Only a call can show that a present voter has died, so the command's check stays.
+**Protocol version 3.** Two commands that raced could each pass the check. Seats now fail a resolution that loses a quorum, even with `--force`, and count a voter that is leaving as gone when another retires. A revocation has no condition, so a stolen laptop can always go.
+The tests are `a_resolution_fails_if_it_would_lose_the_quorum_that_another_change_has_left` and `a_retirement_relies_on_no_voter_that_is_leaving_and_a_revocation_on_none_at_all`.
+
+**What is left.** A replacement whose new peer is not started stalls a small federation until it is. `enrol` only says so, since the documented order is to enrol first. Until a log switches to protocol version 3, two changes that race, or a command of 9647447a, can still stop it. Only a call can show that a present voter has died, so the command's check stays.
 A library client whose header file is from before a change of brokers still refuses a recovery, since it holds no table.

@@ -19,9 +19,21 @@
 
 **Wrong guess.** That the office need only leave the rows on its disk. By evening they lack a day's blocks, which are in the archive, on the laptops.
 
+## Protocol version 3
+
+A broker that has standby voters gives its first place in each shard, its draws, and all of its places in vaults to its regular voters (`registry/standby.rs`). Laptops take the further places of a shard, and stand in while no regular voter is present.
+A log that switches moves there by the usual steps, so no laptop is let go before an office has its data.
+
+To bar laptops from shards altogether was simpler, but three offices would then have had three copies where there is room for twelve.
+An office is busier than any laptop for good, so its load must not count as something that its own laptops could relieve. Otherwise each block appoints a laptop, which only displaces another.
+
+A recovery's draft also called shards lost that an office held without being listed for them. It now counts every survivor's copy if the survivors are no more than a shard has places, since the first blocks then appoint them all.
+
+**Tests.** `proofs/tests/rules/custody/laptops.rs`. **The cost.** An office holds all of its firm's part of the archive.
+
 ## What is left
 
-The next protocol version should give a broker's first place in a shard, and its places in vaults, to its regular voters. It should also let a keeper go only once every epoch from the snapshot to its successor's report is safe. Until then:
+Until a log switches to version 3:
 
 - Old histories and receipts may be out of reach while the laptops are off.
 - An office outside the pool has no whole registry, so it [frees nothing](restarted-office-freed-its-shards.md), but neither does it learn of more shards to keep current. A shard that no office has any more comes back to one only when the log appoints it while a keeper is on.

@@ -267,6 +267,11 @@ pub enum Refusal {
     BelowFloor,
     #[error("another resolution has set the same stake, budget or switch meanwhile")]
     Superseded,
+    #[error(
+        "brokers that are absent would then have so many seats that the log would stop: wait until they are back, or \
+         lower their stake in the same resolution"
+    )]
+    NoQuorum,
 }
 
 impl Card {

@@ -12,7 +12,7 @@ use crate::codec::List;
 use crate::pieces::PIECES_NEEDED;
 use crate::seats::{QUORUM, SEATS, Seats};
 use crate::table::Table;
-use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Shard, Shards};
+use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Protocol, Shard, Shards};
 
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
@@ -93,7 +93,7 @@ impl Draft<'_> {
         if was.peers().all(|peer| peer != id) {
             return Err(Refusal::Needless);
         }
-        let mut vault = was.clone();
+        let (mut vault, mut called) = (was.clone(), BTreeSet::new());
         let own = was.assignments.iter().filter(|assignment| assignment.peer == id);
         match *report {
             Report::Held { assignment: since, ref epochs, ref snapshots } => {
@@ -110,6 +110,9 @@ impl Draft<'_> {
                             (&assignment.epochs, assignment.has_snapshot)
                                 != (&before.epochs, before.has_snapshot)
                         });
+                        if assignment.has_all_of(assignment) {
+                            assignment.doubted = Default::default();
+                        }
                     }
                 })
             }
@@ -146,7 +149,12 @@ impl Draft<'_> {
                 *heard |= own;
                 vault.edit_assignments(|assignment| {
                     if !assignment.is_draining && (assignment.places & faulty).count() > 0 {
+                        let had_failed = assignment.has_failed_twice();
                         assignment.faults.0 += own.count() as u8;
+                        if assignment.has_failed_twice() && !had_failed && self.protocol() >= Protocol::V3 {
+                            assignment.doubt();
+                            called.insert(assignment.peer);
+                        }
                     }
                 });
             }
@@ -155,7 +163,7 @@ impl Draft<'_> {
             return Err(Refusal::Needless);
         }
         let is_news = matches!(report, Report::Snapshot(..));
-        let called = vault.peers().filter(|_| is_news).collect();
+        called.extend(vault.peers().filter(|_| is_news));
         self.file(number, vault, called);
         self.reported.insert(number);
         Ok(())
@@ -376,6 +384,26 @@ impl Draft<'_> {
             && vault.snapshot.is_none_or(|(since, _)| since > self.last_gap().unwrap_or_default());
     }
 
+    /// Whether `epoch` has been safe, and so many places still say that they hold it that it cannot be withheld.
+    fn can_be_had(&self, epoch: Epoch) -> bool {
+        let (bundle, shards) = (Bundle::Epoch(epoch), self.settings.shards);
+        let count = || {
+            let vault = self.registry.vault(bundle.vault(shards)).filter(|it| it.is_safe(bundle, shards));
+            vault
+                .is_some_and(|it| it.vouching(|each| it.holds(each, bundle, shards)).count() >= PLACES_ENOUGH)
+        };
+        *self.counted_epochs.borrow_mut().entry(epoch).or_insert_with(count)
+    }
+
+    /// Whether every epoch can be had that `shard`'s snapshot is not [taken to have](Self::last_gap), up to that of `height`.
+    pub(super) fn is_archived_through(&self, shard: Shard, height: Height) -> bool {
+        let settings = self.settings;
+        self.registry.vault(shard).and_then(|vault| vault.snapshot).is_some_and(|(since, _)| {
+            let first = settings.epoch_of(since.minus(settings.archive_patience())).max(Epoch(1));
+            first.through(settings.epoch_of(height)).rev().all(|epoch| self.can_be_had(epoch))
+        })
+    }
+
     /// When the last epoch that may be lost became overdue. A shard's tree lags the log, so only a snapshot that was
     /// asked for after that is taken to have the epoch's writes.
     fn last_gap(&self) -> Option<Height> {
@@ -428,7 +456,7 @@ impl Draft<'_> {
         let is_safe = held.is_quorum() && (held & panel(since)).count() > PANEL / 2;
         if is_safe {
             (vault.snapshot, vault.asked) = (digest.map(|digest| (since, digest)), None);
-            vault.edit_assignments(|assignment| assignment.has_snapshot = assignment.has_renewal);
+            vault.edit_assignments(|it| (it.has_snapshot, it.doubted.1) = (it.has_renewal, false));
         }
         // The log cannot tell a large shard from a lying keeper, so each try gets longer than the last. But the
         // archivists can tell when nothing comes, and liars alone are too few to say so.

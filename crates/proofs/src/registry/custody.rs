@@ -1,4 +1,4 @@
-//! Who has each shard's rows at hand, as far as the registry shows. No rule of the log rests on this.
+//! Who has each shard's rows at hand, as far as the registry shows.
 
 use super::{Entry, Registry};
 use crate::{PeerId, Shard};
@@ -8,7 +8,7 @@ const REGULAR_KEEPERS_MIN: usize = 3;
 
 impl Registry {
     /// The keepers that have said that they hold `shard`.
-    fn full_keepers(&self, shard: Shard) -> impl Iterator<Item = (PeerId, &Entry)> {
+    pub(super) fn full_keepers(&self, shard: Shard) -> impl Iterator<Item = (PeerId, &Entry)> {
         let listed = self.keeper_ids(shard).iter().filter_map(|id| Some((*id, self.entry(*id)?)));
         listed.filter(move |(_, entry)| entry.filling.iter().all(|(other, _)| *other != shard))
     }

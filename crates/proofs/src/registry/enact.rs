@@ -3,8 +3,8 @@
 //! The right to act comes from the parent block's registry, so a revocation bites in the next block and no
 //! sooner. An action that is refused changes nothing.
 
-use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::rows::{has_room, is_plain};
 use super::{
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::codec::List;
 use crate::settings::Settings;
-use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
+use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Protocol, Shard, Time};
 
 /// A broker may change its keys this many times running, and earns one change back in this many checkpoints' time.
 pub(super) const REKEYS_MAX: u64 = 8;
@@ -33,6 +33,10 @@ pub struct Draft<'a> {
     /// The parent's stakes, each with the presence of any of its broker's voters that is present, or else the latest. To
     /// find that may take a look at every peer, so a block does it once at most.
     pub(super) stakes: OnceCell<Vec<(BrokerId, u32, Presence)>>,
+    /// Each broker's [anchors](Self::anchors), once they have been sought.
+    pub(super) anchors: RefCell<BTreeMap<BrokerId, Vec<PeerId>>>,
+    /// Whether each epoch [can be had](Self::can_be_had), once that has been counted.
+    pub(super) counted_epochs: RefCell<BTreeMap<Epoch, bool>>,
     /// The vaults that have had reports in this block.
     pub(super) reported: BTreeSet<Shard>,
     /// Whether a vault may have changed in this block.
@@ -70,6 +74,8 @@ impl Registry {
             arrivals: Vec::new(),
             departures: BTreeSet::new(),
             stakes: OnceCell::new(),
+            anchors: RefCell::default(),
+            counted_epochs: RefCell::default(),
             touched: Vec::new(),
             reported: BTreeSet::new(),
             has_filed: false,
@@ -380,10 +386,15 @@ impl Draft<'_> {
     }
 
     pub(super) fn carry_out(&mut self, governance_ops: &[GovernanceOp]) -> Result<(), Refusal> {
+        let before = self.registry.clone();
         self.registry.rows.head.resolutions += 1;
         self.registry.rows.head.v2.resigned_stake = 0;
         governance_ops.iter().try_for_each(|governance_op| self.governance_op(governance_op))?;
         unless(!self.registry.line().is_empty(), Refusal::NoVoters)?;
+        unless(
+            self.protocol() < Protocol::V3 || !self.registry.has_lost_quorum_of(&before),
+            Refusal::NoQuorum,
+        )?;
         self.supersede_proposals(governance_ops);
         self.has_removed_a_broker |= governance_ops.iter().any(|it| matches!(it, GovernanceOp::Remove(_)));
         Ok(())

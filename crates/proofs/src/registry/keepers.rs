@@ -6,7 +6,8 @@
 //! drawn by stake is not let go during its tenure, except for another of its own broker's.
 //!
 //! That word may be a lie, and a keeper that is let go deletes its rows. So no keeper at all is let go unless the
-//! archive can rebuild the shard. Until then those that could be spared stay on, and take up no place.
+//! archive can rebuild the shard. Until then those that could be spared stay on, and take up no place. From version 3, one
+//! that has the rows also waits until the archive has every epoch from the snapshot to the one in which it became spare.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -16,7 +17,7 @@ use super::index::ANYONE;
 use super::stake_line::owner_of;
 use super::{Account, Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
-use crate::{BrokerId, Hash, Height, PeerId, Shard, Shards};
+use crate::{BrokerId, Hash, Height, PeerId, Protocol, Shard, Shards};
 
 /// Every seat does this while a round waits, so a block looks at only this many shards in turn. After a peer has
 /// arrived or many shards have been touched, it looks at more until it has been round them all.
@@ -43,6 +44,15 @@ struct Hand {
     filling: usize,
     /// When its tenure in the shard at hand ends, or zero.
     tenure: Height,
+    is_anchor: bool,
+}
+
+impl Hand {
+    /// Whether its broker has no other anchor among `keepers`, and so none of that broker's other peers may replace it.
+    fn is_sole_anchor(&self, keepers: &[Self]) -> bool {
+        self.is_anchor
+            && !keepers.iter().any(|it| it.is_anchor && it.broker == self.broker && it.id != self.id)
+    }
 }
 
 impl Entry {
@@ -50,31 +60,28 @@ impl Entry {
     pub(super) fn load(&self) -> u32 {
         self.shards.len() as u32 + u32::from(self.lapses)
     }
-
-    fn hand(&self, id: PeerId) -> Hand {
-        Hand {
-            id,
-            broker: self.peer.broker,
-            load: self.load(),
-            filling: self.filling.len(),
-            tenure: Height(0),
-        }
-    }
 }
 
 /// How ill a keeper suits a shard: by how many places its broker has there, then by how little tenure it has,
 /// and then by how much it keeps. One that has tenure, and its broker's only place, cannot be spared at all.
 fn strain(hand: &Hand, keepers: &[Hand]) -> Option<(usize, Reverse<Height>, u32)> {
     let places = keepers.iter().filter(|other| other.broker == hand.broker).count();
-    (places > 1 || hand.tenure == Height(0)).then_some((places, Reverse(hand.tenure), hand.load))
+    let can_be_spared = if places > 1 { !hand.is_sole_anchor(keepers) } else { hand.tenure == Height(0) };
+    can_be_spared.then_some((places, Reverse(hand.tenure), hand.load))
 }
 
 impl Draft<'_> {
+    fn hand(&self, id: PeerId, entry: &Entry) -> Hand {
+        let (broker, load, filling) = (entry.peer.broker, entry.load(), entry.filling.len());
+        Hand { id, broker, load, filling, tenure: Height(0), is_anchor: self.is_anchor(broker, id) }
+    }
+
     fn set_keepers(&mut self, shard: Shard, peers: impl IntoIterator<Item = PeerId>) {
         let peers = List::first_of(peers);
         let tenures = self.registry.rows.keepers.get(shard.0.into()).into_iter().flat_map(|row| &row.tenures);
         let tenures = List::first_of(tenures.copied().filter(|(id, _)| peers.contains(id)));
-        let keepers = Keepers { peers, tenures, changed: self.height };
+        let spare = List::first_of(self.waiting(shard).iter().copied().filter(|(id, _)| peers.contains(id)));
+        let keepers = Keepers { peers, tenures, changed: self.height, spare };
         self.registry.rows.keepers.set(shard.0.into(), Some(keepers));
         self.touched.push(shard);
     }
@@ -205,20 +212,14 @@ impl Draft<'_> {
         let ids =
             BTreeSet::from_iter(brokers.into_iter().flat_map(idlest).map(|(.., id)| *id).chain(arrivals));
         let present =
-            |id| Some(self.registry.entry(id).filter(|entry| entry.presence.is_present())?.hand(id));
+            |id| Some(self.hand(id, self.registry.entry(id).filter(|entry| entry.presence.is_present())?));
         let mut hands: Vec<_> = ids.into_iter().filter_map(present).collect();
         hands.sort_by_cached_key(|hand| Hash::of("keeper", &(self.height, hand.id)));
         hands
     }
 
     pub(super) fn has_spare_keepers(&self, shard: Shard) -> bool {
-        let is_full = |id: &&PeerId| {
-            self.registry
-                .entry(**id)
-                .is_some_and(|entry| entry.filling.iter().all(|(other, _)| *other != shard))
-        };
-        self.registry.keeper_ids(shard).iter().filter(is_full).count()
-            > self.settings.keepers_per_shard.into()
+        self.registry.full_keepers(shard).count() > self.settings.keepers_per_shard.into()
     }
 
     /// Lets go of the keepers that `shard` can spare, if it may, and returns the present ones that it cannot.
@@ -228,7 +229,7 @@ impl Draft<'_> {
         for (id, entry) in
             self.registry.keeper_ids(shard).iter().filter_map(|id| Some((*id, self.registry.entry(*id)?)))
         {
-            let hand = Hand { tenure: self.registry.tenure(id, shard, self.height), ..entry.hand(id) };
+            let hand = Hand { tenure: self.registry.tenure(id, shard, self.height), ..self.hand(id, entry) };
             match entry.filling.iter().find(|(other, _)| *other == shard) {
                 own if !entry.presence.is_present() => absent.push((own.is_none(), entry.presence, id)),
                 Some((_, since)) if self.height.since(*since) > self.settings.presence_blocks() => {
@@ -256,6 +257,9 @@ impl Draft<'_> {
         {
             spare.push(full.remove(worst).id);
         }
+        if self.protocol() >= Protocol::V3 {
+            self.hold_back(shard, &mut spare);
+        }
         if self.registry.vault(shard).is_some_and(|vault| vault.can_rebuild) {
             for Hand { id, .. } in overdue {
                 spare.push(id);
@@ -266,6 +270,29 @@ impl Draft<'_> {
         [full, filling].concat()
     }
 
+    /// The spare keepers that have `shard`'s rows, each with the height since which it has been spare.
+    fn waiting(&self, shard: Shard) -> &[(PeerId, Height)] {
+        self.registry.rows.keepers.get(shard.0.into()).map_or(&[], |row| &row.spare)
+    }
+
+    /// Takes those out of `spare` that may have writes which the archive cannot supply. Whatever cost the shard a keeper may
+    /// have cost the log blocks too, and that shows only once their epoch fails to become safe.
+    fn hold_back(&mut self, shard: Shard, spare: &mut Vec<PeerId>) -> Option<()> {
+        let row = self.registry.rows.keepers.get(shard.0.into())?;
+        let since = |id| row.spare.iter().find(|(other, _)| *other == id).map_or(self.height, |it| it.1);
+        let full = self.registry.full_keepers(shard).filter(|(id, _)| spare.contains(id));
+        let waiting = List::first_of(full.map(|(id, _)| (id, since(id))));
+        let is_awaited = |(_, since): &&(PeerId, Height)| !self.is_archived_through(shard, *since);
+        let kept = Vec::from_iter(waiting.iter().filter(is_awaited).map(|(id, _)| *id));
+        spare.retain(|id| !kept.contains(id));
+        if waiting != row.spare {
+            // The shard's keepers need not hear of this, so the row does not count as changed.
+            let row = Keepers { spare: waiting, ..row.clone() };
+            self.registry.rows.keepers.set(shard.0.into(), Some(row));
+        }
+        Some(())
+    }
+
     /// The candidate that `shard` should gain, if it is short, or if it `may_move` and would be better off.
     fn best_for(&self, shard: Shard, keepers: &[Hand], hands: &[Hand], may_move: bool) -> Option<Hand> {
         let (listed, is_short) =
@@ -273,32 +300,48 @@ impl Draft<'_> {
         if !(is_short || may_move) || listed.len() == usize::from(u8::MAX) {
             return None;
         }
-        // Each broker's places here, and the load of its busiest keeper that has no tenure.
+        // Each broker's places here, and the load of its busiest keeper that its other peers may replace.
         let mut brokers = BTreeMap::<BrokerId, (usize, u32)>::new();
         for keeper in keepers {
             let (places, load) = brokers.entry(keeper.broker).or_default();
-            (*places, *load) =
-                (*places + 1, if keeper.tenure > Height(0) { *load } else { keeper.load.max(*load) });
+            let stays = keeper.tenure > Height(0) || keeper.is_sole_anchor(keepers);
+            (*places, *load) = (*places + 1, if stays { *load } else { keeper.load.max(*load) });
         }
-        let worst = brokers.values().copied().max().unwrap_or_default();
+        // An anchor with its broker's only place makes way for another broker, as any keeper does.
+        let is_alone = |it: &&Hand| it.is_anchor && it.tenure == Height(0) && brokers[&it.broker].0 == 1;
+        let alone = keepers.iter().filter(is_alone).map(|it| (1, it.load));
+        let worst = brokers.values().copied().chain(alone).max().unwrap_or_default();
         // A place that is empty, or is some broker's second, can be had without taking any broker's last.
         let is_open = is_short || worst.0 > 1;
         let eligible = LazyCell::new(|| self.eligible(shard));
         let idlest = |broker: &BrokerId| {
             let id = self.registry.present_of(*broker).find(|id| !listed.contains(id))?;
-            Some(self.registry.entry(id)?.hand(id))
+            Some(self.hand(id, self.registry.entry(id)?))
         };
         let invited = is_open.then(|| eligible.iter().filter_map(idlest)).into_iter().flatten();
         let has_room = LazyCell::new(|| self.room(shard));
-        let suited = hands.iter().copied().chain(invited).filter_map(|hand| {
+        let is_anchored = |broker| keepers.iter().any(|it| it.is_anchor && it.broker == broker);
+        // Until a broker has an anchor here, each of its peers only stands for its idlest anchor.
+        let or_anchor = |hand: Hand| {
+            let anchors = self.anchors(hand.broker);
+            if anchors.is_empty() || is_anchored(hand.broker) {
+                return Some(hand);
+            }
+            let free = anchors.into_iter().filter(|id| !listed.contains(id));
+            let free = free.filter_map(|id| Some(self.hand(id, self.registry.entry(id)?)));
+            free.min_by_key(|it| (it.load, it.id)).or(is_short.then_some(hand))
+        };
+        let candidates = hands.iter().copied().chain(invited).chain(keepers.iter().copied());
+        let suited = candidates.filter_map(or_anchor).filter_map(|hand| {
             let (places, load) = brokers.get(&hand.broker).copied().unwrap_or_default();
             let strain = (places + 1, hand.load + 1);
-            let is_better = hand.filling < FILLING_MAX && strain < worst.max((places + 1, load));
+            let is_owed = places > 0 && hand.is_anchor && !is_anchored(hand.broker);
+            let is_better = hand.filling < FILLING_MAX && (is_owed || strain < worst.max((places + 1, load)));
             if !(is_short || is_better) || listed.contains(&hand.id) || !has_room(hand.broker) {
                 return None;
             }
             let is_eligible = places > 0 || eligible.contains(&hand.broker);
-            (is_open || is_eligible).then_some(((places, !is_eligible, hand.load), hand))
+            (is_open || is_eligible).then_some(((!is_owed, places, !is_eligible, hand.load), hand))
         });
         suited.min_by_key(|(rank, _)| *rank).map(|(_, hand)| hand)
     }
@@ -312,7 +355,8 @@ impl Draft<'_> {
             .filter_map(|id| self.registry.peer(*id))
             .for_each(|peer| *counts.entry(peer.broker).or_default() += 1);
         let is_roomy = listed.len() <= self.settings.keepers_per_shard.into()
-            || self.registry.vault(shard).is_some_and(|vault| vault.can_rebuild);
+            || self.registry.vault(shard).is_some_and(|vault| vault.can_rebuild)
+                && self.waiting(shard).is_empty();
         let free = LISTED_MAX.saturating_sub(listed.len());
         move |broker| is_roomy || FREE_FOR_EACH * counts.get(&broker).unwrap_or(&0) < free
     }

@@ -18,7 +18,7 @@ use super::vault::{ASSIGNMENTS_MAX, WEAK_PLACES_MAX, places};
 use super::{Assignment, AssignmentId, Broker, Draft, Vault};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
-use crate::{BrokerId, Hash, Header, PeerId, Shard};
+use crate::{BrokerId, Hash, Header, PeerId, Protocol, Shard};
 
 /// This many have ten places each on average, which is enough to share the cost of rebuilding a stripe.
 const FEW_ARCHIVISTS_MAX: usize = 20;
@@ -33,6 +33,15 @@ const DEPUTIES: u8 = 8;
 pub(super) struct Places<'a> {
     pub draft: &'a Draft<'a>,
     pub number: Shard,
+}
+
+/// A broker's places go to its peers of the highest rank. Voters come first, since it is seats that are trusted to be there.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    NoVote,
+    /// Version 2 ranks these with the regular voters.
+    Standby,
+    Regular,
 }
 
 /// What a repair would change. Assignments are named by their index.
@@ -67,11 +76,8 @@ impl Draft<'_> {
         })
     }
 
-    /// One audit may have come while it was restarting.
     pub(super) fn is_up(&self, assignment: &Assignment) -> bool {
-        assignment.former.is_none()
-            && self.is_present(assignment.peer)
-            && !(assignment.has_failed() && assignment.faults.1)
+        assignment.former.is_none() && self.is_present(assignment.peer) && !assignment.has_failed_twice()
     }
 
     /// An assignment that has begun draining is not audited, so it stays weak until its last failure is two audits old.
@@ -83,15 +89,22 @@ impl Draft<'_> {
                 .is_some_and(|since| self.height.since(since) > self.settings.archive_patience())
     }
 
-    fn votes(&self, id: PeerId) -> bool {
-        self.registry.peer(id).is_some_and(|peer| peer.voter.is_some())
+    fn rank(&self, id: PeerId) -> Rank {
+        match self.registry.peer(id).filter(|peer| peer.voter.is_some()) {
+            None => Rank::NoVote,
+            Some(peer) if self.protocol() >= Protocol::V3 && self.registry.is_standby(peer.broker, id) => {
+                Rank::Standby
+            }
+            Some(_) => Rank::Regular,
+        }
     }
 
-    /// The peers that can take `broker`'s places. Voters come first, since it is seats that are trusted to be there.
+    /// The peers that can take `broker`'s places.
     fn takers(&self, broker: BrokerId, shunned: &BTreeSet<PeerId>) -> Vec<PeerId> {
         let able = self.registry.present_of(broker).filter(|id| !shunned.contains(id));
-        let (voters, others): (Vec<_>, Vec<_>) = able.partition(|id| self.votes(*id));
-        if voters.is_empty() { others } else { voters }
+        let able = Vec::from_iter(able.map(|id| (self.rank(id), id)));
+        let highest = able.iter().map(|(rank, _)| *rank).max();
+        able.into_iter().filter(|(rank, _)| Some(*rank) == highest).map(|(_, id)| id).collect()
     }
 }
 
@@ -130,8 +143,8 @@ impl Places<'_> {
     }
 
     /// Lets go of each draining assignment whose successors hold all that it does, if a quorum does so without it. A
-    /// holder that is present goes only for successors of the place's owner, or of its own broker, and a voter not for
-    /// its own broker's kiosks.
+    /// holder that is present goes only for successors of the place's owner, or of its own broker, and then not for
+    /// those of a lower [`Rank`].
     ///
     /// Until the pre-recovery epochs have been taken over, its successors must have sought every block of them, and have
     /// each that it has reported. It may have more than that, so they, and a quorum, must also have heard from it that
@@ -144,9 +157,7 @@ impl Places<'_> {
                 return !old.is_draining;
             }
             let has_all = |assignment: &&Assignment| {
-                assignment.epochs.has_all(&old.epochs)
-                    && (assignment.has_snapshot || !old.has_snapshot)
-                    && (has_taken_over || vault.former.lacks_no_more(assignment, old))
+                assignment.has_all_of(old) && (has_taken_over || vault.former.lacks_no_more(assignment, old))
             };
             let successors =
                 vault.assignments.iter().filter(|assignment| !assignment.is_draining).filter(has_all);
@@ -161,7 +172,7 @@ impl Places<'_> {
             {
                 let is_rightful = |place: &usize| match successor.broker == old.broker {
                     _ if !is_present => true,
-                    true => self.draft.votes(successor.peer) || !self.draft.votes(old.peer),
+                    true => self.draft.rank(successor.peer) >= self.draft.rank(old.peer),
                     false => vault.owners.get(*place) == Some(&successor.broker),
                 };
                 inherited |= successor
@@ -208,7 +219,7 @@ impl Places<'_> {
         }
         let assignment = |((peer, broker), places)| Assignment::new(peer, broker, self.draft.height, places);
         assignments.extend(successors.into_iter().map(assignment));
-        vault.assignments = within_bounds(assignments, vault);
+        vault.assignments = within_bounds(assignments, vault, self.draft.protocol());
         self.count(vault);
     }
 
@@ -241,12 +252,13 @@ impl Places<'_> {
         };
         let due = Vec::from_iter((0..SEATS).map(due));
         let is_astray = |assignment: &Assignment| {
+            let rank = draft.rank(assignment.peer);
             assignment.places.iter().any(|place| due[place].is_some_and(|broker| broker != assignment.broker))
-                || !draft.votes(assignment.peer)
+                || rank < Rank::Regular
                     && draft
                         .registry
                         .present_of(assignment.broker)
-                        .any(|id| draft.votes(id) && !shunned.contains(&id))
+                        .any(|id| draft.rank(id) > rank && !shunned.contains(&id))
         };
         let is_fit = Vec::from_iter(
             assignments.iter().zip(&is_weak).map(|(assignment, weak)| !weak && !is_astray(assignment)),
@@ -325,7 +337,14 @@ impl Places<'_> {
 /// have been taken over its oldest is kept too, which may have what none of the later ones could get, and so are its other
 /// partial repairers, as far as its room goes: that is as many assignments as if each place that it owns had its own.
 /// Should the list be full all the same, each owner's best of each kind come first.
-fn within_bounds(assignments: Vec<Assignment>, vault: &Vault) -> List<Assignment, ASSIGNMENTS_MAX> {
+///
+/// Those that hold most may lack an old epoch that they could not get. So version 3 also keeps the one that goes furthest back
+/// and, as far as the room goes, each that may hold something which those before it do not.
+fn within_bounds(
+    assignments: Vec<Assignment>,
+    vault: &Vault,
+    protocol: Protocol,
+) -> List<Assignment, ASSIGNMENTS_MAX> {
     let Vault { owners, former, .. } = vault;
     let mut draining = Vec::from_iter(assignments.iter().filter(|assignment| assignment.is_draining));
     let room = ASSIGNMENTS_MAX - (assignments.len() - draining.len());
@@ -336,14 +355,23 @@ fn within_bounds(assignments: Vec<Assignment>, vault: &Vault) -> List<Assignment
     if !has_taken_over {
         best.extend(first_of_each_place(&draining, |assignment| Some(assignment.since.0)));
     }
+    if protocol >= Protocol::V3 {
+        let oldest =
+            |it: &Assignment| Some(it.at_most().0.stretches(0..u32::MAX, true).first()?.start.into());
+        best.extend(first_of_each_place(&draining, oldest));
+    }
+    let is_irreplaceable = |old: &Assignment, before: &[&Assignment]| {
+        let heirs = before.iter().filter(|it| it.broker == old.broker && it.has_all_of(old));
+        old.holdings() > 0 && places(heirs.map(|it| it.places)) & old.places != old.places
+    };
     let (mut depths, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
-    let (mut spare, mut partial_repairers) = (BTreeMap::<BrokerId, usize>::new(), Vec::new());
+    let (mut spare, mut others) = (BTreeMap::<BrokerId, usize>::new(), Vec::new());
     owners.iter().for_each(|owner| *spare.entry(*owner).or_default() += DRAINING_MAX);
     let mut take_room = |broker| {
         let left = spare.entry(broker).or_default();
         std::mem::replace(left, left.saturating_sub(1)) > 0
     };
-    for assignment in draining {
+    for (nth, assignment) in draining.iter().enumerate() {
         let deepen = |place| {
             let depth = depths.entry((assignment.broker, place)).or_default();
             *depth += 1;
@@ -356,17 +384,13 @@ fn within_bounds(assignments: Vec<Assignment>, vault: &Vault) -> List<Assignment
             take_room(assignment.broker);
             ranked.push(((depth, is_lent), assignment.id()));
         } else if let Some(lacks) = former.lacked_by(assignment).filter(|_| !has_taken_over) {
-            partial_repairers.push((
-                lacks.count,
-                assignment.since,
-                assignment.peer,
-                assignment.broker,
-                is_lent,
-            ));
+            others.push((lacks.count, assignment.since, assignment.peer, assignment.broker, is_lent));
+        } else if protocol >= Protocol::V3 && is_irreplaceable(assignment, &draining[..nth]) {
+            others.push((u32::MAX, assignment.since, assignment.peer, assignment.broker, is_lent));
         }
     }
-    partial_repairers.sort_unstable();
-    for (_, since, peer, broker, is_lent) in partial_repairers {
+    others.sort_unstable();
+    for (_, since, peer, broker, is_lent) in others {
         ranked.extend(take_room(broker).then_some(((DRAINING_MAX + 1, is_lent), (peer, since))));
     }
     ranked.sort_by_key(|(rank, _)| *rank);

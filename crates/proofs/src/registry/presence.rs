@@ -11,7 +11,7 @@ use super::index::ANYONE;
 use super::rows::Presence;
 use super::{Account, Draft, Peer, Refusal, Registry};
 use crate::seats::{QUORUM, SEATS};
-use crate::{BrokerId, Epoch, Height, PeerId};
+use crate::{BrokerId, Epoch, Height, PeerId, Protocol};
 
 /// When many vanish together, this many lapse in a block.
 const LAPSES_MAX: usize = 256;
@@ -86,11 +86,30 @@ pub(super) fn has_quorum(line: &[Stake]) -> bool {
     line.iter().filter(|each| !each.is_present()).map(most_seats).sum::<u64>() <= (SEATS - QUORUM) as u64
 }
 
+/// Whether the absent have so much of `line` that even an average draw has no quorum.
+fn is_hopeless(line: &[Stake]) -> bool {
+    let stake = |each: &Stake| u64::from(each.stake);
+    let absent: u64 = line.iter().filter(|each| !each.is_present()).map(stake).sum();
+    absent * SEATS as u64 > line.iter().map(stake).sum::<u64>() * (SEATS - QUORUM) as u64
+}
+
+impl Presence {
+    /// What this comes to unless the peer speaks again soon.
+    fn settled(self) -> Self {
+        if let Self::Leaving(since) = self { Self::Gone(since) } else { self }
+    }
+}
+
 impl Draft<'_> {
+    /// A voter's presence, as a change that relies on that voter must count it. Version 2 relied on one that was leaving.
+    fn reliable(&self, presence: Presence) -> Presence {
+        if self.protocol() >= Protocol::V3 { presence.settled() } else { presence }
+    }
+
     /// Refuses if `peer` is its broker's last voter, and without that broker a draw could give the absent more seats
     /// than the log can spare. Other brokers stand as in the parent block, but for those that have departed in this one.
     pub(super) fn check_log_outlives(&self, peer: &Peer) -> Result<(), Refusal> {
-        let own = self.registry.stake_among(peer.broker, |_, _| {});
+        let own = self.registry.stake_by(peer.broker, |it| self.reliable(it));
         let Some(own) = own.filter(|own| own.voters == [peer]) else { return Ok(()) };
         self.check_first_resolution()?;
         let (line, _) = self.line_with(peer.broker, Some(own.last.min(Presence::Gone(self.height))));
@@ -108,9 +127,12 @@ impl Draft<'_> {
             let last = |id| {
                 let present = self.parent.present_of(id).filter_map(|peer| self.parent.entry(peer));
                 let voters = present.filter(|entry| entry.peer.voter.is_some());
-                let voter =
-                    voters.map(|entry| self.parent.presence_in_draw(entry)).find(|it| it.is_present());
-                voter.or_else(|| Some(self.parent.stake_of(id)?.last)).unwrap_or(Presence::Never)
+                let voter = voters
+                    .map(|entry| self.reliable(self.parent.presence_in_draw(entry)))
+                    .find(|it| it.is_present());
+                voter
+                    .or_else(|| Some(self.parent.stake_by(id, |it| self.reliable(it))?.last))
+                    .unwrap_or(Presence::Never)
             };
             let staked = self.parent.brokers().filter(|(_, broker)| broker.stake > 0);
             staked.map(|(id, broker)| (id, broker.stake, last(id))).collect()
@@ -130,7 +152,9 @@ impl Draft<'_> {
     /// An order of `broker`'s has been obeyed.
     pub(super) fn note_departure(&mut self, broker: BrokerId) {
         let has_vacated = self.registry.account(broker).is_some_and(|it| it.vacated == Some(self.height));
-        if has_vacated && !self.registry.stake_of(broker).is_some_and(|own| own.is_present()) {
+        if has_vacated
+            && !self.registry.stake_by(broker, |it| self.reliable(it)).is_some_and(|own| own.is_present())
+        {
             self.departures.insert(broker);
         }
     }
@@ -213,7 +237,25 @@ impl Registry {
         })
     }
 
-    /// The same, among those of its voters that `narrow` leaves.
+    /// The same, among all of its voters, each with the presence that it is `taken` to have.
+    fn stake_by(&self, broker: BrokerId, taken: impl Fn(Presence) -> Presence) -> Option<Stake<'_>> {
+        self.stake_among(broker, |_, voters| {
+            voters.iter_mut().for_each(|(_, (_, presence))| *presence = taken(*presence))
+        })
+    }
+
+    /// Whether a draw is less sure of a quorum than it was `before`, either now or once those who are leaving have gone.
+    pub(super) fn has_lost_quorum_of(&self, before: &Self) -> bool {
+        let risk = |registry: &Self, taken: fn(Presence) -> Presence| {
+            let stakes = registry.brokers().filter_map(|(broker, _)| registry.stake_by(broker, taken));
+            let (line, _) = line_up(stakes, registry.rows.head.v2.resigned_stake);
+            (!has_quorum(&line), is_hopeless(&line))
+        };
+        let outlooks: [fn(Presence) -> Presence; 2] = [|now| now, Presence::settled];
+        outlooks.into_iter().any(|taken| risk(self, taken) > risk(before, taken))
+    }
+
+    /// The same as [`Self::stake_of`], among those of its voters that `narrow` leaves.
     fn stake_among<'a>(
         &'a self,
         broker: BrokerId,

@@ -48,15 +48,18 @@ impl Draft<'_> {
         }
         let listed = self.registry.keeper_ids(shard);
         let broker = self.draw_broker(shard, last, |id| !must_be_new || !listed.contains(&id))?;
-        let idlest = self.registry.present_of(broker).find(|id| !listed.contains(id));
+        // A tenure guards a broker's last place, which is an anchor's. A stalled shard takes whoever is new.
+        let anchors = if must_be_new { Vec::new() } else { self.anchors(broker) };
+        let fit = || self.registry.present_of(broker).filter(|id| anchors.is_empty() || anchors.contains(id));
+        let idlest = fit().find(|id| !listed.contains(id));
         match idlest.filter(|_| listed.len() < u8::MAX.into()) {
             Some(successor) => {
                 self.appoint(successor, shard);
                 self.set_tenure(successor, shard, self.after_terms(FILLING_TERMS))
             }
-            // Every present peer of the broker keeps the shard already, so nothing is copied.
+            // Every such peer of the broker keeps the shard already, so nothing is copied.
             None => {
-                let keeper = self.registry.present_of(broker).find(|id| listed.contains(id))?;
+                let keeper = fit().find(|id| listed.contains(id))?;
                 let until = self.registry.tenure(keeper, shard, self.height).max(self.end_of_tenure());
                 self.set_tenure(keeper, shard, until)
             }

@@ -166,13 +166,17 @@ pub struct Entry {
 
 extended!(Entry { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at } + { ready });
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Keepers {
     pub peers: List<PeerId, 255>,
     /// Those of them that were drawn by stake, each with the height at which its tenure ends.
     pub tenures: List<(PeerId, Height), 255>,
     pub changed: Height,
+    /// Those that have the rows and wait to be let go, each with the height since which it has. Version 2 lists none.
+    pub spare: List<(PeerId, Height), 255>,
 }
+
+extended!(Keepers { peers, tenures, changed } + { spare });
 
 impl Peer {
     pub fn contact(&self) -> Option<Contact> {

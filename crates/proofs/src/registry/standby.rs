@@ -1,8 +1,11 @@
 //! Standby voters, such as laptops, which are drawn only while their broker has no regular voter present.
+//!
+//! They are all switched off each evening. So from version 3 their broker's regular voters are its *anchors*, which have its
+//! first place in each shard, and all of its places in the archive.
 
 use super::{Account, Draft, Refusal, Registry};
 use crate::codec::List;
-use crate::{BrokerId, PeerId};
+use crate::{BrokerId, PeerId, Protocol};
 
 impl Registry {
     /// A registry proof on `broker` is enough for this.
@@ -27,6 +30,24 @@ impl Account {
 }
 
 impl Draft<'_> {
+    fn has_anchors(&self, broker: BrokerId) -> bool {
+        self.protocol() >= Protocol::V3
+            && self.registry.account(broker).is_some_and(|it| !it.standby.is_empty())
+    }
+
+    pub(super) fn is_anchor(&self, broker: BrokerId, id: PeerId) -> bool {
+        self.has_anchors(broker) && self.registry.is_regular_voter(id)
+    }
+
+    /// Those of `broker`'s anchors that are present. A block may ask only after its last change to who is.
+    pub(super) fn anchors(&self, broker: BrokerId) -> Vec<PeerId> {
+        if !self.has_anchors(broker) {
+            return Vec::new();
+        }
+        let seek = || self.registry.present_of(broker).filter(|id| self.is_anchor(broker, *id)).collect();
+        self.anchors.borrow_mut().entry(broker).or_insert_with(seek).clone()
+    }
+
     /// Makes the peer that `broker` has just enrolled a standby voter, unless `broker` would then have no regular one.
     pub(super) fn stand_newest_by(&mut self, broker: BrokerId) -> Result<(), Refusal> {
         let (account, newest) = (self.account(broker)?, PeerId(self.registry.rows.peers.len() - 1));

@@ -13,6 +13,7 @@ use super::bundle::Bundle;
 use super::{EpochSet, Lacks, Missing, Registry};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
+use crate::version::extended;
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 pub(super) const ASSIGNMENTS_MAX: usize = 4 * SEATS;
@@ -179,7 +180,7 @@ impl PreRecovery {
 }
 
 /// The places that one peer was given at once.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {
     pub peer: PeerId,
     pub broker: BrokerId,
@@ -200,6 +201,16 @@ pub struct Assignment {
     pub(super) faults: (u8, bool),
     /// Since when it has lacked something, and made no progress.
     pub(super) stalled: Option<Height>,
+    /// The epochs that it had reported before it failed two audits running, and whether it had the snapshot. That word counts
+    /// for nothing, but it may be true, so the holder is not let go until others have as much. Version 2 doubts none.
+    pub(super) doubted: (EpochSet, bool),
+}
+
+extended! {
+    Assignment {
+        peer, broker, since, places, counted, epochs, has_snapshot, has_renewal, is_draining, may_return, former, faults,
+        stalled,
+    } + { doubted }
 }
 
 /// A snapshot that one of the shard's keepers has been asked for.
@@ -301,6 +312,7 @@ impl Assignment {
             former,
             faults,
             stalled,
+            doubted: Default::default(),
         }
     }
 
@@ -322,6 +334,31 @@ impl Assignment {
         usize::from(self.faults.0) > PANEL / 2
     }
 
+    /// One audit may have come while it was restarting.
+    pub(super) fn has_failed_twice(&self) -> bool {
+        self.has_failed() && self.faults.1
+    }
+
+    /// Sets its reports aside, so that it holds only what it reports again.
+    pub(super) fn doubt(&mut self) {
+        self.doubted = self.at_most();
+        (self.epochs, self.has_snapshot, self.has_renewal) = Default::default();
+    }
+
+    /// The epochs that it has ever reported, and whether it may have the snapshot.
+    pub(super) fn at_most(&self) -> (EpochSet, bool) {
+        let (epochs, has_snapshot) = &self.doubted;
+        (self.epochs.with(epochs, u32::MAX), self.has_snapshot || *has_snapshot)
+    }
+
+    /// Whether it holds all that `old` may.
+    pub(super) fn has_all_of(&self, old: &Self) -> bool {
+        let (epochs, has_snapshot) = &old.doubted;
+        self.epochs.has_all(&old.epochs)
+            && self.epochs.has_all(epochs)
+            && (self.has_snapshot || !(old.has_snapshot || *has_snapshot))
+    }
+
     pub(super) fn is_whole(&self, vault: &Vault) -> bool {
         self.is_whole_from(0, vault)
     }
@@ -334,8 +371,9 @@ impl Assignment {
 
     /// How many bundles it has said that it holds.
     pub(super) fn holdings(&self) -> usize {
-        let epochs = self.epochs.stretches(0..u32::MAX, true).into_iter().map(|stretch| stretch.len());
-        epochs.sum::<usize>() + usize::from(self.has_snapshot)
+        let (epochs, has_snapshot) = self.at_most();
+        let epochs = epochs.stretches(0..u32::MAX, true).into_iter().map(|stretch| stretch.len());
+        epochs.sum::<usize>() + usize::from(has_snapshot)
     }
 }
 

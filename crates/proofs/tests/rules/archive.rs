@@ -853,3 +853,63 @@ fn no_keeper_is_let_go_for_a_snapshot_from_before_an_epoch_that_is_lost() {
     assert!(!archive.registry.rebuildable().has(VAULT), "its snapshot leads only to the lost epoch");
     assert_eq!([renew(&mut archive), renew(&mut archive)], [false, true]);
 }
+
+impl Archive {
+    /// All of the next audit's panel says that these places could not show a piece.
+    fn fail_audit(&mut self, accused: Seats) {
+        let began = |archive: &Self| archive.vault().audit.map(|(since, _)| since);
+        let before = began(self);
+        while began(self) == before {
+            self.work(1);
+        }
+        let since = began(self).unwrap();
+        self.block(self.serving().iter().map(|it| (it.peer, Report::Faults(since, accused))));
+    }
+
+    /// Those of `places` whose holders, other than `but`, have said that they hold the first epoch.
+    fn with_first_epoch(&self, places: Seats, but: Option<PeerId>) -> Seats {
+        let vault = self.vault();
+        let holders = vault.assignments.iter().filter(|it| it.epochs.has(0) && Some(it.peer) != but);
+        holders.flat_map(|it| it.places.iter()).collect::<Seats>() & places
+    }
+}
+
+#[test]
+fn the_spares_of_a_holder_that_failed_its_audits_stay_until_it_has_reported_again() {
+    let mut archive = Archive::new(&[(1, 1); 4]);
+    archive.work(2);
+    let wiped = archive.serving().remove(0);
+    archive.lost = 1;
+    (0..2).for_each(|_| archive.fail_audit(wiped.places));
+    archive.block(archive.serving().iter().map(|spare| holds(spare, 1, None)));
+    archive.work(80);
+    assert_eq!(archive.with_first_epoch(wiped.places, Some(wiped.peer)), wiped.places);
+    archive.block([holds(&wiped, 1, None)]);
+    archive.work(16);
+    assert_eq!(archive.vault().assignments.len(), 4);
+}
+
+#[test]
+fn a_holder_that_failed_its_audits_is_kept_while_it_may_have_what_its_spares_lack() {
+    let mut archive = Archive::new(&[(1, 1); 4]);
+    archive.work(2);
+    let asleep = archive.serving().remove(0);
+    archive.lost = 1;
+    (0..2).for_each(|_| archive.fail_audit(asleep.places));
+    archive.dead.insert(asleep.peer);
+    archive.work(80);
+    assert!(archive.vault().assignments.iter().any(|it| it.id() == asleep.id()));
+}
+
+#[test]
+fn the_only_holder_of_an_old_epoch_is_not_crowded_out_by_later_ones_that_hold_more() {
+    let mut archive = Archive::new(&[(1, 1); 4]);
+    archive.work(2);
+    let first = archive.serving().remove(0);
+    for sequence in 0..6 {
+        archive.lost = archive.vault().epochs();
+        archive.rotate(first.peer, sequence);
+        archive.work(24);
+    }
+    assert_eq!(archive.with_first_epoch(first.places, None), first.places);
+}

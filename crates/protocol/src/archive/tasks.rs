@@ -289,7 +289,7 @@ impl Tasks {
     }
 
     /// If the disk or an audit says that something which was seen is lost, all of the vault is looked at again, as after a
-    /// start. The log takes back no report, so only the holder can make its word true again.
+    /// start. Only the holder can make its word true again.
     pub fn heed_losses(&mut self, view: &View, me: PeerId, held: &mut Holdings) {
         let suspects = std::mem::take(&mut held.suspects);
         let audit = view.vault.audit.map(|(since, _)| since);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use proofs::bundle::Manifest;
 use proofs::codec::{List, decode};
-use proofs::registry::{Assignment, Bundle, Report, panel};
+use proofs::registry::{Assignment, Bundle, EpochSet, Report, panel};
 use proofs::seats::Seats;
 use proofs::settings::Settings;
 use proofs::transaction::WINDOW_BLOCKS;
@@ -244,8 +244,9 @@ impl VaultTask {
             let current =
                 view.vault.snapshots().map(|(since, _)| since).filter(|since| held.snapshots.contains(since));
             let snapshots: List<_, 2> = List::first_of(current);
-            let epochs = assignment.epochs.with(&held.epochs, view.vault.epochs());
-            let is_news = epochs != assignment.epochs
+            // It repeats no earlier report unseen, since the log may have set that aside by the time that this one comes.
+            let epochs = EpochSet::default().with(&held.epochs, view.vault.epochs());
+            let is_news = assignment.epochs.with(&epochs, view.vault.epochs()) != assignment.epochs
                 || snapshots
                     .iter()
                     .any(|since| !view.holds(assignment, Bundle::Snapshot(self.number, *since)));

@@ -231,9 +231,17 @@ impl Remains {
         let due = |broker| (stake(broker) * SEATS as u64).div_ceil(total.max(1)) as usize;
         let handed = self.handed.iter().filter(|(_, handed)| *handed != Handed::Lost);
         let stock = Stock::new(asked, handed.map(|(block, _)| block.height), due);
+        // A peer may have a shard that it is not listed for. That counts if the first blocks are sure to appoint that peer.
+        let new = successor.registry();
+        let present = new.peers().filter(|(id, _)| new.entry(*id).is_some_and(|it| it.presence.is_present()));
+        let mut appointed = Vec::from_iter(present.map(|(_, peer)| peer.key));
+        if appointed.len() > successor.federation().settings.keepers_per_shard.into() {
+            appointed.clear();
+        }
         let is_missing = |shard: &Shard| {
-            let keepers = successor.registry().keepers(*shard).filter(|keeper| is_believed(&keeper.key));
-            let held = keepers.filter_map(|keeper| self.alive.get(&keeper.key)?.get(shard).copied());
+            let keepers = new.keepers(*shard).map(|keeper| keeper.key).chain(appointed.iter().copied());
+            let held =
+                keepers.filter(&is_believed).filter_map(|key| self.alive.get(&key)?.get(shard).copied());
             // Rows cannot be taken back, so a keeper throws away a shard that has a block which is not kept.
             let held = held.filter(|held| *held <= self.kept.id.height).max();
             !self.keeps(*shard, held, successor, &stock)

@@ -514,3 +514,31 @@ fn a_witness_that_has_lapsed_is_replaced_by_a_voter_that_is_present() {
     assert_eq!(log.submit(log.order(0, BrokerOp::Revoke(PeerId(1)))), COMMITTED);
     assert!(is_witness(&log, "b0.0"));
 }
+
+#[test]
+fn a_resolution_fails_if_it_would_lose_the_quorum_that_another_change_has_left() {
+    for is_stopped in [false, true] {
+        let mut log = Log::new(found(&[(1, 1); 4], settings()));
+        let first = match is_stopped {
+            true => log.act("b3.0", Action::Leave),
+            false => log.order(3, BrokerOp::Retire(PeerId(3))),
+        };
+        assert_eq!(log.submit(first), COMMITTED);
+        let [remove, raise] = [GovernanceOp::Remove(BrokerId(2)), GovernanceOp::Stake(BrokerId(3), 2)];
+        for change in [remove.clone(), raise] {
+            assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[change])), refused(Refusal::NoQuorum));
+        }
+        let both = [remove, GovernanceOp::Stake(BrokerId(3), 0)];
+        assert_eq!(log.submit(log.resolve(&[0, 1, 2], &both)), COMMITTED);
+    }
+}
+
+#[test]
+fn a_retirement_relies_on_no_voter_that_is_leaving_and_a_revocation_on_none_at_all() {
+    for (brokers, leaver) in [(&[(1, 2), (1, 1)][..], "b0.1"), (&[(1, 1); 4], "b1.0")] {
+        let mut log = Log::new(found(brokers, settings()));
+        assert_eq!(log.submit(log.act(leaver, Action::Leave)), COMMITTED);
+        assert_eq!(log.submit(log.order(0, BrokerOp::Retire(PeerId(0)))), refused(Refusal::LastVoter));
+        assert_eq!(log.submit(log.order(0, BrokerOp::Revoke(PeerId(0)))), COMMITTED);
+    }
+}

@@ -1,5 +1,6 @@
 //! Who is left holding the archive and the rows, after ordinary absences and a minority's lies.
 
+mod laptops;
 mod rogues;
 mod world;
 
@@ -397,4 +398,19 @@ fn a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked() {
             "{id:?} lacks some"
         );
     }
+}
+
+#[test]
+fn no_keeper_is_let_go_while_the_epoch_in_which_it_became_spare_is_not_in_the_archive() {
+    let mut world = World::new(&[(1, 3); 4], Settings { keepers_per_shard: 12, ..usual() }, true);
+    world.run(600);
+    assert!(world.vaults().all(|(_, vault)| vault.can_rebuild));
+    let before = world.copies.clone();
+    world.full = world.registry.peers().map(|(id, _)| id).collect();
+    world.enrol_kiosks(&[BrokerId(0), BrokerId(1)]);
+    world.run(300);
+    assert!(world.copies.len() > before.len() && world.copies.is_superset(&before));
+    world.full.clear();
+    world.run(100);
+    assert!(!world.copies.is_superset(&before), "no keeper is ever let go");
 }
