@@ -22,7 +22,8 @@ fn write_all(peer: &Peer, value: &str) -> Value {
 
 #[test]
 fn offices_go_on_serving_the_shards_that_laptops_displace_them_from() {
-    let federation = Federation::start("--peers 1 --shards 8 --keepers 1 --epoch-blocks 4 --keys 200");
+    let federation =
+        Federation::start("--protocol 2 --peers 1 --shards 8 --keepers 1 --epoch-blocks 4 --keys 200");
     let (code, office) = (federation.out("invite --laptops 2 --broker b0"), &federation.peers[0]);
     let laptops =
         ["ann", "bob"].map(|name| federation.serving(&format!("join {code} --dir {name} --name {name}")));
@@ -55,7 +56,8 @@ fn shards_on_disk(federation: &Federation, name: &str) -> BTreeSet<u16> {
 
 #[test]
 fn outside_the_pool_a_laptop_frees_shards_and_an_office_that_was_away_does_not() {
-    let federation = Federation::start("--peers 4 --shards 64 --keepers 1 --epoch-blocks 10 --keys 2000");
+    let federation =
+        Federation::start("--protocol 2 --peers 4 --shards 64 --keepers 1 --epoch-blocks 10 --keys 2000");
     let (office, other) = (&federation.peers[0], &federation.peers[1]);
     let pass = |blocks: u64| {
         let end = other.height() + blocks;

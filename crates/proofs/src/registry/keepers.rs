@@ -7,7 +7,7 @@
 //!
 //! That word may be a lie, and a keeper that is let go deletes its rows. So no keeper at all is let go unless the
 //! archive can rebuild the shard. Until then those that could be spared stay on, and take up no place. From version 3, one
-//! that has the rows also waits until the archive has every epoch from the snapshot to the one in which it became spare.
+//! that has the rows also waits until the archive has every epoch since the snapshot that closed before it became spare.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -275,14 +275,14 @@ impl Draft<'_> {
         self.registry.rows.keepers.get(shard.0.into()).map_or(&[], |row| &row.spare)
     }
 
-    /// Takes those out of `spare` that may have writes which the archive cannot supply. Whatever cost the shard a keeper may
-    /// have cost the log blocks too, and that shows only once their epoch fails to become safe.
+    /// Takes those out of `spare` that may have writes which the archive cannot supply. None waits for an epoch that closed
+    /// after it became spare, or an archive that runs behind would keep them all.
     fn hold_back(&mut self, shard: Shard, spare: &mut Vec<PeerId>) -> Option<()> {
         let row = self.registry.rows.keepers.get(shard.0.into())?;
         let since = |id| row.spare.iter().find(|(other, _)| *other == id).map_or(self.height, |it| it.1);
         let full = self.registry.full_keepers(shard).filter(|(id, _)| spare.contains(id));
         let waiting = List::first_of(full.map(|(id, _)| (id, since(id))));
-        let is_awaited = |(_, since): &&(PeerId, Height)| !self.is_archived_through(shard, *since);
+        let is_awaited = |(_, since): &&(PeerId, Height)| !self.is_archived_before(shard, *since);
         let kept = Vec::from_iter(waiting.iter().filter(is_awaited).map(|(id, _)| *id));
         spare.retain(|id| !kept.contains(id));
         if waiting != row.spare {

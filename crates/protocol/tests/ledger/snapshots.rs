@@ -14,9 +14,9 @@ pub fn archiving(log: &Log, is_live: impl Fn(&str) -> bool) -> Vec<SignedTransac
     for (number, vault) in log.tip.table.shards().all().filter_map(|at| Some((at, registry.vault(at)?))) {
         let snapshots = List::first_of(vault.snapshots().map(|(since, _)| since));
         let lacking = vault.assignments.iter().filter(|assignment| {
-            assignment.is_filling()
-                && usize::from(assignment.has_snapshot) + usize::from(assignment.has_renewal)
-                    < snapshots.len()
+            let held = usize::from(assignment.has_snapshot) + usize::from(assignment.has_renewal);
+            let lacks_epochs = assignment.epochs.lacking(0..vault.epochs()).next().is_some();
+            assignment.is_filling() && (held < snapshots.len() || lacks_epochs)
         });
         let held = lacking.map(|assignment| {
             let epochs = EpochSet::of(0..vault.epochs());

@@ -18,7 +18,7 @@ use proofs::codec::List;
 use proofs::genesis::Founding;
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
 use proofs::settings;
-use proofs::{BrokerId, Contact, Genesis, Hash, PeerKey, SecretKey, Shards};
+use proofs::{BrokerId, Contact, Genesis, Hash, PeerKey, Protocol, SecretKey, Shards};
 use rayon::prelude::*;
 
 use super::ports::Claims;
@@ -88,8 +88,8 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
 
     let inheritance = args.rows.inheritance(args.accept_loss)?;
     let steward = args.steward.map(BrokerId);
-    let registry =
-        Arc::new(registry(seed, addresses.collect(), brokers, voters, settings, steward, &inheritance)?);
+    let registry = registry(seed, addresses.collect(), brokers, voters, settings, steward, &inheritance)?;
+    let registry = Arc::new(registry.starting_on(args.protocol.map_or(Protocol::NEWEST, Protocol)));
     // An expelled broker's peers are left out.
     let id_of = |number| registry.find(&seed.key("identity", number)).map(|(id, _)| id);
     local.retain(|number| id_of(*number).is_some());

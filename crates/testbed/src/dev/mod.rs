@@ -96,6 +96,9 @@ pub struct Args {
     /// For tests: the number of the broker that is the steward of the held namespaces
     #[arg(long, hide = true)]
     pub steward: Option<u32>,
+    /// For tests: the protocol version that a new log starts on [default: the newest]
+    #[arg(long, hide = true)]
+    pub protocol: Option<u8>,
     /// Replace peers with empty, newly invited ones, oldest first, at this many percent an hour
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..))]
     pub churn: Option<u32>,

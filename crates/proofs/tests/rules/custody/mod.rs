@@ -401,12 +401,13 @@ fn a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked() {
 }
 
 #[test]
-fn no_keeper_is_let_go_while_the_epoch_in_which_it_became_spare_is_not_in_the_archive() {
+fn no_keeper_is_let_go_while_the_archive_lacks_an_epoch_that_is_not_overdue() {
     let mut world = World::new(&[(1, 3); 4], Settings { keepers_per_shard: 12, ..usual() }, true);
     world.run(600);
     assert!(world.vaults().all(|(_, vault)| vault.can_rebuild));
     let before = world.copies.clone();
     world.full = world.registry.peers().map(|(id, _)| id).collect();
+    world.run(70);
     world.enrol_kiosks(&[BrokerId(0), BrokerId(1)]);
     world.run(300);
     assert!(world.copies.len() > before.len() && world.copies.is_superset(&before));
