@@ -5,7 +5,6 @@ from conftest import KnownIssue
 from scene import play
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_steady_bookings_do_not_keep_an_owner_from_closing_a_door():
     play("stress/edit_starves.py", rests_on_timing=True)
 

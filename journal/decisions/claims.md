@@ -67,7 +67,7 @@ The times are single runs of development builds on a shared machine, which was a
 - **A rival could exhaust every reader's memory.** A view copied each amendment of a booking of version 1 into each of its separate cells: 240,400 copies for 400 cells and 901 rows.
   With 16,384 notes of 2 KiB, that would be 13 GB. Rows are now dealt out to the cells that they change.
 - **A lane's name weighed 4 bytes, and takes 56 once decoded.** It now weighs as a read does.
-- **A rival can starve a booking** by taking and releasing in each block. One pallet is enough, since it splits the first free lanes. Seats hold no claims, so they cannot tell what a release frees.
+- **A rival can starve a booking** by taking and releasing in each block. [Until version 3](../bugs/freight/one-pallet-starved-a-booking.md) one pallet was enough, since it splits the first free lanes. Seats hold no claims, so they cannot tell what a release frees.
   A bitmap in the verdict would only make the rival take every lane. This is a known issue, and the owner's bar ends it.
 
 These held, by reading unless a test is named:

@@ -155,7 +155,12 @@ impl Evidence {
             cells.extend(old);
             rows.push(its);
         }
-        let head = self.ranges(Site::ranges(&title.resource))?;
+        let [mut lane_names, plan] = Site::ranges(&title.resource);
+        // A receipt names its ranges, and those of version 2 have always named this one.
+        if header.protocol < proofs::Protocol::V3 {
+            lane_names = lane_names.sieved(Sieve::first(usize::MAX));
+        }
+        let head = self.ranges([lane_names, plan])?;
         let site = Arc::new(Site::new(title, &head[0], head[1].first()));
         Ok(Survey::new(site, header.clone(), [], &rows, &cells))
     }

@@ -41,6 +41,6 @@ A JSON body is scanned once more for its numbers. None of this was timed.
 ## Wrong guesses, and what is left
 
 - To refuse every fraction of over 17 digits looked enough. But `9007199254740993.5` has 17 and is rounded, while C may print a double exactly with more. So the digits are compared.
-- Two brokers that make `DC4` and `DC 4` within one block or so both succeed. To depend on the whole list would make any two new facilities conflict. The rule wanted in protocol version 3 is that seats compare a new deed's name without its spaces.
+- Two brokers that make `DC4` and `DC 4` within one block or so both succeeded. To depend on the whole list would make any two new facilities conflict. That seemed to need a new rule for seats, [and did not](names-that-raced.md).
 - `2027-01-04T18:00-07:00` is still a time with an offset, and `tomorrow` is still the machine's. Programs that follow the manual send both, as [typed-input.md](typed-input.md) explains. The manual now states the rule for the first.
 - A move gives a typed load its type's present length, since the plan allows no other. Only `--help` was wrong.

@@ -20,4 +20,4 @@ If a hoard has more claims than the owner has rows, `evict-all` now sweeps the p
 
 **Cost.** A broker can have 4,096 unconfirmed holds on one day of one facility, not 6,144. A page's last 2,048 rows commit one transaction a block. A forced sweep frees the doors of the hoarder's marked visits of that day. Those that are completed or over keep their record, and the others are told as evicted. A first version evicted completed visits too, which a second reading caught.
 
-**Left for protocol version 3.** Beside an inherited booking no sweep counts, so such a hoard can still outlast the owner's rows. A release of a whole live claim should always count.
+Beside an inherited booking such a hoard could still outlast the owner's rows, until [version 3 made sweeps count there](expelled-firm-kept-its-doors.md).

@@ -14,7 +14,4 @@ Which claims stand has not changed. Every sweep spares the record of a visit tha
 
 **Cost.** A story in a swept page asks whether its holder is still a member, which takes no read for a broker with stake.
 
-## Still open
-
-An expelled firm keeps its doors on a UTC day that has an inherited booking, until the owner runs `evict-all`. Version 2 voids every bulk eviction in such a page, and only the owner may sign a release.
-A client that booked over those doors would only be queued. Version 3 should void a bulk eviction for the inherited claims alone, and have keepers keep those claims' releases.
+An expelled firm also [kept its doors](expelled-firm-kept-its-doors.md) beside an inherited booking.

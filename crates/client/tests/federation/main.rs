@@ -3,6 +3,7 @@
 mod allowances;
 mod answers;
 mod batchers;
+mod busy;
 mod conditions;
 mod counters;
 mod doors;

@@ -1,5 +1,5 @@
-//! Seats cap neither the bytes of a page, nor a resource's namings, nor a broker's listings. A reader fetches them all, at a
-//! megabyte for each query.
+//! Seats cap neither the bytes of a page, nor a resource's namings, nor a broker's listings. A reader fetches all that
+//! count, at a megabyte for each query.
 
 use freight::Freight;
 use proofs::claims::{
@@ -46,7 +46,6 @@ async fn notes_about_no_claim_are_not_fetched() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rubbish is fetched")]
 async fn namings_that_name_no_lane_are_not_fetched() {
     let lanes =
         Lane::all().take(256).map(|lane| (lane, Label::new(&format!("{:048}", lane.number())).unwrap()));

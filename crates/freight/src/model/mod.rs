@@ -1,5 +1,6 @@
 //! Names, times, plans and ciphers. Nothing here reads or writes the store.
 
+pub mod arrangement;
 pub mod booked;
 pub mod cells;
 pub mod clocks;

@@ -358,10 +358,16 @@ impl Schedule {
 
     /// Whether going from `old` to this plan could strand anything.
     pub fn may_narrow(&self, old: &Self) -> bool {
-        old.doors.iter().any(|door| !self.doors.contains(door))
-            || self.closures.iter().any(|closure| !old.closures.contains(closure))
+        self.narrows_only_within(old).is_none_or(|closed| !closed.is_empty())
+    }
+
+    /// The times of the closures that `old` lacks, unless going from `old` to this plan could strand anything at other times.
+    pub fn narrows_only_within(&self, old: &Self) -> Option<Vec<Span>> {
+        let narrows_any_day = old.doors.iter().any(|door| !self.doors.contains(door))
             || (&self.hours, &self.plan.time_zone) != (&old.hours, &old.plan.time_zone)
-            || old.zone_rules.as_ref().is_some_and(|rules| rules.release != zone::zone_rules_release())
+            || old.zone_rules.as_ref().is_some_and(|rules| rules.release != zone::zone_rules_release());
+        let added = self.closures.iter().filter(|closure| !old.closures.contains(closure));
+        (!narrows_any_day).then(|| added.map(|(span, _)| *span).collect())
     }
 }
 

@@ -133,7 +133,7 @@ impl Published {
 impl Site {
     /// The rows that name a facility's lanes, and its plan.
     pub fn ranges(resource: &Resource) -> [KeyRange; 2] {
-        let lane_names = KeyRange::from(resource.lane_names()).sieved(Sieve::first(usize::MAX));
+        let lane_names = KeyRange::from(resource.lane_names()).sieved(Sieve::first(LaneNames::COUNTED_ROWS));
         [lane_names, KeyRange::only(&resource.plan_key(None))]
     }
 

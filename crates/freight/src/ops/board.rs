@@ -105,10 +105,14 @@ impl Freight {
         let mut stretches = survey.stretches();
         let is_ours = |stretch: &Stretch| [owner, stretch.holder].contains(&self.broker_id());
         stretches.extend(survey.late_cancellations().into_iter().filter(is_ours));
-        let can_be_swept = |page| survey.page(page).is_none_or(|(_, view)| view.can_be_swept());
+        let can_be_swept =
+            |page| survey.page(page).is_none_or(|(_, view)| view.can_be_swept(survey.header.protocol));
+        let is_sweepable = |it: &Stretch| {
+            it.span.pages().into_iter().all(can_be_swept) && !it.claims.iter().any(|claim| claim.is_inherited)
+        };
         stretches.retain(|it| {
             it.span.overlaps(whole)
-                && !(expelled.contains(&it.holder) && it.span.pages().into_iter().all(can_be_swept))
+                && !(expelled.contains(&it.holder) && is_sweepable(it))
                 && (it.id.is_some() || schedule.doors.contains(&it.door))
         });
         let place =
@@ -258,9 +262,9 @@ impl Freight {
             });
         }
         let without = |view: View| {
-            let can_be_swept = view.can_be_swept();
+            let is_sweepable = view.sweepable(survey.header.protocol);
             view.without(|it| {
-                can_be_swept && expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving
+                is_sweepable(it) && expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving
             })
         };
         let views = Vec::from_iter(survey.views.into_iter().map(without));

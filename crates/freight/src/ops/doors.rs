@@ -128,6 +128,11 @@ impl Wanted {
         Self { minutes: self.minutes.or_else(of_type), ..self.clone() }
     }
 
+    /// The same at just that `start` and `door`.
+    pub fn exactly(&self, start: Minute, door: Option<Name>) -> Self {
+        Self { start, latest: start, door, ..self.clone() }
+    }
+
     pub fn is_window(&self) -> bool {
         self.latest > self.start
     }
@@ -222,6 +227,15 @@ impl Candidates {
 
     pub fn needs_approval(&self) -> bool {
         self.needs_approval
+    }
+
+    /// Each start that has a free door, with its day and all of those doors.
+    pub fn free_in(&self, space: &FreeSpace) -> Vec<(claims::Span, Date, Vec<Lane>)> {
+        let free = |(span, lanes): &(_, Vec<Lane>)| {
+            let lanes = Vec::from_iter(lanes.iter().copied().filter(|lane| space.is_free(*span, *lane)));
+            (!lanes.is_empty()).then(|| (*span, self.day_of(*span), lanes))
+        };
+        self.starts.iter().filter_map(free).collect()
     }
 
     /// From the first start to the end of the last.

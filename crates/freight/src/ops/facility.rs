@@ -22,7 +22,7 @@ use crate::model::zone::ZoneRules;
 use crate::model::{clocks, old_keys};
 use crate::ops::repeat::Dated;
 use crate::ops::site::StoredEntry;
-use crate::ops::stranding::{NOTES_AT_ONCE, Suspects};
+use crate::ops::stranding::{NOTES_AT_ONCE, Suspects, guards_on};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision};
 use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, WholePlan};
@@ -217,7 +217,8 @@ impl Freight {
         let terms = |site: &Site, time| Ok(self.next_plan(edit, site.published.as_ref(), time)?.1);
         let suspects =
             &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
-        let places = [self.own_resource(edit.id, Kind::Facility).plan_key(None), old_keys::plan_key(edit.id)];
+        let resource = &self.own_resource(edit.id, Kind::Facility);
+        let places = [resource.plan_key(None), old_keys::plan_key(edit.id)];
         let saved_by = |edited| match edited {
             Edited::Saved { plan, dated, .. } => Some((self.terms(edit.id, *plan)?, Some(dated))),
             Edited::Old(id) => Some((self.terms(edit.id, StoredPlan::new(id, as_typed?.clone()))?, None)),
@@ -233,7 +234,7 @@ impl Freight {
         };
         let evidence = Evidence { places: &|_| places.to_vec(), is_borne_out: &is_saved };
         let body = |tx: Tx| Box::pin(async move { self.decide_edit(&tx, edit, suspects).await });
-        let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
+        let (saved, position) = self.write_as_owner(resource, ask, &evidence, body).await?.stored(ask)?;
         let (terms, dated) = saved_by(saved.value.clone()).ok_or_else(|| ask.planted())?;
 
         let (since, Position { height, .. }) = (self.at_least(position.height), position);
@@ -297,18 +298,21 @@ impl Freight {
                 }
             }
             // Every booking depends on the plan. So of this edit and a booking that race, the later sees the earlier.
-            let excludes_races = must_not_strand || has_new_clocks;
+            let guards = old.filter(|_| must_not_strand && !has_new_clocks).and_then(|old| {
+                guards_on(&survey, &new.schedule.narrows_only_within(&old.schedule)?, dated.minute())
+            });
+            let excludes_races = must_not_strand && guards.is_none() || has_new_clocks;
             if excludes_races {
                 tx.depend_on(&resource.folder());
             }
+            claims.guards = guards.unwrap_or_default();
             let notes = self.notes_due(&survey, &new).await?;
             // Otherwise the last edit's notes, or a move of a claim that is noted here, may land while this is on its way.
             has_told_all = notes.len() <= NOTES_AT_ONCE && excludes_races;
             claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
         } else {
             self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
-            Box::pin(self.check_spacing(edit.id, None)).await?;
-            claims.deeds = List::first_of([resource.name.clone()]);
+            claims.deeds = Box::pin(self.deeds_for(tx, edit.id, None)).await?;
         }
 
         let mut lanes = site.as_ref().map(|site| site.lanes.clone()).unwrap_or_default();

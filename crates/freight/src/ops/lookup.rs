@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{KeyRange, Snapshot};
-use proofs::claims::{self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Old, Page, Resource, Sheet, Tag};
+use proofs::claims::{self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Old, Page, Resource, Tag};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Position};
@@ -90,8 +90,8 @@ impl Filed {
         Some(Self { facility, pages: pages.into_iter().chain(added).collect(), booked, old })
     }
 
-    /// The claim that version 1's record stands for, whether or not its cells bear that out. The survey has
-    /// already left out the rows that are void against inherited cells.
+    /// The claim that version 1's record stands for, whether or not its cells bear that out. The survey's
+    /// sheets know whether it is inherited.
     fn old_claim(&self, holder: BrokerId, survey: &Survey) -> Option<Old> {
         let old = self.old.as_ref().filter(|old| old.record.state == State::Booked)?;
         let lane =
@@ -361,8 +361,7 @@ impl Freight {
                 }
                 rulings.extend(evictions(&entries, holder));
                 holds.extend(holds_made(&entries, holder));
-                let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned())
-                    .at(survey.header.time);
+                let alone = sheet.retold(entries, old.iter().cloned()).at(survey.header.time);
                 found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
             }
             found.extend(

@@ -53,7 +53,7 @@ impl PagesRead<'_> {
                 Change::Of(_, Edit::Release(Some(_)) | Edit::Note(_)) => rows.others += 1,
             }
         }
-        // A bulk eviction always counts, and starts the count anew.
+        // A bulk eviction always counts. So does its ruling, unless an inherited booking keeps the count from starting anew.
         for ((page, holder), added) in added.into_iter().filter(|(group, _)| !swept.contains(group)) {
             // A survey may leave out a page that is empty.
             let Ok(place) = self.sheets.binary_search_by_key(&page, Sheet::page) else { continue };

@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::{Snapshot, Tx};
-use proofs::claims::{Amendment, Change, Claims, Edit, Entry, Fact, Page, Party, Sheet};
+use proofs::claims::{
+    Against, Amendment, Change, Claims, Edit, Entry, Fact, GUARDS_MAX, Guard, Page, Party, Sheet,
+};
+use proofs::codec::List;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Height, Position, Time};
 
@@ -45,6 +48,19 @@ struct Followed {
 /// Every appointment that has not ended by `now` lies within this.
 fn ahead(now: Minute) -> Span {
     Span { start: now.minus(DAY_MINUTES), end: Minute::NEVER }
+}
+
+/// What conflicts with every row that bears on an appointment during what is left of the `closed` times, unless that takes too
+/// many guards.
+pub fn guards_on(survey: &Survey, closed: &[Span], now: Minute) -> Option<List<Guard, GUARDS_MAX>> {
+    let booked = survey.stretches().into_iter().map(|stretch| stretch.span);
+    let booked = booked.filter(|span| closed.iter().any(|closed| closed.overlaps(*span)));
+    let pages = BTreeSet::from_iter(closed.iter().copied().chain(booked).flat_map(|span| {
+        let [first, last] = span.pages();
+        first.max(ahead(now).start.page()).through(last).take(GUARDS_MAX + 1)
+    }));
+    let guard = |page| Guard { resource: survey.site.resource().clone(), page, against: Against::AnyRow };
+    list(pages.into_iter().map(guard)).ok()
 }
 
 impl Freight {
@@ -134,7 +150,7 @@ impl Freight {
                 let old = sheet.old().iter().filter(|it| it.holder == holder).count();
                 let swept = rows_ever(snapshot, (&resource, sheet.page()), holder, old).await?;
                 let entries = sheet.counted().iter().cloned().chain(swept);
-                *sheet = Sheet::new(resource.owner, sheet.page(), entries, sheet.old().to_vec());
+                *sheet = sheet.retold(entries, sheet.old().to_vec());
             }
         }
         let edit = moment(&survey.sheets);

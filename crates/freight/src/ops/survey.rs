@@ -259,7 +259,7 @@ impl Freight {
         Survey { site, sheets, views, header, borrowed: BTreeMap::new() }
     }
 
-    /// Each of a holder's `old` claims lets one more of its rows count, and an inherited one voids bulk evictions. So
+    /// Each of a holder's `old` claims lets one more of its rows count, and an inherited one outlasts bulk evictions. So
     /// `rows`, which were read before those were known, are read again if the sieve may have cut them short.
     pub(crate) async fn recount(
         &self,

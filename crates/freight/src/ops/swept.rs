@@ -113,7 +113,7 @@ pub fn settle(claims: &mut [Claim], owner: BrokerId, has_departed: bool) {
                 notes.filter(|it| !matches!(Remark::in_entry(it), Some(Remark::Ruling(..)))).cloned(),
             );
             *claim = stood;
-        } else if is_by_booking {
+        } else if is_by_booking && !claim.is_inherited {
             stood.amendments.push(Entry { page: page_of(claim), ..sweep.clone() });
             *claim = Claim { live: Vec::new(), state: claims::State::Evicted, ..stood };
         }

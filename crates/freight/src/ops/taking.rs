@@ -113,9 +113,12 @@ impl Freight {
     ) -> Result<FreeSpace, Error> {
         let is_in_the_way =
             |claim: &&Claim| claim.live.iter().any(|area| time::Span::of_claim(area.span).overlaps(span));
-        let in_the_way =
-            views.iter().filter(|view| view.can_be_swept()).flat_map(View::live).filter(is_in_the_way);
-        let mut evicted = BTreeSet::from_iter(in_the_way.map(|claim| (page_of(claim), claim.holder)));
+        let mut evicted = BTreeSet::new();
+        for view in views {
+            let is_sweepable = view.sweepable(header.protocol);
+            let in_the_way = view.live().filter(is_in_the_way).filter(|claim| is_sweepable(claim));
+            evicted.extend(in_the_way.map(|claim| (view.page(), claim.holder)));
+        }
         let brokers = evicted.iter().map(|(_, holder)| *holder).chain([resource.owner]).collect();
         let expelled = self.expelled(header, brokers).await?;
         // The seats would deny it too, but only once a load had been sealed to that owner.
@@ -125,7 +128,7 @@ impl Freight {
         evicted.retain(|(_, holder)| expelled.contains(holder));
 
         let is_ended = |claim: &Claim| {
-            evicted.contains(&(page_of(claim), claim.holder))
+            evicted.contains(&(page_of(claim), claim.holder)) && !claim.is_inherited
                 || own.iter().any(|own| (own.holder, own.target) == (claim.holder, claim.target))
         };
         let views = views.iter().map(|view| view.clone().without(is_ended)).collect();

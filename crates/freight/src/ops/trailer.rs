@@ -95,10 +95,8 @@ impl Freight {
         require!(pallets <= PALLETS_MAX, "a trailer takes at most {PALLETS_MAX} pallets");
         let request = (replaces.qualify("put trailer"), which.canonical(), pallets);
         let ask = &Ask::new(request_key, &request, &request)?;
-        let places = [
-            self.own_resource(&which.trailer, Kind::Trailer).plan_key(Some(which.page)),
-            old_keys::run_key(&which.trailer, which.page),
-        ];
+        let resource = &self.own_resource(&which.trailer, Kind::Trailer);
+        let places = [resource.plan_key(Some(which.page)), old_keys::run_key(&which.trailer, which.page)];
         let is_saved =
             |row: &Row| places.contains(&row.key) && Run::parse(row).is_some_and(|it| it.pallets == pallets);
         let evidence = Evidence {
@@ -107,7 +105,7 @@ impl Freight {
         };
         let body =
             |tx: Tx| Box::pin(async move { self.decide_size(&tx, ask, which, pallets, replaces).await });
-        let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
+        let (saved, position) = self.write_as_owner(resource, ask, &evidence, body).await?.stored(ask)?;
         let run =
             Box::pin(self.at_least(position.height).run_as_left(which, pallets, &saved.value, position))
                 .await;
@@ -129,8 +127,7 @@ impl Freight {
             Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
             None => {
                 Box::pin(self.check_old_runs(tx, ask, which)).await?;
-                Box::pin(self.check_spacing(&which.trailer, Some(which.page))).await?;
-                claims.deeds = List::first_of([resource.name.clone()]);
+                claims.deeds = Box::pin(self.deeds_for(tx, &which.trailer, Some(which.page))).await?;
             }
         }
         if title.as_ref().is_none_or(|title| !title.is_old || title.contested_by.is_some()) {
@@ -405,9 +402,10 @@ impl Freight {
                 quoted(broker)
             )));
         }
-        // Beside an inherited booking only releases count.
+        // Under version 2, only releases count beside an inherited booking.
+        let is_sweepable = survey.view.sweepable(survey.header.protocol);
         let releases =
-            claims.filter(|_| !survey.view.can_be_swept()).map(|it| amend(resource, it, Edit::Release(None)));
+            claims.filter(|claim| !is_sweepable(claim)).map(|it| amend(resource, it, Edit::Release(None)));
         let sweep =
             Amendment { resource: resource.clone(), page, holder, change: Change::Evict, is_guarded: false };
         let mut amendments = Vec::from_iter(releases);
@@ -415,7 +413,7 @@ impl Freight {
             amendments.push(sweep);
         }
         let guard = Guard { resource: resource.clone(), page, against: Against::RowsOf(holder) };
-        let guards = list((!survey.view.can_be_swept()).then_some(guard))?;
+        let guards = list((!survey.view.can_be_swept(survey.header.protocol)).then_some(guard))?;
         tx.claim(survey.admit(
             self.broker_id(),
             Claims { amendments: list(amendments)?, guards, ..Claims::default() },
@@ -439,7 +437,8 @@ impl Freight {
     /// A view of the surveyed run, less the claims of brokers that have been expelled.
     pub(crate) async fn without_expelled(&self, survey: &RunSurvey, view: View) -> Result<View, Error> {
         let expelled = self.expelled(&survey.header, view.live().map(|claim| claim.holder).collect()).await?;
-        Ok(if view.can_be_swept() { view.without(|claim| expelled.contains(&claim.holder)) } else { view })
+        let is_sweepable = view.sweepable(survey.header.protocol);
+        Ok(view.without(|claim| is_sweepable(claim) && expelled.contains(&claim.holder)))
     }
 
     fn check_to_come(&self, which: &Which) -> Result<(), Error> {

@@ -155,9 +155,9 @@ impl Freight {
         let stops = Vec::from_iter(legs.orders.iter().zip(read.iter().map(|(_, survey)| survey)));
         let turns = Box::pin(self.turns(tx, &stops)).await?;
         let mut read = Vec::from_iter(read.into_iter().enumerate());
-        read.sort_by_key(|(index, _)| turns.iter().position(|turn| turn == index));
+        read.sort_by_key(|(index, _)| turns.iter().position(|(turn, _)| turn == index));
         let (mut indexes, mut planned) = (Vec::new(), Vec::new());
-        for (index, (secret, survey)) in read {
+        for ((index, (secret, survey)), (_, narrowed)) in read.into_iter().zip(&turns) {
             let (order, title) = (&legs.orders[index], survey.site.title.clone());
             let id = match ask.looks_for_twins() {
                 true => {
@@ -166,7 +166,8 @@ impl Freight {
                 }
                 false => drawn[index],
             };
-            let placing = self.place(tx, survey, (id, order), &planned, false).await.map_err(about(index))?;
+            let placing =
+                self.place(tx, survey, (id, narrowed), &planned, false).await.map_err(about(index))?;
             self.record(tx, ask, id, &order.load, (&title, &placing.claims)).await?;
             indexes.push(index);
             planned.push(placing);

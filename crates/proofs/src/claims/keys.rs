@@ -19,6 +19,8 @@ pub(super) const COPIES: &str = "~held/";
 pub(super) const LISTED: &str = "~listed/";
 pub(super) const DEED: &str = "deed";
 pub(super) const LANES: &str = "lanes";
+/// From version 3 on, the rows that name lanes are one group of [`RowName`]s, which sorts after the earlier rows.
+pub(super) const COUNTED_LANES: &str = "lanes_";
 pub(super) const PLAN: &str = "plan";
 /// Ends a label, which never has two spaces running.
 pub(super) const LABEL_END: &str = "  ";
@@ -36,7 +38,7 @@ pub fn may_hold_entries(name: &[u8]) -> bool {
     !last.starts_with(PLAN.as_bytes()) && last != DEED.as_bytes()
 }
 
-/// Whether `key` has the form of a claim's, an amendment's or a copy's. Such a row's name has its block's height.
+/// Whether `key` has the form of a [`RowName`], as a claim's does. Such a row's name has its block's height.
 pub fn is_entry(key: &[u8]) -> bool {
     is_reserved(key)
         && !key.starts_with(LISTED.as_bytes())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::keys::{LABEL_END, LANES, LISTED, Reading};
+use super::keys::{COUNTED_LANES, LABEL_END, LANES, LISTED, Reading, RowName};
 use super::{Label, Lane, Name, Namings, Page, Resource};
 use crate::BrokerId;
 use crate::codec::decode;
@@ -44,18 +44,27 @@ impl Listing {
 }
 
 impl LaneNames {
+    /// From version 3 on, seats put only so many names in a row, so the rows that count have under a megabyte.
+    pub(super) const PER_ROW: usize = 8;
+    /// Only so many of those rows count. Each that an honest owner writes names a new lane, so it never writes more.
+    pub const COUNTED_ROWS: usize = Lane::COUNT;
+
     /// `old` are the doors of version 1's frozen plan, which are the first lanes. `rows` must include all of one
-    /// resource's [`Resource::lane_names`], in any order.
+    /// resource's [`Resource::lane_names`] that count, in any order.
     pub fn new<'a>(old: impl IntoIterator<Item = Label>, rows: impl IntoIterator<Item = &'a Row>) -> Self {
-        let parse = |row: &Row| {
-            let position = Reading(row.key.name()).text(LANES)?.position(false)?;
-            Some((position, decode::<Namings>(row.value.as_ref()?.as_bytes()).ok()?))
-        };
-        let (rows, mut all) = (BTreeMap::from_iter(rows.into_iter().filter_map(parse)), Self::default());
-        Lane::all()
-            .zip(old)
-            .chain(rows.into_values().flatten())
-            .for_each(|(lane, name)| all.name(lane, name));
+        let (mut earlier, mut counted, mut all) = (BTreeMap::new(), BTreeMap::new(), Self::default());
+        for row in rows {
+            if let Some(name) = RowName::parse(row.key.name()).filter(|name| name.group == COUNTED_LANES) {
+                counted.insert(name.position, row);
+            } else if let Some(position) =
+                Reading(row.key.name()).text(LANES).and_then(|it| it.position(false))
+            {
+                earlier.insert(position, row);
+            }
+        }
+        let rows = earlier.into_values().chain(counted.into_values().take(Self::COUNTED_ROWS));
+        let namings = rows.filter_map(|row| decode::<Namings>(row.value.as_ref()?.as_bytes()).ok());
+        Lane::all().zip(old).chain(namings.flatten()).for_each(|(lane, name)| all.name(lane, name));
         all
     }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::keys::{Party, Position};
 use super::{Area, Label, Lane, Lanes, Name, Page, Resource, Span};
 use crate::codec::{List, invalid};
-use crate::{BrokerId, Time, Value};
+use crate::{BrokerId, Protocol, Time, Value};
 
 pub const TAKES_MAX: usize = 10;
 pub const WISHES_MAX: usize = 64;
@@ -121,6 +121,11 @@ pub enum Against {
     },
     /// Any amendment of this holder's claims that the owner has signed. Only the owner can cause that conflict.
     OwnersRowsOn(BrokerId),
+    /// Nothing, but the owner pauses the whole resource: takes there, and amendments that others sign, conflict in later
+    /// blocks whose time is before `until`. A later block's pause replaces it, and it ends once it leaves the window.
+    LaterRows {
+        until: Time,
+    },
 }
 
 pub type Namings = List<(Lane, Label), NAMINGS_MAX>;
@@ -137,6 +142,27 @@ pub struct Publication {
     pub listing: Option<Value>,
     /// Names for lanes that have none yet.
     pub lanes: Namings,
+}
+
+impl Claims {
+    /// Pauses `resource`, or ends its pause if `until` has passed. See [`Against::LaterRows`].
+    pub fn pausing(resource: Resource, until: Time) -> Self {
+        let guard = Guard { resource, page: Page::FIRST, against: Against::LaterRows { until } };
+        Self { guards: List::first_of([guard]), ..Self::default() }
+    }
+
+    /// The resources that it pauses, and until when.
+    pub fn pauses(&self) -> impl Iterator<Item = (&Resource, Time)> {
+        self.guards.iter().filter_map(|guard| match guard.against {
+            Against::LaterRows { until } => Some((&guard.resource, until)),
+            _ => None,
+        })
+    }
+
+    /// The oldest protocol version whose blocks may carry it.
+    pub fn protocol(&self) -> Protocol {
+        if self.pauses().next().is_some() { Protocol::V3 } else { Protocol::V2 }
+    }
 }
 
 impl Wish {

@@ -1,9 +1,11 @@
 //! The rows that seats write for a transaction's claims. They follow from the block's body alone.
 
-use super::keys::{LANES, Position};
-use super::{Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, Resource, Stamp};
+use super::keys::{COUNTED_LANES, LANES, Party, Position, Section};
+use super::{
+    Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, LaneNames, Namings, Resource, Stamp,
+};
 use crate::codec::encode;
-use crate::{BrokerId, Key};
+use crate::{BrokerId, Key, Protocol};
 
 /// Claims as a block committed them.
 #[derive(Clone, Copy, Debug)]
@@ -55,13 +57,20 @@ impl<'a> Commit<'a> {
             write(entry.copy_spelled(resource).bytes(), &value);
         }
         let mut put = |key: Key, value: &[u8]| write(key.as_str().as_bytes(), value);
+        let mut naming_rows = 0..;
         for (plan, row) in self.claims.plans.iter().zip(0..) {
             let resource = Resource { name: plan.name.clone(), owner: self.signer };
             put(resource.plan_key(plan.page), plan.plan.as_bytes());
             if let Some(listing) = &plan.listing {
                 put(resource.listing_key(plan.page), listing.as_bytes());
             }
-            if !plan.lanes.is_empty() {
+            if self.stamp.protocol >= Protocol::V3 {
+                for (some, row) in plan.lanes.chunks(LaneNames::PER_ROW).zip(&mut naming_rows) {
+                    let group = resource.spelled().text(COUNTED_LANES);
+                    let key = group.row(Section::Signed(Party::Owner), self.position_of(row)).key();
+                    put(key, &encode(&Namings::first_of(some.iter().cloned())));
+                }
+            } else if !plan.lanes.is_empty() {
                 put(
                     resource.spelled().text(LANES).position(self.position_of(row), false).key(),
                     &encode(&plan.lanes),

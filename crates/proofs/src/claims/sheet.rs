@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::keys::{Party, Position};
 use super::{Area, Edit, Entry, Fact, Page, Tag, Target};
-use crate::BrokerId;
+use crate::{BrokerId, Protocol};
 
 /// What bounds a flood, for each page, holder and signing party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +26,9 @@ pub struct Old {
     pub holder: BrokerId,
     pub tag: Tag,
     pub area: Area,
-    /// Whether they may have been booked with another broker than the resource's owner, which then cannot release them. No
-    /// bulk eviction counts in their page, since that would also hide their holders' own releases.
+    /// Whether they may have been booked with another broker than the resource's owner, which then cannot release them. In
+    /// their page, a bulk eviction of version 2 is void. A later one spares them, and starts no new count, since that would
+    /// let keepers hide their holders' own releases.
     pub is_inherited: bool,
 }
 
@@ -41,6 +42,7 @@ pub struct Sheet {
     pub(super) counted: Arc<Vec<Entry>>,
     pub(super) limits: Limits,
     accounts: BTreeMap<BrokerId, Account>,
+    inherited: BTreeSet<(BrokerId, Target)>,
 }
 
 /// One holder's rows since its last bulk eviction.
@@ -74,37 +76,59 @@ impl Sheet {
         entries: impl IntoIterator<Item = Entry>,
         old: impl IntoIterator<Item = Old>,
     ) -> Self {
-        let clipped = |old: Old| Some(Old { area: page.clip(&old.area)?, ..old });
-        let mut old = Vec::from_iter(old.into_iter().filter_map(clipped));
-        let mut accounts = BTreeMap::<_, Account>::new();
-        old.iter().for_each(|each| accounts.entry(each.holder).or_default().old += 1);
+        let (old, (counted, accounts, inherited)) = (Vec::from_iter(old), Default::default());
+        Self { owner, page, old, counted, limits, accounts, inherited }.filled(entries)
+    }
 
-        let inherited = old.iter().filter(|it| it.is_inherited).map(|it| (it.holder, Target::Old(it.tag)));
-        let inherited = BTreeSet::from_iter(inherited);
-        old.iter_mut().for_each(|it| it.is_inherited = inherited.contains(&(it.holder, Target::Old(it.tag))));
-        let is_void = |entry: &Entry| match entry.fact {
-            Fact::Eviction => !inherited.is_empty(),
-            Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(_) } => {
-                inherited.contains(&(entry.holder, target))
-            }
-            _ => false,
-        };
+    /// The same page by other `entries` and `old` claims, such as one holder's. What is inherited here is so there too.
+    pub fn retold(
+        &self,
+        entries: impl IntoIterator<Item = Entry>,
+        old: impl IntoIterator<Item = Old>,
+    ) -> Self {
+        let (old, inherited, (counted, accounts)) =
+            (Vec::from_iter(old), self.inherited.clone(), Default::default());
+        Self { old, counted, accounts, inherited, ..*self }.filled(entries)
+    }
+
+    fn filled(mut self, entries: impl IntoIterator<Item = Entry>) -> Self {
+        let (page, booking) = (self.page, |old: &Old| (old.holder, Target::Old(old.tag)));
+        self.old.retain_mut(|old| page.clip(&old.area).map(|area| old.area = area).is_some());
+        self.inherited.extend(self.old.iter().filter(|old| old.is_inherited).map(booking));
+        for old in &mut self.old {
+            old.is_inherited = self.inherited.contains(&booking(old));
+            self.accounts.entry(old.holder).or_default().old += 1;
+        }
         let mut counted = Vec::from_iter(entries.into_iter().filter(|entry| entry.page == page));
         counted.sort_by_key(|entry| entry.position);
         counted.dedup_by_key(|entry| entry.position);
-        counted.retain(|entry| entry.fact != Fact::Eviction || !is_void(entry));
-        // A void release uses up room, since keepers count it when they cut a flood short.
-        counted.retain(|entry| {
-            accounts.entry(entry.holder).or_default().count(entry, limits) && !is_void(entry)
-        });
-        Self { owner, page, old, counted: counted.into(), limits, accounts }
+        counted.retain(|entry| self.count(entry));
+        Self { counted: counted.into(), ..self }
+    }
+
+    /// Takes in the page's next row, and returns whether it counts.
+    fn count(&mut self, entry: &Entry) -> bool {
+        let account = self.accounts.entry(entry.holder).or_default();
+        match entry.fact {
+            Fact::Eviction if self.inherited.is_empty() => *account = Account::default(),
+            Fact::Eviction if entry.protocol >= Protocol::V3 => {}
+            Fact::Eviction => return false,
+            // A void release uses up room, since keepers count it when they cut a flood short.
+            Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(_) } => {
+                return account.count(entry, self.limits)
+                    && !self.inherited.contains(&(entry.holder, target));
+            }
+            _ => return account.count(entry, self.limits),
+        }
+        account.evicted = Some(entry.position);
+        true
     }
 
     /// Takes in one more row, unless it is of another page or does not follow those that count.
     pub(super) fn push(&mut self, entry: Entry) -> Option<()> {
         let follows = self.counted.last().is_none_or(|last| last.position < entry.position);
         (entry.page == self.page && follows).then(|| {
-            if self.accounts.entry(entry.holder).or_default().count(&entry, self.limits) {
+            if self.count(&entry) {
                 Arc::make_mut(&mut self.counted).push(entry);
             }
         })
@@ -139,19 +163,15 @@ impl Sheet {
         self.accounts.iter().filter(|(_, account)| account.has_flooded).map(|(holder, _)| *holder).collect()
     }
 
-    /// The last bulk eviction of `holder`. Nothing before that is live.
+    /// The last bulk eviction of `holder`. Nothing before that is live, unless it is inherited.
     pub fn evicted(&self, holder: BrokerId) -> Option<Position> {
         self.accounts.get(&holder)?.evicted
     }
 }
 
 impl Account {
-    /// Takes in the holder's next row, and returns whether it counts.
+    /// Takes in the holder's next claim or amendment, and returns whether it counts.
     fn count(&mut self, entry: &Entry, limits: Limits) -> bool {
-        if entry.fact == Fact::Eviction {
-            *self = Self { evicted: Some(entry.position), ..Self::default() };
-            return true;
-        }
         let (rows, is_own) = (&mut self.rows[entry.party() as usize], entry.party() == Party::Holder);
         let counts = *rows < limits.counted_rows + if is_own { self.old } else { 0 };
         *rows += usize::from(counts);

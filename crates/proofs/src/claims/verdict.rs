@@ -31,9 +31,10 @@ pub struct Granted<'a> {
 /// What has happened since the read height. Each number is a place in the list of [`Claims`] that it is named for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Cause {
-    /// Other takes have left no wish enough lanes, or have split the first lanes that are left to its best wish.
+    /// Other takes have left no wish enough lanes, or have left its best wish none that follow each other. Or the owner has
+    /// paused the resource.
     Take(u8),
-    /// The target was amended, or its holder evicted.
+    /// The target was amended, its holder evicted, or its resource paused.
     Amendment(u16),
     Guard(u8),
     Plan(u8),

@@ -9,7 +9,7 @@ use super::keys::Party;
 use super::lanes::LaneSet;
 use super::parts::deal;
 use super::{Area, Edit, Entry, Fact, Hold, Lane, Old, Page, Sheet, Span, Tag, Target};
-use crate::{BrokerId, Time};
+use crate::{BrokerId, Protocol, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -143,6 +143,7 @@ impl Claim {
                         self.state = if *by == Party::Holder { State::Released } else { State::Evicted };
                     }
                 }
+                Fact::Eviction if self.is_inherited => continue,
                 Fact::Eviction => self.state = State::Evicted,
                 Fact::Claim { .. } => continue,
             }
@@ -253,9 +254,16 @@ impl View {
         span.intersection(self.page.span()).is_none_or(|span| !self.busy.has(span, lane))
     }
 
-    /// Whether a bulk eviction would count in this page.
-    pub fn can_be_swept(&self) -> bool {
-        !self.claims.iter().take_while(|claim| claim.time.is_none()).any(|claim| claim.is_inherited)
+    /// Whether a bulk eviction would count in this page, in a block of `protocol`.
+    pub fn can_be_swept(&self, protocol: Protocol) -> bool {
+        let mut old = self.claims.iter().take_while(|claim| claim.time.is_none());
+        protocol >= Protocol::V3 || !old.any(|claim| claim.is_inherited)
+    }
+
+    /// Tells which of this page's claims such an eviction of their holder would end.
+    pub fn sweepable(&self, protocol: Protocol) -> impl Fn(&Claim) -> bool + Copy + use<> {
+        let counts = self.can_be_swept(protocol);
+        move |claim| counts && !claim.is_inherited
     }
 
     /// When the first of the live holds lapses.

@@ -45,7 +45,7 @@ pub type Rejected = (TransactionId, BadTransaction);
 impl Transaction {
     /// The oldest protocol version whose blocks may carry it.
     pub fn protocol(&self) -> Protocol {
-        let of_claims = self.claims().map_or(Protocol::V1, |_| Protocol::V2);
+        let of_claims = self.claims().map_or(Protocol::V1, |claims| claims.protocol());
         self.action().map_or(Protocol::V1, |action| action.protocol()).max(of_claims)
     }
 }

@@ -21,7 +21,7 @@ fn entry((height, fact): (u64, Fact)) -> Entry {
         position: position(height),
         time: Time(height),
         fact,
-        protocol: proofs::Protocol::V2,
+        protocol: harborline_proofs::Protocol::V2,
     }
 }
 
@@ -180,4 +180,22 @@ fn every_claim_that_its_owner_cannot_release_says_that_it_is_inherited() {
     let parts = [Old { is_inherited: true, ..old(1, 0) }, old(1, 1)];
     let view = sheet(&[eviction(Target::Old(parts[0].tag))], &parts).at(Time(99));
     assert_eq!(Vec::from_iter(view.live().map(|claim| claim.is_inherited)), [true; 2]);
+}
+
+#[test]
+fn beside_an_inherited_claim_a_bulk_eviction_counts_by_the_version_that_wrote_it() {
+    use State::{Evicted, Released, Standing};
+    use harborline_proofs::Protocol;
+    let old = [Old { is_inherited: true, ..old(1, 0) }, Old { is_inherited: true, ..old(2, 1) }, old(3, 2)];
+    let noise =
+        Fact::Amendment { by: Party::Owner, target: Target::Old(Tag::default()), edit: Edit::Confirm };
+    // The owner has no row left with which to release a claim.
+    let facts = [release(Target::Old(old[1].tag)), claim(3), noise.clone(), noise, Fact::Eviction, claim(4)];
+    for (protocol, swept) in [(Protocol::V2, Standing), (Protocol::V3, Evicted)] {
+        let entries = (1..).zip(facts.clone()).map(|each| Entry { protocol, ..entry(each) });
+        let whole = sheet(&[], &old).retold(entries.clone(), old.clone());
+        assert_eq!(states(&whole), [Standing, Released, swept, swept, Standing]);
+        assert_eq!(whole.rows_left(HOLDER, Party::Owner), 0, "rows count that keepers may leave out");
+        assert_eq!(states(&whole.retold(entries, []))[0], swept);
+    }
 }

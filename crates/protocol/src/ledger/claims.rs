@@ -31,7 +31,7 @@ pub struct Draft<'a> {
     window: &'a Window,
     limits: Limits,
     pages: HashMap<Fingerprint, BTreeSet<Event>>,
-    /// Of the claims that were amended, and of the plans and deeds that were written.
+    /// Of the claims that were amended, of the plans and deeds that were written, and of pauses.
     fingerprints: HashSet<Fingerprint>,
     /// What the transaction in hand has put into `pages` or taken out, to be reversed if it does not commit.
     pending: Vec<Footprint>,
@@ -75,6 +75,11 @@ impl<'a> FirstPage<'a> {
 
 fn target_fingerprint(resource: &Resource, page: Page, holder: BrokerId, target: Target) -> Fingerprint {
     Fingerprint::of_id(&Hash::of("amended", &(resource, page, holder, target)).0)
+}
+
+/// Marks a block that pauses `resource`, and stands for a page whose one kind of event says until when.
+fn pause_fingerprint(resource: &Resource) -> Fingerprint {
+    Fingerprint::of_id(&Hash::of("paused", resource).0)
 }
 
 fn expulsion_fingerprint() -> Fingerprint {
@@ -140,6 +145,7 @@ pub fn refusal(
     let mut deadlines = claims.takes.iter().filter_map(|take| Some(take.hold?.lapse)).chain(claims.deadline);
     (claims.takes.iter().find_map(of_take))
         .or_else(|| claims.amendments.iter().find_map(of_amendment))
+        .or_else(|| claims.pauses().any(|(paused, _)| paused.owner != signer).then_some(Refusal::NotParty))
         .or_else(|| claims.deeds.iter().find_map(of_deed))
         .or_else(|| deadlines.any(|deadline| deadline <= stamp.time).then_some(Refusal::Lapsed))
 }
@@ -221,6 +227,11 @@ impl<'a> Draft<'a> {
                     Change::Evict => None,
                 });
                 self.fingerprints.extend(amended.chain(published(commit).map(|(_, mark)| mark)));
+                for (resource, until) in commit.claims.pauses() {
+                    let mark = pause_fingerprint(resource);
+                    self.fingerprints.insert(mark);
+                    self.note(mark, [Event::held_until(until)].into_iter());
+                }
                 return Verdict::Claimed(commit.grants);
             }
             Ok(_) => Verdict::Full,
@@ -264,6 +275,15 @@ impl<'a> Draft<'a> {
         self.fingerprints.contains(&mark) || self.window.touched(mark, since).is_some()
     }
 
+    /// Whether the last block of the window that paused `resource` did so beyond `now`.
+    fn is_paused(&self, resource: &Resource, now: Time) -> bool {
+        let mark = pause_fingerprint(resource);
+        self.window.touched(mark, Height(0)).is_some_and(|last| {
+            let pauses = Since { height: last.previous(), window: self.window.page(mark), block: None };
+            pauses.has(Event::held_until(Time(now.0.saturating_add(1))), Event::held_until(Time(u64::MAX)))
+        })
+    }
+
     fn note(&mut self, page: Fingerprint, events: impl Iterator<Item = Event>) {
         let noted = self.pages.entry(page).or_default();
         self.pending
@@ -275,13 +295,21 @@ impl<'a> Draft<'a> {
         if let Some((cause, _)) = published(asked).find(|(_, mark)| self.is_marked(*mark, read_height)) {
             return Err(cause);
         }
-        if let Some(nth) =
-            amendments.iter().position(|it| it.is_guarded && self.is_overtaken(it, read_height))
-        {
+        let Stamp { time, protocol, .. } = asked.stamp;
+        let is_stopped = |it: &Amendment| {
+            it.is_guarded && self.is_overtaken(it, read_height)
+                || it.resource.owner != asked.signer && self.is_paused(&it.resource, time)
+        };
+        if let Some(nth) = amendments.iter().position(is_stopped) {
             return Err(Cause::Amendment(nth as u16));
         }
-        let won =
-            takes.iter().zip(0..).map(|(take, nth)| self.take(take, read_height).ok_or(Cause::Take(nth)));
+        if let Some(nth) = takes.iter().position(|take| self.is_paused(&take.resource, time)) {
+            return Err(Cause::Take(nth as u8));
+        }
+        let won = takes
+            .iter()
+            .zip(0..)
+            .map(|(take, nth)| self.take(take, read_height, protocol).ok_or(Cause::Take(nth)));
         let grants = won.collect::<Result<Grants, _>>()?;
 
         let is_tripped = |Guard { resource, page, against }: &Guard| {
@@ -294,6 +322,7 @@ impl<'a> Draft<'a> {
                 Against::AnyRow => since.has_rows(BrokerId(0), BrokerId(u16::MAX.into())),
                 Against::RowsOf(holder) => since.has_rows(holder, holder),
                 Against::OwnersRowsOn(holder) => since.count_rows(holder, Section::Signed(Party::Owner)) > 0,
+                Against::LaterRows { .. } => false,
                 Against::Freeing { until } => has_freed(until),
                 Against::FreeingIfPassedOver { until } => {
                     takes
@@ -316,7 +345,7 @@ impl<'a> Draft<'a> {
             || matches!(change, Change::Of(target, _) if self.is_marked(target_fingerprint(resource, *page, *holder, *target), since))
     }
 
-    fn take(&mut self, take: &Take, read_height: Height) -> Option<Grant> {
+    fn take(&mut self, take: &Take, read_height: Height, protocol: Protocol) -> Option<Grant> {
         let mut last = None;
         let mut mark = |draft: &Self, page| {
             last = last.filter(|(same, _)| *same == page);
@@ -337,14 +366,21 @@ impl<'a> Draft<'a> {
             let is_free =
                 |(_, lane): &(_, Lane)| !pages.iter().any(|(since, span)| since.has_taken(*span, *lane));
             let lanes = wish.lanes().iter().take_while(is_paid).enumerate();
-            let mut free = lanes.filter(is_free).map(|(place, _)| place).peekable();
-            let (first, last) = (*free.peek()?, free.nth(wish.count() - 1)?);
-            Some((Grant::new(nth, first), last - first < wish.count()))
+            let tried = if protocol >= Protocol::V3 { usize::MAX } else { wish.count() };
+            let (mut free, mut unbroken) = (0, 0..0);
+            for (place, _) in lanes.filter(is_free).take(tried) {
+                let first = if place == unbroken.end { unbroken.start } else { place };
+                (free, unbroken) = (free + 1, first..place + 1);
+                if unbroken.len() == wish.count() {
+                    return Some(Some(Grant::new(nth, first)));
+                }
+            }
+            // A verdict can state only lanes that follow each other in the wish. To pass over the wish would be unfair to it.
+            (free >= wish.count()).then_some(None)
         });
         self.spare_look_ups = self.spare_look_ups.min(look_ups.unwrap_or(0));
-        let (grant, is_unbroken) = best?;
-        // A verdict can state only lanes that follow each other in the wish. To pass over the wish would be unfair to it.
-        let Area { span, lanes } = grant.of(take).filter(|_| is_unbroken)?.area;
+        let grant = best.flatten()?;
+        let Area { span, lanes } = grant.of(take)?.area;
         for (page, (start, end)) in span.pages().map(|(page, span)| (page, span.offsets())) {
             let page = mark(self, page);
             self.note(page, lanes.iter().map(|lane| Event::Taken { lane: lane.number(), end, start }));

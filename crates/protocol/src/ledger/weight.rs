@@ -69,5 +69,5 @@ fn other_rows(claims: &Claims) -> usize {
 fn window_fingerprints(claims: &Claims) -> usize {
     let row = |footprints| 4 + 2 * footprints;
     let takes = granted(claims, |take, lanes| row(1 + lanes + usize::from(take.hold.is_some())));
-    takes + claims.amendments.len() * (1 + row(2)) + 2 * other_rows(claims)
+    takes + (claims.amendments.len() + claims.pauses().count()) * (1 + row(2)) + 2 * other_rows(claims)
 }

@@ -452,15 +452,71 @@ fn a_lanes_name_weighs_as_much_as_the_memory_that_it_takes_once_decoded() {
 }
 
 #[test]
-#[should_panic(expected = "the booking starved")]
 fn a_rival_that_takes_and_releases_one_pallet_in_every_block_starves_no_booking() {
+    book_while_a_rival_takes_and_releases(1..2);
+}
+
+#[test]
+#[should_panic(expected = "the booking starved")]
+fn a_rival_that_takes_and_releases_every_pallet_in_every_block_starves_no_booking() {
+    book_while_a_rival_takes_and_releases(0..26);
+}
+
+#[test]
+fn only_from_version_3_does_a_take_pass_over_lanes_that_others_have_split() {
+    for (protocol, won) in [(Protocol::V2, None), (Protocol::V3, Some(area(0..9, 4..6)))] {
+        let mut log = Log::new(found_on(protocol, &[(1, 1); 4], settings()));
+        let wishing =
+            |lanes| log.claim(1, taking([take([wish(0..9, lanes, 2), wish(9..18, 0..2, 2)])])).sign();
+        let (scattered, roomy) = (wishing(0..5), wishing(0..6));
+        commit(&mut log, 2, taking([take([wish(0..9, [1, 3], 2)])]));
+        assert_eq!(log.submit(scattered), contested(Cause::Take(0)));
+        log.submit(roomy);
+        assert_eq!(log.board(0).standing().nth(1).map(|claim| claim.area.clone()), won);
+    }
+}
+
+#[test]
+fn an_owners_pause_stops_takes_and_others_amendments_until_it_is_ended_lapses_or_leaves_the_window() {
+    let pausing = |until| Claims::pausing(dock(), Time(until));
+    for ending in 0..3 {
+        let mut log = Log::default();
+        let note = amending([amendment(1, book(&mut log, 1, door(0)), Edit::Note(List::default()))]);
+        assert_eq!(send(&mut log, 1, pausing(u64::MAX)), denied(Refusal::NotParty));
+        let until = if ending == 0 { log.tip.header().time.0 + 10 * 200 } else { u64::MAX };
+        commit(&mut log, 0, pausing(until));
+        assert_eq!(send(&mut log, 1, door(1)), contested(Cause::Take(0)));
+        assert_eq!(send(&mut log, 1, note.clone()), contested(Cause::Amendment(0)));
+        commit(&mut log, 0, note.clone());
+        let elsewhere = Resource { owner: BrokerId(2), ..dock() };
+        commit(&mut log, 1, taking([Take { resource: elsewhere, ..door(1).takes[0].clone() }]));
+        match ending {
+            0 => log.idle(5),
+            1 => log.idle(60),
+            _ => commit(&mut log, 0, pausing(0)),
+        }
+        commit(&mut log, 1, door(1));
+        commit(&mut log, 1, note);
+    }
+}
+
+#[test]
+fn no_block_of_version_2_has_a_pause() {
+    let log = Log::new(found_on(Protocol::V2, &[(1, 1); 4], settings()));
+    let ((pool, opening), pause) = (log.opening(), log.claim(0, Claims::pausing(dock(), Time(0))).sign());
+    let payload = log.payload(&[log.batch(&[pause])]);
+    assert!(Payload::check(payload.into(), &pool.committee(opening.round), Seats::from_iter([0])).is_none());
+}
+
+fn book_while_a_rival_takes_and_releases(lanes: std::ops::Range<u16>) {
+    let rivals = take([wish(0..1440, lanes.clone(), lanes.len())]);
     let mut log = Log::default();
     let has_booked = (0..20).any(|_| {
         assert_eq!(log.board(0).live().count(), 0);
         let booking = log.claim(1, taking([take([wish(0..1440, 0..26, 4)])])).sign();
         let own = proofs::claims::Position { height: log.tip.id.height.next(), ..Default::default() };
         let release = amending([amendment(3, Target::Claim(own), Edit::Release(None))]);
-        commit(&mut log, 3, Claims { takes: List::first_of([take([wish(0..1440, [1], 1)])]), ..release });
+        commit(&mut log, 3, Claims { takes: List::first_of([rivals.clone()]), ..release });
         is_claimed(&log.submit(booking))
     });
     assert!(has_booked, "the booking starved");

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use client::{Snapshot, Tx};
-use proofs::claims::{Against, Claim, Copies, Entry, Fact, Old, Page, Sheet};
+use proofs::claims::{Against, Claim, Copies, Entry, Fact, Old, Page};
 use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -145,7 +145,12 @@ impl Dock {
                 Ok(Decision::storing(progress, &progress))
             })
         };
-        self.freight.write(ask, &BY_CLAIMS, body).await
+        match hoard {
+            Ok(Hoard { resource, holder, .. }) if *holder == resource.owner => {
+                Box::pin(self.freight.write_as_owner(resource, ask, &BY_CLAIMS, body)).await
+            }
+            _ => self.freight.write(ask, &BY_CLAIMS, body).await,
+        }
     }
 
     /// How many appointments the `committed` transactions ended, and how many are left. A release ends nothing if its claim had
@@ -180,7 +185,7 @@ impl Dock {
                     area: it.area.clone(),
                     is_inherited: false,
                 });
-                Sheet::new(resource.owner, sheet.page(), entries.map(|it| it.1), old).at(survey.header.time)
+                sheet.retold(entries.map(|it| it.1), old).at(survey.header.time)
             });
             for claim in whole.as_ref().unwrap_or(view).claims().iter().filter(|it| it.holder == holder) {
                 live.extend(claim.is_live().then_some(claim.tag));

@@ -89,8 +89,10 @@ impl Hoard {
             // A sweep also hides the late cancellations of a day that has begun, so only a flood is swept there.
             let is_flooded = claims.len() > AMENDMENTS_MAX || !sheet.has_room(holder, party);
             let (room, rows) = (sheet.rows_left(holder, party), sheet.counted().len());
-            let is_all_doomed = claims.len() == own.count() && (is_flooded || view.page() > now.page());
-            let is_swept = view.can_be_swept() && (is_all_doomed || claims.len() > room);
+            let is_all_doomed = own.clone().all(|claim| is_doomed(&claim) && !claim.is_inherited)
+                && (is_flooded || view.page() > now.page());
+            let is_swept =
+                view.can_be_swept(survey.header.protocol) && (is_all_doomed || claims.len() > room);
             pages.insert(view.page(), Doomed { claims, is_swept, room, rows });
         }
         Self { resource, holder, appointments: tags.len(), pages }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use client::{RequestKey, Snapshot, Tx};
 use jiff::civil::Date;
-use proofs::claims::{Claims, Edit, Target};
+use proofs::claims::{Claims, Edit, Kind, Target};
 use proofs::{BrokerId, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -106,8 +106,9 @@ impl Dock {
                     .map(|()| Decision::storing((), &()))
             })
         };
-        let written =
-            self.freight.write(ask, &BY_CLAIMS, body).await.map_err(|trouble| or_lapsed(trouble, id))?;
+        let resource = &self.freight.own_resource(&self.id, Kind::Facility);
+        let written = self.freight.write_as_owner(resource, ask, &BY_CLAIMS, body).await;
+        let written = written.map_err(|trouble| or_lapsed(trouble, id))?;
         self.freight
             .done((ask, written), story, |placed| placed.state == *state || placed.ruled == Some(*state))
             .await
@@ -176,7 +177,9 @@ impl Dock {
         };
         let was_swept = story.survey.sheets.iter().any(|sheet| {
             let evicted = sheet.evicted(placed.holder).map(Target::Claim);
-            placed.claims.iter().any(|claim| page_of(claim) == sheet.page() && Some(claim.target) < evicted)
+            placed.claims.iter().any(|claim| {
+                page_of(claim) == sheet.page() && Some(claim.target) < evicted && !claim.is_inherited
+            })
         });
         if (was_swept || edit == Some(Edit::Confirm))
             && self.freight.client().is_expelled(placed.holder, &story.survey.header).await?

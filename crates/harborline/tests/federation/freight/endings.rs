@@ -67,3 +67,26 @@ fn a_trip_is_not_taken_because_a_wide_window_is_listed_before_a_narrow_one() {
         .map(|latest| with(wish("F", "08:00", 60, latest), json!({"latest_start": at(latest)})));
     has(&federation.peers[1].post("/v1/trips", json!({"appointments": stops})), json!({"result": "booked"}));
 }
+
+/// It fits only if the two shorter stops share door B.
+#[test]
+fn a_trip_is_booked_though_only_one_arrangement_of_its_stops_fits() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let stop = |(first, last, minutes, door): (&str, &str, u32, Option<&str>)| {
+        let load = format!("{first} {last} {minutes}");
+        with(wish("F", first, minutes, &load), json!({"latest_start": at(last), "door": door}))
+    };
+    let stops =
+        [("08:00", "09:00", 90, None), ("08:00", "08:30", 120, None), ("08:30", "09:30", 90, Some("B"))]
+            .map(stop);
+    let booked = acme.post("/v1/trips", json!({"appointments": stops}));
+    has(&booked, json!({"result": "booked"}));
+    let day = owner.get(&format!("/v1/facilities/F/day?day={}", super::DAY));
+    assert_eq!(super::columns(&day["holdings"], &["state"]), json!(vec![["booked"]; stops.len()]));
+    assert_eq!(
+        acme.post("/v1/trips", json!({"appointments": stops}))["appointments"],
+        booked["appointments"]
+    );
+}

@@ -277,3 +277,41 @@ fn a_holders_calendar_at_a_deleted_facility_that_is_made_again_has_its_old_appoi
         assert!(calendar.contains(&"1".repeat(20)), "{at}: {calendar}");
     }
 }
+
+#[test]
+fn an_expelled_firms_doors_are_free_beside_an_inherited_booking_which_stays_as_it_was() {
+    let rows = [
+        ("b4", old_appointment("b4", '1', "A", &utc("06:00"), 4, 15)),
+        ("b4", old_appointment("b4", '2', "A", &utc("07:00"), 4, 15)),
+        ("b1", old_appointment("b1", '3', "A", &utc("08:00"), 4, 15)),
+    ];
+    let federation = Federation::with_rows("--peers 5 --shards 2", &rows);
+    let [owner, acme, rival, _, outcast] = &federation.peers[..] else { panic!() };
+    let path = |digit: &str| format!("/v1/appointments/{}", digit.repeat(20));
+    owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 15), json!({"doors": ["A"]})));
+    outcast.expect(200, &format!("DELETE {}", path("2")), Value::Null);
+    let early = rival.appoint(request("A", "07:00", 60));
+    outcast.appoint(request("A", "10:00", 60));
+    outcast.appoint(request("A", "11:00", 60));
+    federation.resolve("--remove b4");
+    let late = rival.appoint(request("A", "10:00", 60));
+    has(&rival.post("/v1/appointments", request("A", "06:00", 60)), json!({"result": "taken"}));
+
+    let evicted = acme.appoint(request("A", "12:00", 60));
+    has(
+        &owner.post("/v1/facilities/F/evictions", json!({"broker": "b1"})),
+        json!({"evicted": 1, "remaining": 1}),
+    );
+    has(&acme.get(&format!("/v1/appointments/{evicted}")), json!({"state": "evicted"}));
+    has(&acme.get(&path("3")), json!({"state": "booked", "stranded": null, "sequence": 0}));
+    owner.expect(200, &super::ruling_on(&"3".repeat(20)), json!({"state": "arrived"}));
+    assert_eq!(
+        columns(&owner.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["holder", "start"]),
+        json!([["b4", utc("06:00")], ["b2", utc("07:00")], ["b1", utc("08:00")], ["b2", utc("10:00")]])
+    );
+    for id in [early, late] {
+        has(&rival.get(&format!("/v1/appointments/{id}")), json!({"state": "booked"}));
+        federation.out(&format!("appointment receipt {id} {id} --broker b2"));
+        federation.run(&format!("verify {id} --genesis genesis")).says(0, "for 60 minutes.");
+    }
+}

@@ -2,7 +2,7 @@
 
 use proofs::claims::{Amendment, Area, Cause, Change, Claims, Commit, Entry, Fact, Lane, Refusal, Resource};
 use proofs::outcome::Verdict;
-use proofs::{BrokerId, Height, Time};
+use proofs::{BrokerId, Height, Protocol, Time};
 
 use super::roll::Roll;
 
@@ -27,7 +27,7 @@ pub struct Pages(Vec<(Resource, Entry)>);
 
 impl Pages {
     /// What the takes win in turn, as far as they win anything.
-    fn won(&self, claims: &Claims, read_height: Height) -> Vec<Area> {
+    fn won(&self, claims: &Claims, read_height: Height, protocol: Protocol) -> Vec<Area> {
         let since = self.0.iter().rev().take_while(|(_, entry)| entry.position.height > read_height);
         let mut taken = Vec::from_iter(since.filter_map(|(resource, entry)| match &entry.fact {
             Fact::Claim { area, .. } => Some((resource, area.clone())),
@@ -40,26 +40,30 @@ impl Pages {
                     .iter()
                     .filter(|(at, it)| **at == take.resource && it.span.intersection(wish.span()).is_some());
                 let is_free = |lane: &Lane| !near.clone().any(|(_, area)| area.lanes.contains(*lane));
-                let free = Vec::from_iter(wish.lanes().iter().filter(is_free).take(wish.count()));
-                (free.len() == wish.count()).then_some((wish, free))
-            });
-            match best {
-                Some((wish, free))
-                    if Vec::from_iter(wish.lanes().iter()).windows(free.len()).any(|it| it == free) =>
-                {
-                    taken.push((
-                        &take.resource,
-                        Area { span: wish.span(), lanes: free.into_iter().collect() },
-                    ));
+                let mut free = Vec::from_iter(wish.lanes().iter().filter(is_free));
+                if protocol < Protocol::V3 {
+                    free.truncate(wish.count());
                 }
-                _ => break,
-            }
+                (free.len() >= wish.count()).then_some((wish, free))
+            });
+            let Some((wish, free)) = best else { break };
+            let listed = Vec::from_iter(wish.lanes().iter());
+            let is_free = |lanes: &&[Lane]| lanes.iter().all(|lane| free.contains(lane));
+            let Some(lanes) = listed.windows(wish.count()).find(is_free) else { break };
+            taken.push((&take.resource, Area { span: wish.span(), lanes: lanes.iter().copied().collect() }));
         }
         taken.into_iter().skip(before).map(|(_, area)| area).collect()
     }
 
-    pub fn check(&self, claims: &Claims, signer: BrokerId, read_height: Height, verdict: Verdict) {
-        let won = self.won(claims, read_height);
+    pub fn check(
+        &self,
+        claims: &Claims,
+        signer: BrokerId,
+        read_height: Height,
+        protocol: Protocol,
+        verdict: Verdict,
+    ) {
+        let won = self.won(claims, read_height, protocol);
         match verdict {
             Verdict::Claimed(grants) => {
                 assert_eq!(Vec::from_iter(claims.granted(grants).map(|it| it.area)), won, "a grant is wrong");

@@ -113,7 +113,7 @@ impl Model {
             if writer.is_some() && offer.read_height < header.v2_since {
                 expected = Expected::TooOld;
             }
-            self.pages.check(claims, decided.writer.broker, offer.read_height, *verdict);
+            self.pages.check(claims, decided.writer.broker, offer.read_height, header.protocol, *verdict);
         }
         let (found, name) = match *verdict {
             Verdict::Committed { choice } => (Expected::Committed(choice), "verdict: committed"),
