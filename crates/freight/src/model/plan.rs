@@ -295,15 +295,36 @@ impl Schedule {
         require!(span.end <= Minute::HORIZON, "an appointment must end before the year 9000");
         self.check_rules(span)?;
         require!(
-            start.floor(self.cell_minutes()) == start
-                && self
-                    .since_opening(start, self.cell_minutes())
-                    .is_none_or(|since| since % i64::from(slot) == 0),
+            self.is_on_grid(start),
             "{} is off the grid: appointments at {} start every {slot} minutes from opening time",
             start.in_zone(&self.zone),
             self.id
         );
         self.check_open(span).map(|()| span)
+    }
+
+    /// Each time that [`Self::span`] allows with a start in `window`, which begins on a cell's edge. A cell is not checked anew
+    /// for each start that needs it.
+    pub fn spans(&self, window: Span, minutes: u32, now: Minute) -> Vec<Span> {
+        if self.check_length(minutes).is_err() {
+            return Vec::new();
+        }
+        let (cell, mut open_until) = (self.cell_minutes(), window.start);
+        let is_open = |span: &Span| {
+            let is_shut = |at: &Minute| self.owner_ahead(*at) != 0 || self.since_opening(*at, cell).is_none();
+            let unchecked = Span { start: span.start.max(open_until), ..*span };
+            open_until = unchecked.cells(cell).find(is_shut).unwrap_or(span.end);
+            open_until == span.end
+        };
+        let spans = window.cells(cell).map(|start| Span::new(start, minutes));
+        let may_start =
+            |span: &Span| span.start > now && span.end <= Minute::HORIZON && self.is_on_grid(span.start);
+        spans.filter(may_start).filter(is_open).collect()
+    }
+
+    fn is_on_grid(&self, start: Minute) -> bool {
+        let (cell, slot) = (self.cell_minutes(), i64::from(self.plan.slot_minutes));
+        start.floor(cell) == start && self.since_opening(start, cell).is_none_or(|since| since % slot == 0)
     }
 
     pub fn check_no_closure(&self, door: &Name, span: Span) -> Result<(), Error> {
@@ -443,6 +464,22 @@ mod tests {
                 "{zone} {day}"
             );
         }
+    }
+
+    #[test]
+    fn a_window_has_just_the_times_that_are_allowed_one_by_one() {
+        let day = Span::of_day(parse_day("2024-11-03").unwrap(), &zone::named("America/Chicago").unwrap());
+        let (now, mut found) = (day.start.plus(20), 0);
+        for hours in [&["00:00", "24:00"][..], &["00:00", "01:30", "06:00", "09:00", "22:30", "24:00"]] {
+            for (slot, minutes) in [(5, 5), (20, 120), (30, 90), (45, 180), (30, 45), (30, 0), (60, 1440)] {
+                let schedule = open_all_week("America/Chicago", slot, hours).unwrap();
+                let each =
+                    Vec::from_iter(day.cells(5).filter_map(|start| schedule.span(start, minutes, now).ok()));
+                assert!(schedule.spans(day, minutes, now) == each, "{hours:?}, {slot}, {minutes}");
+                found += each.len();
+            }
+        }
+        assert!(found > 500, "{found}");
     }
 
     /// The time of day of each slot that starts on `day`.

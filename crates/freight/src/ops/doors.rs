@@ -190,9 +190,8 @@ impl Candidates {
         let (minutes, named) = wanted.fitted(schedule)?;
         let with_lane = |door: &&Name| Some(((*door).clone(), survey.site.lanes.lane(&door.label())?));
         let doors = Vec::from_iter(named.iter().filter_map(with_lane));
-        let at = |start| {
-            let span = schedule.span(start, minutes.unwrap_or_default(), now)?;
-            schedule.check_notice(start, now)?;
+        let at = |span: Span| {
+            schedule.check_notice(span.start, now)?;
             let open = doors.iter().filter(|(door, _)| schedule.check_no_closure(door, span).is_ok());
             let (lanes, id, first) = (Vec::from_iter(open.map(|(_, lane)| *lane)), &schedule.id, named[0]);
             if lanes.is_empty() {
@@ -205,15 +204,15 @@ impl Candidates {
         };
         let cell = schedule.cell_minutes();
         let later = Span { start: wanted.start.floor(cell).plus(cell), end: wanted.latest.plus(1) };
-        let mut starts = Vec::from_iter(later.cells(cell).filter_map(|start| at(start).ok()));
-        match at(wanted.start) {
+        let later = schedule.spans(later, minutes.unwrap_or_default(), now);
+        let first = schedule.span(wanted.start, minutes.unwrap_or_default(), now);
+        let mut starts = Vec::from_iter(later.iter().filter_map(|span| at(*span).ok()));
+        match first.clone().and_then(at) {
             Ok(first) => starts.insert(0, first),
             Err(why) if starts.is_empty() => {
                 // That a window begins before the doors open is not why none of it will do.
-                let is_in_hours =
-                    |start: &Minute| schedule.span(*start, minutes.unwrap_or_default(), now).is_ok();
-                let first = std::iter::once(wanted.start).chain(later.cells(cell)).find(is_in_hours);
-                return Err(first.and_then(|start| at(start).err()).unwrap_or(why));
+                let first_in_hours = first.ok().or(later.first().copied());
+                return Err(first_in_hours.and_then(|span| at(span).err()).unwrap_or(why));
             }
             Err(_) => {}
         }
