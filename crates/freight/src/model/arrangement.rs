@@ -80,7 +80,7 @@ mod tests {
     #[test]
     fn stops_are_arranged_just_if_trying_everything_finds_a_way() {
         let (random, mut endings) = (&mut rand::rngs::StdRng::seed_from_u64(0), [0; 2]);
-        for _ in 0..2000 {
+        for _ in 0..4000 {
             let lengths = Vec::from_iter((0..random.random_range(2..7)).map(|_| random.random_range(1..5)));
             let mut free = |minutes: &u32| {
                 Vec::from_iter(
