@@ -143,6 +143,7 @@ def test_an_owner_marks_evicts_bars_and_reports(brokers, dock):
     owner.bar("b1")
     eviction = gate.evict_all("b1", reason="No load")
     assert (owner.barred(), eviction.evicted, eviction.remaining) == (["b1"], 1, 0)
+    assert (eviction.result, type(eviction)(evicted=1, remaining=2).result) == ("done", "partial")
     assert acme.appointment(hoarded.id).reason == "No load"
     for denied in [lambda: acme.book(dock, at(8), 60, "V3"), lambda: acme.dock(dock).visits(DAY)]:
         with pytest.raises(harborline.Denied):

@@ -116,13 +116,12 @@ class Broker:
     ) -> None:
         """For a program that has a genesis file and an enrolled key's 32-byte seed. Most use `connect`."""
         kept = None if header_file is None else Path(header_file)
-        self._core = _core.Connection(genesis, secret, contacts, pin, kept, timedelta(seconds=patience))
-        self._sealing = sealing
+        self._core = _core.Connection(genesis, (secret, sealing), contacts, pin, kept, timedelta(seconds=patience))
 
     @cached_property
     def freight(self) -> Freight:
         """Facilities, appointments and trailer space."""
-        return Freight(self._core.freight(self._sealing))
+        return Freight(self._core.freight())
 
     def height(self) -> int:
         """The newest certified block that peers can show."""

@@ -221,6 +221,11 @@ class Evicted:
     evicted: int
     remaining: int
 
+    @property
+    def result(self) -> Literal["done", "partial"]:
+        """As over HTTP. After `partial`, bar the broker and evict again."""
+        return "partial" if self.remaining else "done"
+
 
 @dataclass(frozen=True)
 class BrokerReport:

@@ -44,7 +44,7 @@ mod _core {
 struct Connection {
     waiter: Waiter,
     broker: Broker,
-    key: SecretKey,
+    secret: ::freight::Secret,
 }
 
 #[pyclass]
@@ -65,7 +65,7 @@ impl Connection {
     fn new(
         py: Python,
         genesis: &[u8],
-        secret: [u8; 32],
+        secrets: ([u8; 32], Option<[u8; 32]>),
         contacts: Vec<String>,
         pin: Option<&[u8]>,
         header_file: Option<PathBuf>,
@@ -75,7 +75,9 @@ impl Connection {
             let (leaf, block) = codec::decode(bytes).map_err(invalid)?;
             CertifiedHeader::vouched(leaf, block).map_err(invalid)
         };
-        let key = SecretKey::from_seed(secret);
+        let (identity, sealing) = secrets;
+        let key = SecretKey::from_seed(identity);
+        let secret = ::freight::Secret::new(&key, sealing.map(::freight::SealingKey::from_seed));
         let config = Config {
             contacts: contacts.iter().map(|text| text.parse().map_err(invalid)).collect::<PyResult<_>>()?,
             pin: pin.map(vouched).transpose()?,
@@ -86,12 +88,11 @@ impl Connection {
         };
         let waiter = Waiter::for_this_process()?;
         let client = waiter.call(py, Client::connect_mending(config))?;
-        Ok(Self { waiter, broker: client.broker(key.clone()), key })
+        Ok(Self { waiter, broker: secret.guard_request_keys(client.broker(key)), secret })
     }
 
-    fn freight(&self, sealing: Option<[u8; 32]>) -> freight::Freight {
-        let secret = ::freight::Secret::new(&self.key, sealing.map(::freight::SealingKey::from_seed));
-        freight::Freight::new(self.waiter, self.broker.clone(), secret)
+    fn freight(&self) -> freight::Freight {
+        freight::Freight::new(self.waiter, self.broker.clone(), self.secret.clone())
     }
 
     fn height(&self, py: Python) -> PyResult<u64> {

@@ -1,6 +1,7 @@
 /** A client of one broker's own gateway. The gateway verifies every answer, and this client trusts the gateway. */
 
 import createClient, { type Client } from "openapi-fetch";
+import { takingAnyKey } from "./keys.js";
 import type { components, paths } from "./schema.js";
 import { type FollowOptions, resume, type StreamEvent, type Streams } from "./streams.js";
 import { settle, takesRequestKey, type WriteOptions } from "./writes.js";
@@ -60,5 +61,12 @@ export function connect({
       GET(path as "/v1/appointment-changes", { params, headers: { "Last-Event-ID": id }, parseAs: "stream", signal });
     return resume<Streams[Path]>(open, { ...options, silenceMs, onRetry });
   }
-  return { GET, POST, PUT, PATCH, DELETE, follow };
+  return {
+    GET,
+    POST: takingAnyKey(POST),
+    PUT: takingAnyKey(PUT),
+    PATCH: takingAnyKey(PATCH),
+    DELETE: takingAnyKey(DELETE),
+    follow,
+  };
 }

@@ -1,9 +1,8 @@
 /** A write to the log returns the gateway's final word on it, or throws `UnknownOutcome`. It takes effect at most once. */
 
 import { GatewayError, UnknownOutcome } from "./errors.js";
+import { asBytes, asText, KEY } from "./keys.js";
 import { isLasting, type OnRetry, retryDelayMs, sleep, Timeout } from "./retry.js";
-
-const KEY = "Idempotency-Key";
 
 export interface WriteOptions {
   fetch: (request: Request, init?: RequestInit) => Promise<Response>;
@@ -50,8 +49,8 @@ async function attempt(request: Request, deadline: AbortSignal, { fetch, silence
 /** Sends a write under one request key until its outcome is known. */
 export async function settle(request: Request, options: WriteOptions): Promise<Response> {
   // Under a key that starts so, the gateway still looks for an appointment that an earlier call has booked.
-  const requestKey = request.headers.get(KEY) ?? `harborline-generated:${crypto.randomUUID()}`;
-  request.headers.set(KEY, requestKey);
+  const requestKey = asText(request.headers.get(KEY) ?? `harborline-generated:${crypto.randomUUID()}`);
+  request.headers.set(KEY, asBytes(requestKey));
   const deadline = new Timeout(options.writeTimeoutMs, request.signal);
   try {
     for (let failures = 0; ; failures++) {

@@ -41,6 +41,18 @@ describe("real peers", { timeout: 600_000 }, () => {
     assert(isCurrent, "src/schema.ts is stale: run `npm run generate` in clients/typescript");
   });
 
+  test("any text is a request key, and names the same request as its UTF-8 does", async () => {
+    const body = { add: { "dock/keys/count": 1 } };
+    for (const key of ["é", "货物 7", "🚚 à"]) {
+      const [header, bytes] = [{ "Idempotency-Key": key }, { "Idempotency-Key": Buffer.from(key).toString("latin1") }];
+      const first = await ok(owner.POST("/v1/additions", { body, headers: header }));
+      for (const options of [{ params: { header } }, { headers: new Headers(bytes) }]) {
+        const again = await ok(owner.POST("/v1/additions", { body, ...options }));
+        assert.deepEqual([again.repeat, again.counts], [true, first.counts]);
+      }
+    }
+  });
+
   test("adds count once, one conditional write wins, and a range is listed and followed", async () => {
     const many = <T>(count: number, call: (nth: number) => Promise<T>) =>
       Promise.all(Array.from({ length: count }, (_, nth) => call(nth)));

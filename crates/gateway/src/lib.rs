@@ -220,7 +220,7 @@ impl Gateway {
         let client = self.client.get_or_try_init(|| Box::pin(Client::connect_mending(self.config.clone())));
         let client = timeout(self.config.patience, client).await;
         let client = client.map_err(|_| client::Error::Stale { height: self.floor() })??;
-        Ok(self.writer.get_or_init(async || client.broker(self.secret.clone())).await)
+        Ok(self.writer.get_or_init(async || self.freight.guard(client.broker(self.secret.clone()))).await)
     }
 
     fn broker_name(&self, broker: BrokerId) -> String {

@@ -3,6 +3,7 @@
 **Found by** a second separate test of the core. **It is open, and no fix has been tried.**
 
 A booking of 1,000 long held keys could not be released whole, and a request of 952 bytes that deleted 50 rows of 16 KiB got 400.
-By reading, a holder's proof carries each whole row, and counts towards the transaction's limit. A proof without values needs a new protocol version.
+By reading, a holder's proof carries each whole row, and counts towards the transaction's limit. A proof without values needs a new protocol version, and more than a new rule.
+A row's digest is one flat hash of its value, writer and position, so nothing shorter than the value ties the writer to the tree. Rows of a new version would need a digest of their value's hash, in keepers, runs, folds, exports and the outside checkers, and older rows would still need their values.
 
 `test_a_small_write_of_held_keys_is_not_refused_as_too_large` shows it.

@@ -21,5 +21,5 @@ In `harborline`, `a_release_or_a_move_leaves_a_rivals_booking_with_the_same_word
 **The cost.** A steward clears another's row with `delete`. A booking that a rival has partly written over can be released, and not moved.
 
 **Tried against it,** by reading: an old read, a repeat with and without a key, `replaces` with another value, and each door, which all come to `held`. None touches a rival's row.
-A booking is named only by its keys and its value, so one limit is left. If 08:00 is moved to 08:00 and 09:00, a second move of 08:00 alone is word for word a request to move a part of the
+A booking is named only by its keys and its value, so one limit was left, and [was fixed later](lengthened-booking-split.md). If 08:00 is moved to 08:00 and 09:00, a second move of 08:00 alone is word for word a request to move a part of the
 new booking, and leaves 09:00 behind. An appointment has an id, and no such limit.

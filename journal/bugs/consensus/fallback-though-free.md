@@ -72,7 +72,7 @@ and `a_move_that_has_dropped_its_fallbacks_is_made_once_through_whichever_client
 
 ## What is left
 
-In each case the booking fails, and nothing false is said.
+Protocol version 3 [cures most of this](../../decisions/turns.md). Under version 2, in each case the booking fails, and nothing false is said.
 
 - *More than five keys that keep being rewritten,* of choices that are better than the best that is free. An offer has 32 choices, and needs one for each subset: the choice that commits must leave out every key that has changed, and may leave out no other.
   A cure needs a new kind of read, which only a deletion spoils. That changes the protocol, and would not stop a rival that means harm, since it has the next way.

@@ -18,6 +18,10 @@ Cost: the first call under a batch's key lists the broker's claims within eight 
 
 ## What is left
 
-- An old batch is found only by the 256 nearest appointments at the new rows' facilities. An appointment that had a window or a hold is found only if a neighbouring row has the same. To find all would take reading every appointment of the broker before each keyed batch.
-- With no shared key, a gateway that did not serve the step before cannot know that a facility was missing then. A cursor in the request would tell it, and 9647447a refuses unknown fields.
+- An old batch is found only by the 256 nearest appointments at the new rows' facilities. An appointment that had a window or a hold is found only if a neighbouring row has the same.
+  No search can find all. That release left only each row's marker, named by a hash of the key together with the row's whole request, so a key can be tested only against a request that is guessed whole.
+  The log does not keep the request. A refused row leaves nothing else at all, and an appointment does not show its window, of which some 50 million fit one start.
+  An unused key therefore looks just like one that booked such rows, and to refuse when in doubt would refuse every keyed batch for good.
+  A wider search would find more of the rows that have no window. It would read every appointment of the broker before each keyed batch, and was not built.
+- Steps with no shared key [were mended later](steps-left-rows-out.md).
 - A gateway that still runs 9647447a refuses a generated key whose twin had been moved to the wanted time, and says that the request may have been saved. It reads only first revisions.

@@ -19,7 +19,14 @@ const LAG_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 4;
 impl Client {
     /// Every key of `range` that holds a value, in order.
     pub async fn list_in(&self, range: &NameRange, min_height: Height) -> Result<Listing, Error> {
-        let (rows, header) = Box::pin(self.sift_pages(range, At::AtLeast(min_height), Some)).await?;
+        let (rows, header) = Box::pin(self.sift_pages(range, None, At::AtLeast(min_height), Some)).await?;
+        Ok(Listing { header, rows, next: None })
+    }
+
+    /// All of `folder`, given its `first` page.
+    pub(crate) async fn list_on(&self, folder: &Folder, first: Listing) -> Result<Listing, Error> {
+        let (range, at) = (folder.clone().into(), At::Exactly(first.header.height));
+        let (rows, header) = Box::pin(self.sift_pages(&range, Some(first), at, Some)).await?;
         Ok(Listing { header, rows, next: None })
     }
 
@@ -34,13 +41,14 @@ impl Client {
     ) -> Result<(Vec<T>, Height), Error> {
         let range = between.map(|(after, before)| NameRange::strictly_between(after, before));
         let (kept, header) =
-            self.sift_pages(&range.unwrap_or_else(|| folder.clone().into()), at, keep).await?;
+            self.sift_pages(&range.unwrap_or_else(|| folder.clone().into()), None, at, keep).await?;
         Ok((kept, header.height))
     }
 
     async fn sift_pages<T>(
         &self,
         range: &NameRange,
+        mut first: Option<Listing>,
         mut at: At,
         keep: impl Fn(Row) -> Option<T>,
     ) -> Result<(Vec<T>, CertifiedHeader), Error> {
@@ -55,7 +63,12 @@ impl Client {
         let mut pages = 0;
         let header = loop {
             let latest = OptionFuture::from((pages > 0).then(|| self.latest()));
-            let page = self.page_in(range, after.as_ref(), at, usize::MAX);
+            let page = async {
+                match first.take() {
+                    Some(first) => Ok(first),
+                    None => self.page_in(range, after.as_ref(), at, usize::MAX).await,
+                }
+            };
             let (page, _) = join(page, latest).await;
             let page = page?;
             let mut height = page.header.height;

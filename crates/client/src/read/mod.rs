@@ -231,17 +231,6 @@ impl Core {
         Ok(ShardRead { header, proof, rows })
     }
 
-    pub async fn list(&self, folder: &Folder, at: At, deadline: Instant) -> Result<Listing, Error> {
-        let mut listing = self.page(folder, None, at, ListProof::ROWS_MAX, deadline).await?;
-        let at = At::Exactly(listing.header.height);
-        while let Some(after) = &listing.next {
-            let page = self.page(folder, Some(after), at, ListProof::ROWS_MAX, deadline).await?;
-            listing.rows.extend(page.rows);
-            listing.next = page.next;
-        }
-        Ok(listing)
-    }
-
     pub async fn page(
         &self,
         folder: &Folder,

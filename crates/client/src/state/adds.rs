@@ -19,6 +19,10 @@ pub struct WaitingAdd {
     pub deltas: Vec<(Key, i64)>,
     /// Where its request key's marker may lie, if it has one. A new marker goes in the first.
     pub markers: Vec<Key>,
+    /// As it was typed.
+    pub request_key: Option<String>,
+    /// Where a layer that hides its request keys may have a marker of that key, as of the latest attempt.
+    pub hidden: Vec<Key>,
     pub reply: oneshot::Sender<Reply>,
 }
 

@@ -64,7 +64,9 @@ impl Attempt {
                 let written = writes
                     .filter(|write| write.basis == Basis::Read)
                     .map(|write| Read::Key(write.key.clone()));
-                self.checked.extend(part.reads.iter().cloned().chain(written));
+                self.checked.extend(
+                    part.reads.iter().filter(|read| read.as_str() != Read::TURN).cloned().chain(written),
+                );
             }
         }
     }

@@ -14,7 +14,11 @@ use proofs::{Height, Key, Position, Value};
 use tokio::time::timeout;
 
 use crate::read::watch::Displaced;
+use crate::txn::successors::Successors;
 use crate::{Broker, Done, Error, Evidence, FirstUse, Place, Request, Tx, leaves};
+
+const MAY_BE_IMPORTED: &str = "your own broker has one of these choices, with this value, from before a restore or an import, and \
+    nothing shows whether that is this very booking. If it is another, leave that choice out";
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
@@ -42,7 +46,7 @@ pub enum Booked {
     Choice(usize),
     /// No choice was free, and nothing has changed.
     Taken,
-    /// The broker no longer has all of [`Booking::replaces`], and nothing has changed.
+    /// The broker no longer has all of [`Booking::replaces`], or a move has lengthened that, and nothing has changed.
     Gone,
 }
 
@@ -68,14 +72,19 @@ impl Booking {
         tx: &Tx,
         (most, is_unproved): (usize, bool),
         holder: Option<&Broker>,
+        successors: Option<&Successors<'_>>,
     ) -> Result<Vec<Found>, Error> {
         let held = match &self.replaces {
             Some(won) => held(tx, &won.keys, &won.value, holder).await?,
             None => Vec::new(),
         };
         // A part is not enough, since that is what an earlier move onto an overlapping slot leaves.
-        let is_gone =
-            holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.keys.len() > held.len());
+        let is_gone = match self.replaces.as_ref().zip(successors) {
+            Some((won, successors)) => {
+                won.keys.len() > held.len() || Box::pin(successors.have_outgrown(tx)).await?
+            }
+            None => false,
+        };
         let is_move = holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.value == self.value);
         const CLASH: &str =
             "`also` writes a key of the choice that would be booked: leave that key out of one of them";
@@ -132,6 +141,11 @@ impl Booking {
                 places.for_each(|(place, _)| tx.write_with(place, key.clone(), None));
             }
         }
+        if let Some(successors) = successors.filter(|_| is_move) {
+            for (place, choice) in offered.iter().enumerate() {
+                successors.note(tx, place, &self.any_of[*choice])?;
+            }
+        }
         write_all(tx, &self.also);
         Ok(offered.into_iter().map(Found::Free).collect())
     }
@@ -170,8 +184,11 @@ impl Booking {
             return Ok(Some(true));
         }
         // An import keeps no transactions.
+        if booked.height == Height(0) {
+            return Err(Error::Declined(MAY_BE_IMPORTED.into()));
+        }
         let may_be_its = |key| tx.row(key).is_some_and(|row| row.position >= booked);
-        if booked.height == Height(0) || !others.iter().all(may_be_its) {
+        if !others.iter().all(may_be_its) {
             return Ok(None);
         }
         let block = holder.client().any_body(booked.height).await?;
@@ -240,19 +257,30 @@ impl Request<'_> {
         let Booking { any_of, replaces, .. } = booking;
         need((1..=CHOICES_MAX).contains(&any_of.len()), "a booking has 1 to 32 choices: add or drop some")?;
         need(any_of.iter().all(|keys| !keys.is_empty()), "a choice names no key: name at least one")?;
+        need(
+            replaces.iter().all(|won| !won.keys.is_empty()),
+            "the booking to be replaced names no key: name all of its keys",
+        )?;
         // Fallbacks need a fresh read. While proofs are late, the best choice goes first alone, and its receipt is the proof.
         let needs_proof = any_of.len() > 1 && self.may_miss_writes() && !self.must_be_fresh;
         if needs_proof {
             self.is_fresh = self.broker.client.core.prove_promptly().await;
         }
         let is_unproved = &AtomicBool::new(needs_proof && !self.is_fresh);
-        let keys: Vec<_> =
+        let mut keys: Vec<_> =
             any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };
         let holder = (!self.is_literal).then_some(self.broker);
+        let mut successors = None;
+        if let Some((holder, won)) = holder.zip(replaces.as_ref()) {
+            let found =
+                Box::pin(Successors::of(holder, won)).await.map_err(|error| error.under_key(self.key))?;
+            keys.push(successors.insert(found).place(&won.keys)?);
+        }
+        let successors = successors.as_ref();
         let offer = |tx| async move {
             any_of.iter().flatten().try_for_each(crate::check_bookable)?;
-            booking.offer(&tx, (most, is_unproved.swap(false, Relaxed)), holder).await
+            booking.offer(&tx, (most, is_unproved.swap(false, Relaxed)), holder, successors).await
         };
         let evidence = Evidence {
             places: &|found| booking.places(found),

@@ -18,12 +18,13 @@ use crate::rpc::meter::{note_refusal, note_sending};
 use crate::state::adds::{Counts, Reply, WaitingAdd};
 use crate::txn::booking::need;
 use crate::txn::idempotency::{are_unused, marker_copy, marker_keys, store_result};
+use crate::txn::plain_markers::reserve;
 use crate::{Broker, Done, Ending, Error, Evidence, Request, RequestKey, Tx, leaves, with_has_sent};
 
 /// An add to more counters than this goes alone.
 const SHARED_COUNTERS_MAX: usize = 16;
-/// How many adds with request keys may follow a batch's first.
-const MARKERS_MAX: usize = WRITES_MAX - SHARED_COUNTERS_MAX - 1;
+/// How many markers may follow those of a batch's first add.
+const MARKERS_MAX: usize = WRITES_MAX - SHARED_COUNTERS_MAX - 2;
 
 #[derive(Default)]
 struct Batch {
@@ -69,18 +70,19 @@ impl Broker {
         deltas: &[(Key, i64)],
         name: Option<RequestKey<'_>>,
     ) -> Result<Option<Done<Counts>>, Error> {
-        let markers = match name {
+        let markers = match &name {
             Some(name) => {
                 let broker = self.client.broker_name(self.id().await?).await?;
-                if marker_copy(&self.client, &broker, &name)?.is_some() {
+                if marker_copy(&self.client, &broker, name)?.is_some() {
                     return Ok(None);
                 }
-                marker_keys(&self.client, &broker, &name)?
+                marker_keys(&self.client, &broker, name)?
             }
             None => Vec::new(),
         };
         let (reply, mut replied) = oneshot::channel();
-        let add = WaitingAdd { deltas: deltas.to_vec(), markers, reply };
+        let request_key = name.map(|name| name.as_typed().to_owned());
+        let add = WaitingAdd { deltas: deltas.to_vec(), markers, request_key, hidden: Vec::new(), reply };
         let (number, is_first) = self.adds.join(keys, add).ok_or(OVERLOADED).inspect_err(note_refusal)?;
         if is_first {
             tokio::spawn(self.clone().serve_adds(keys.to_vec()));
@@ -113,23 +115,58 @@ impl Broker {
         loop {
             let mut markers = 0;
             let fits = |add: &WaitingAdd| {
-                markers += usize::from(!add.markers.is_empty());
+                markers +=
+                    usize::from(add.request_key.is_some()) * (1 + usize::from(self.hidden_markers.is_some()));
                 markers <= MARKERS_MAX
             };
             let Some(adds) = self.adds.next_batch(&keys, left, fits) else { return };
             let batch = Mutex::new(Batch { adds, ..Batch::default() });
-            let (ran, has_sent) = with_has_sent(self.transact(|tx| attempt(tx, &keys, &batch))).await;
+            let (ran, has_sent) = with_has_sent(self.transact(|tx| attempt(&self, tx, &keys, &batch))).await;
             left = batch.into_inner().answer(ran, has_sent);
         }
     }
 }
 
-async fn attempt(tx: Tx, keys: &[Key], batch: &Mutex<Batch>) -> Result<(), Error> {
+async fn attempt(broker: &Broker, tx: Tx, keys: &[Key], batch: &Mutex<Batch>) -> Result<(), Error> {
+    Box::pin(drop_used_elsewhere(broker, &tx, keys, batch)).await?;
     let mut wanted = keys.to_vec();
     wanted.extend(batch.lock().adds.values().flat_map(|add| add.markers.clone()));
     tx.prefetch(&wanted).await?;
     let counts = read_counts(&tx, keys).await?;
     batch.lock().write(&tx, keys, counts)
+}
+
+/// Has each add go alone whose request key has a marker in some other place than its own.
+async fn drop_used_elsewhere(
+    broker: &Broker,
+    tx: &Tx,
+    keys: &[Key],
+    batch: &Mutex<Batch>,
+) -> Result<(), Error> {
+    let named = Vec::from_iter(
+        batch.lock().adds.iter().filter_map(|(number, add)| Some((*number, add.request_key.clone()?))),
+    );
+    if named.is_empty() {
+        return Ok(());
+    }
+    let (old, mut found) = (broker.old_markers(keys).await?, Vec::new());
+    for (number, name) in &named {
+        let name = RequestKey::parse(name)?;
+        let is_padded = old.is_some_and(|old| name.find_padded(|padded| old.has_name(padded)).is_some());
+        found.push((number, is_padded, broker.hidden_places(tx, &name).await?));
+    }
+    let places = Vec::from_iter(found.iter().flat_map(|(.., hidden)| hidden.clone()));
+    tx.prefetch(&places).await?;
+    let adds = &mut batch.lock().adds;
+    for (number, is_padded, hidden) in found {
+        let add = adds.remove(number).expect("only its attempt changes a batch");
+        if is_padded || !are_unused(tx, &hidden) {
+            _ = add.reply.send(Reply::GoAlone);
+        } else {
+            adds.insert(*number, WaitingAdd { hidden, ..add });
+        }
+    }
+    Ok(())
 }
 
 impl Batch {
@@ -154,7 +191,8 @@ impl Batch {
             self.adds.insert(number, add);
         }
         for (number, sums) in &self.results {
-            let WaitingAdd { deltas, markers, .. } = &self.adds[number];
+            let WaitingAdd { deltas, markers, hidden, .. } = &self.adds[number];
+            reserve(tx, hidden);
             markers.iter().take(1).try_for_each(|marker| store_result(tx, marker, &form(deltas), sums))?;
         }
         match self.results.values().next_back() {

@@ -15,13 +15,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{Either, maybe_done, pending, select, try_join};
 use parking_lot::Mutex;
 use proofs::body::Body;
-use proofs::read::{ListProof, ProvenHistory, ProvenRow};
+use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
-use proofs::{Folder, Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
+use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
 use crate::txn::marker::{MarkerPlace, Refusal};
-use crate::{At, Broker, Client, Done, Error, FirstUse, Request, RequestKey, Tx};
+use crate::txn::plain_markers::{is_reservation, reserve};
+use crate::{At, Broker, Client, Done, Error, FirstUse, MarkerIndex, Request, RequestKey, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
@@ -120,17 +121,37 @@ impl Request<'_> {
         let (broker_name, namer) = (&broker.client.broker_name(broker.id().await?).await?, self.namer);
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let earlier = async {
-                let markers = match namer {
-                    Some(namer) => Vec::from_iter(namer(tx.clone()).await?.iter().map(MarkerPlace::marker)),
+                let keys = if last.is_none() { keys } else { &[] };
+                let (markers, hidden): (Vec<_>, _) = match namer {
+                    Some(namer) => {
+                        (namer(tx.clone()).await?.iter().map(MarkerPlace::marker).collect(), Vec::new())
+                    }
                     None => {
                         let places = marker_keys(&broker.client, broker_name, name)?;
-                        places.into_iter().map(|place| Marker::new(place, forms)).collect()
+                        let markers = places.into_iter().map(|place| Marker::new(place, forms)).collect();
+                        (markers, broker.hidden_places(&tx, name).await?)
                     }
                 };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
-                tx.fetch(if last.is_none() { keys } else { &[] }.iter().chain(&places)).await?;
+                tx.prefetch(&hidden).await?;
+                let used = Vec::from_iter(
+                    hidden.iter().enumerate().filter_map(|(nth, key)| marker_row(&tx, nth, key)),
+                );
+                // No keeper may learn the plain name of a hidden key. Yet a program that lacks the secret may have used both.
+                if let Some(row) = used.iter().find(|row| !is_reservation(row)) {
+                    let all = MarkerIndex::default();
+                    all.fill(&broker.client, broker_name, tx.height().unwrap_or_default()).await?;
+                    if !places.iter().any(|place| all.contains(place)) {
+                        return Ok((markers, hidden, Some(Ended::Another(row.position))));
+                    }
+                }
+                tx.fetch(keys.iter().chain(&places)).await?;
                 let ending = Marker::ending_among(&markers, &tx, broker, evidence).await?;
-                Ok::<_, Error>((markers, ending))
+                Ok::<_, Error>((
+                    markers,
+                    hidden,
+                    ending.or(used.first().map(|row| Ended::Another(row.position))),
+                ))
             };
             // A body may write before it first awaits, so it is not even called until it is wanted.
             let mut results = pin!(maybe_done(async {
@@ -144,7 +165,7 @@ impl Request<'_> {
                 }
                 pending::<std::convert::Infallible>().await
             };
-            let (markers, earlier) = match select(pin!(earlier), pin!(ahead)).await {
+            let (markers, hidden, earlier) = match select(pin!(earlier), pin!(ahead)).await {
                 Either::Left((earlier, _)) => earlier?,
             };
             let marker = &markers[0];
@@ -154,16 +175,36 @@ impl Request<'_> {
             }
             let copy = if namer.is_none() { marker_copy(&broker.client, broker_name, name)? } else { None };
             copy.iter().for_each(|copy| tx.depend_on_key(copy));
-            if let Some(refusal) = &last
-                && (is_abort_final || refusal.stands(&tx, broker).await?)
+            let decided = match &last {
+                Some(refusal) if is_abort_final || refusal.stands(&tx, broker).await? => Err(refusal.clone()),
+                _ => {
+                    results.as_mut().await;
+                    match results.take_output().expect("the body has ended") {
+                        Ok(results) => Ok(results),
+                        Err(error) => Err(Refusal::of(error, false)?),
+                    }
+                }
+            };
+            if namer.is_none()
+                && broker.client.may_have_old_rows()
+                && let Some(old) = Box::pin(broker.old_markers(&[keys, &tx.written_keys()].concat())).await?
+                && let Some(padded) = name.find_padded(|padded| old.has_name(padded))
             {
-                return marker.refuse(&tx, copy, refusal.clone());
+                let padded = [Marker::new(marker_key(broker_name, &padded)?, forms)];
+                tx.prefetch(std::slice::from_ref(&padded[0].key)).await?;
+                // To version 1 that was another key, so another request under it is no reuse of this one.
+                let ending = Marker::ending_among(&padded, &tx, broker, evidence).await?;
+                if let Some(ended @ Ended::Earlier(..)) = ending {
+                    tx.withdraw_offer();
+                    return Ok(ended);
+                }
             }
-            results.as_mut().await;
-            match results.take_output().expect("the body has ended") {
+            let ended = match decided {
                 Ok(results) => marker.store(&tx, copy, results),
-                Err(error) => marker.refuse(&tx, copy, Refusal::of(error, false)?),
-            }
+                Err(refusal) => marker.refuse(&tx, copy, refusal),
+            };
+            reserve(&tx, &hidden);
+            ended
         };
         self.run(attempt).await
     }
@@ -293,20 +334,6 @@ impl Client {
         }
     }
 
-    /// The key of every marker in `folder` at `min_height`, deleted ones included, and perhaps of some later ones.
-    pub async fn markers_in(&self, folder: &Folder, min_height: Height) -> Result<Vec<Key>, Error> {
-        let (core, at, mut keys, mut after) = (&self.core, At::AtLeast(min_height), Vec::new(), None);
-        loop {
-            let (_, page) =
-                core.proven_page(folder, after.as_ref(), at, ListProof::ROWS_MAX, core.deadline()).await?;
-            keys.extend(page.rows().iter().map(|row| &row.key).chain(page.deleted()).cloned());
-            after = page.next().cloned();
-            if after.is_none() {
-                return Ok(keys);
-            }
-        }
-    }
-
     /// The block at `height`, which may be from before a recovery.
     pub async fn any_body(&self, height: Height) -> Result<Body, Error> {
         Ok(match self.genesis().predecessor() {
@@ -335,11 +362,16 @@ pub fn is_marker(key: &Key) -> bool {
     Key::is_marker(key.as_str().as_bytes())
 }
 
+/// What the marker of the request key `name` is named by.
+pub(crate) fn marker_number(name: &str) -> u128 {
+    u128::from_be_bytes(*Hash::of("request key", name).0.first_chunk().expect("a hash is longer"))
+}
+
 /// Where the marker of `broker`'s request key `name` lies.
 pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
-    let digest = Hash::of("request key", name).to_string();
+    let digits = format!("{:032x}", marker_number(name));
     // Markers are spread over folders, since a folder lies in one shard.
-    let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
+    let (folder, rest) = digits.split_at(2);
     Ok(Key::new(&format!("@{broker}{}{folder}/{rest}", Key::MARKERS))?)
 }
 

@@ -2,27 +2,30 @@
 //! once the last is proved not to have committed. So it takes effect at most once.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use proofs::outcome::{Denial, Receipt, Verdict};
-use proofs::transaction::{Offer, SignedTransaction};
-use proofs::{Height, Key, PeerKey, Position, SecretKey};
+use proofs::transaction::{Offer, Read, SignedTransaction};
+use proofs::{Height, Key, PeerKey, Position, Protocol, SecretKey};
 use tokio::time::{Instant, sleep};
 
 use crate::flow::admission::OVERLOADED;
 use crate::rpc::meter::note_refusal;
 use crate::state::adds::AddQueues;
 use crate::ticket::PendingTransaction;
+use crate::txn::listings::Listings;
 use crate::txn::marker::{Namer, Refusal};
 use crate::txn::signer::Pen;
 use crate::wait::RESPITE;
-use crate::{Attempt, Client, Ending, Error, Fate, Ticket, Tx};
+use crate::{Attempt, Client, Ending, Error, Fate, HiddenMarkers, MarkerIndex, Ticket, Tx};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 /// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
 /// It also stops depending on the values of occupied choices that keep being rewritten.
 const BACKOFFS_MAX: u32 = 4;
+/// A turn holds up other brokers, so a request asks for one only once it has lost the same key this often.
+const LOSSES_BEFORE_A_TURN: u32 = 3;
 /// A request with a key goes back to store the refusal of its transaction this often. Once is enough, unless a held key
 /// keeps changing hands.
 const REFUSALS_MAX: usize = 3;
@@ -36,6 +39,9 @@ pub struct Broker {
     pub(crate) pen: Arc<Pen>,
     pub(crate) key: PeerKey,
     pub(crate) adds: Arc<AddQueues>,
+    pub(crate) hidden_markers: Option<Arc<dyn HiddenMarkers>>,
+    /// Where protocol version 1's markers may lie.
+    pub(crate) old_markers: Arc<OnceLock<MarkerIndex>>,
 }
 
 /// Set any options, and then say what is to be done.
@@ -92,6 +98,8 @@ impl Client {
             key: secret.peer_key(),
             pen: Arc::new(Pen::new(secret)),
             adds: Arc::default(),
+            hidden_markers: None,
+            old_markers: Arc::default(),
         }
     }
 }
@@ -215,18 +223,22 @@ impl<'a> Request<'a> {
         if self.needs_lease && !self.broker.client.keep_lease() {
             self.is_fresh |= Box::pin(core.obtain_lease(core.deadline())).await?;
         }
-        let deadline = core.deadline() + self.think;
+        let (mut deadline, listings) = (core.deadline() + self.think, Arc::<Listings>::default());
         let (mut losses, mut was_late, mut occupied) = (0, false, BTreeMap::new());
-        let mut missed = 0;
+        let (mut missed, mut lost, mut wants_turn) = (0, BTreeMap::<_, u32>::new(), false);
         let (mut refused, mut refusals, mut is_first) = (None, 0, true);
         loop {
-            let tx = Tx::new(core.clone(), self.min_height, deadline);
+            let (tx, listed) =
+                (Tx::new(core.clone(), self.min_height, deadline, listings.clone()), listings.count());
             let needs_admission = std::mem::take(&mut is_first);
             if needs_admission {
                 tx.require_admission(waited);
             }
             if self.needs_lease && losses == 0 {
                 tx.read_at_checked_tip();
+            }
+            if wants_turn && self.broker.client.tip().protocol >= Protocol::V3 {
+                tx.depend_on_key(&Key::new(Read::TURN)?);
             }
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
             if was_late || !self.retries || !self.think.is_zero() {
@@ -243,6 +255,10 @@ impl<'a> Request<'a> {
             let prepared = Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness)).await;
             if needs_admission && let Err(refusal @ Error::Overloaded { .. }) = prepared {
                 return Err(refusal);
+            }
+            // A request does not spend its patience on the first reading of a long folder.
+            if listings.count() > listed {
+                deadline = core.deadline() + self.think;
             }
             self.must_be_fresh |= tx.needs_fresh_reads();
             let Some(prepared) = prepared.transpose() else {
@@ -288,6 +304,11 @@ impl<'a> Request<'a> {
             }
             losses += 1;
             tx.occupied().into_iter().for_each(|(key, at)| _ = occupied.entry(key).or_insert(at));
+            if let Error::Conflict { name, .. } = &error {
+                let count = lost.entry(name.clone()).or_default();
+                *count += 1;
+                wants_turn |= *count >= LOSSES_BEFORE_A_TURN;
+            }
             was_late |= matches!(error, Error::TooOld { .. });
         }
     }
@@ -345,10 +366,10 @@ impl<'a> Request<'a> {
         // Its nonce is new, so it cannot be in any block that is certified already.
         let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
         let doubt = PendingTransaction { ticket, absent_through: core.height() };
-        // A caller whose abort is final gets it certified, even if a batcher could see it coming.
-        let (fate, answered) = core
-            .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
-            .await;
+        // A caller whose abort is final gets it certified, even if a batcher could see it coming. Only a block gives a turn.
+        let insists = !self.retries || offer.common.reads.iter().any(|read| read.as_str() == Read::TURN);
+        let (fate, answered) =
+            core.see_through(&signed, doubt, insists, deadline.max(sent + core.config.patience / 4)).await;
         core.renew_lease(tx.began(), &fate);
         if let Fate::Included(receipt) = &fate {
             self.is_fresh = true;

@@ -41,6 +41,23 @@ impl<'a> RequestKey<'a> {
         let typed = (self.typed != self.canonical).then_some(self.typed.into());
         typed.into_iter().chain(quoted.map(Cow::Owned)).chain([self.as_str().into()]).collect()
     }
+
+    /// Another spelling than those, with white space around the key, that `is_marked`.
+    pub fn find_padded(&self, is_marked: impl Fn(&str) -> bool) -> Option<String> {
+        let read = self.spellings(true);
+        paddings(self.as_str()).find(|padded| !read.contains(&padded.into()) && is_marked(padded))
+    }
+}
+
+/// `key` with the white space that a file's line or a field of fixed width leaves around it.
+fn paddings(key: &str) -> impl Iterator<Item = String> {
+    const BLANKS: [&str; 6] = ["", " ", "\t", "\r", "\n", "\u{a0}"];
+    const SPACES_MAX: usize = 255;
+    let short = || BLANKS.into_iter().flat_map(|first| BLANKS.map(|second| format!("{first}{second}")));
+    let around = short().flat_map(move |before| short().map(move |after| format!("{before}{key}{after}")));
+    let filled = (1..=SPACES_MAX)
+        .flat_map(move |width| [format!("{key}{:width$}", ""), format!("{:width$}{key}", "")]);
+    around.chain(filled.flat_map(|field| ["", "\n", "\r\n"].map(|end| format!("{field}{end}"))))
 }
 
 /// The trimmed contents of an RFC 8941 string, if `text` is exactly one.

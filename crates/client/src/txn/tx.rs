@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use proofs::claims::{Claims, GUARDS_MAX, Guard, Name};
@@ -17,13 +18,14 @@ use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
 use proofs::row::Row;
 use proofs::transaction::{BadTransaction, Basis, CHOICES_MAX, Offer, Part, Read, WINDOW_BLOCKS, Write};
-use proofs::{CertifiedHeader, Folder, Height, Key, Position, Value};
+use proofs::{CertifiedHeader, Folder, Height, Key, Position, Protocol, Value};
 use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::rpc::allowances::{ReadKind, ReadPermit};
 use crate::state::lease::Clocks;
-use crate::{At, Attempt, Error, Lease};
+use crate::txn::listings::Listings;
+use crate::{At, Attempt, Client, Error, Lease};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
 const FOLD_MARGIN_BLOCKS: u64 = 12;
@@ -31,7 +33,7 @@ const FOLD_MARGIN_BLOCKS: u64 = 12;
 const CHECKED_TIP_AGE_MAX: Duration = Duration::from_secs(4);
 /// Shared rows that are larger than this are not kept once they have been read.
 const SHARED_BYTES_MAX: usize = 4 << 10;
-/// An offer has a choice for each subset of so many keys.
+/// Before protocol version 3, an offer has a choice for each subset of so many keys.
 const RESTLESS_MAX: usize = CHOICES_MAX.ilog2() as usize;
 
 /// A transaction being put together. It commits only if nothing that it has read has changed by then.
@@ -48,6 +50,7 @@ struct Shared {
     began: Clocks,
     /// The client's lease when the attempt began. A later one may be of a height above the reads.
     lease: Option<Lease>,
+    listings: Arc<Listings>,
     draft: Mutex<Draft>,
 }
 
@@ -93,6 +96,13 @@ struct Draft {
     refusal_guards: Option<List<Guard, GUARDS_MAX>>,
 }
 
+impl Draft {
+    /// Whether it has read a block of that `protocol`, or of a later one.
+    fn is_of(&self, protocol: Protocol) -> bool {
+        self.header.as_ref().is_some_and(|header| header.protocol >= protocol)
+    }
+}
+
 impl Tx {
     pub async fn get(&self, key: &Key) -> Result<Option<Value>, Error> {
         Ok(self.get_all(std::slice::from_ref(key)).await?.pop().flatten())
@@ -112,7 +122,13 @@ impl Tx {
     pub async fn list(&self, folder: &Folder) -> Result<Vec<(Key, Value)>, Error> {
         while !self.0.draft.lock().lists.contains_key(folder) {
             let _permit = self.admit_read(&folder.hash()).await?;
-            let listing = self.0.core.list(folder, self.at(), self.0.deadline).await?;
+            let (client, at) = (Client { core: self.0.core.clone(), _tasks: Arc::default() }, self.at());
+            let listing = self.0.listings.list(&client, folder, at, self.0.deadline).boxed().await?;
+            if let At::Exactly(read_height) = at
+                && read_height < listing.header.height
+            {
+                return Err(Error::TooOld { read_height });
+            }
             self.keep(listing.header, |draft| _ = draft.lists.insert(folder.clone(), listing.rows));
         }
         self.check(Read::Folder(folder.clone()));
@@ -206,11 +222,25 @@ impl Tx {
         self.0.draft.lock().needs_fresh_reads
     }
 
-    pub(crate) fn new(core: Arc<Core>, min_height: Height, deadline: Instant) -> Self {
+    pub(crate) fn new(
+        core: Arc<Core>,
+        min_height: Height,
+        deadline: Instant,
+        listings: Arc<Listings>,
+    ) -> Self {
         core.follow_host();
         let (started, began, lease) = (Instant::now(), core.clocks(), core.lease());
         let floor = core.height().max(min_height).max(lease.map_or(Height(0), |lease| lease.height));
-        Self(Arc::new(Shared { floor, began, lease, core, started, deadline, draft: Mutex::default() }))
+        Self(Arc::new(Shared {
+            floor,
+            began,
+            lease,
+            core,
+            started,
+            deadline,
+            listings,
+            draft: Mutex::default(),
+        }))
     }
 
     /// Reads at the client's tip, if a host keeps that recent. No read then needs a certificate checked, and all are of one
@@ -366,7 +396,8 @@ impl Tx {
         }
         restless.retain(|(key, _)| !draft.dropped.contains(key));
         restless.sort_by_key(|(_, at)| std::cmp::Reverse(*at));
-        draft.restless = restless.into_iter().take(RESTLESS_MAX).map(|(key, _)| key.clone()).collect();
+        let most = if draft.is_of(Protocol::V3) { usize::MAX } else { RESTLESS_MAX };
+        draft.restless = restless.into_iter().take(most).map(|(key, _)| key.clone()).collect();
         draft.choices.truncate(1);
         // One of those writes may be this very booking, made through another client.
         draft.needs_fresh_reads = true;
@@ -393,6 +424,18 @@ impl Tx {
     pub(crate) fn withdraw_writes(&self) {
         let draft = &mut *self.0.draft.lock();
         (draft.writes, draft.choices, draft.claims) = Default::default();
+    }
+
+    /// Leaves nothing to send.
+    pub(crate) fn withdraw_offer(&self) {
+        self.withdraw_writes();
+        self.0.draft.lock().needs_certifying = false;
+    }
+
+    /// Each key that it writes, in any choice.
+    pub(crate) fn written_keys(&self) -> Vec<Key> {
+        let draft = self.0.draft.lock();
+        draft.writes.keys().chain(draft.choices.iter().flatten().map(|write| &write.key)).cloned().collect()
     }
 
     /// Writes `key` if `choice` commits. With no choices, the common part is choice 0.
@@ -509,6 +552,7 @@ impl Tx {
             return Ok(None);
         }
         let Shared { core, deadline, draft, .. } = &*self.0;
+        let needs_subsets = !draft.lock().is_of(Protocol::V3);
         let (named_height, common, choices) = {
             let Draft {
                 named_height, checked, writes, choices, occupied, dropped, restless, overwrites, ..
@@ -526,7 +570,7 @@ impl Tx {
                 choices.drain(..).map(|writes| part(Vec::new(), writes)).collect::<Result<_, _>>()?
             } else {
                 writes.extend(choices.drain(..).flatten());
-                while_occupied(restless)?
+                while_occupied(restless, needs_subsets)?
             };
             let common = part(std::mem::take(checked).into_iter().collect(), writes)?;
             (*named_height, common, List::new(choices).map_err(|_| BadTransaction::TooManyKeys)?)
@@ -595,10 +639,14 @@ impl Tx {
 
 /// Choices that write nothing, of which one commits just if each of `keys`, which all held values, still holds one.
 ///
+/// From protocol version 3 on, one reads them all and the next reads none. Earlier seats need more.
 /// There is one that reads each subset of `keys`, after all that read more. The seats stop at a choice whose changed keys
 /// were all last deleted. So if they reach one that has not changed, each key that it leaves out holds a value: the
 /// choice that reads that key besides was passed over for that key alone.
-fn while_occupied(keys: &[Key]) -> Result<Vec<Part>, BadTransaction> {
+fn while_occupied(keys: &[Key], needs_subsets: bool) -> Result<Vec<Part>, BadTransaction> {
+    if !needs_subsets {
+        return Ok(vec![part(keys.iter().cloned().map(Read::Key).collect(), Vec::new())?, Part::default()]);
+    }
     let reads = |subset: usize| {
         let keys = keys.iter().enumerate().filter(|(place, _)| subset >> place & 1 == 1);
         keys.map(|(_, key)| Read::Key(key.clone())).collect()

@@ -329,7 +329,6 @@ async fn what_an_overlapping_move_has_left_of_a_booking_cannot_be_moved() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the load has two slots")]
 async fn a_booking_that_a_move_has_lengthened_is_not_split_by_a_second_move() {
     let federation = Federation::start().await;
     let (broker, _) = federation.broker(0);
@@ -340,7 +339,6 @@ async fn a_booking_that_a_move_has_lengthened_is_not_split_by_a_second_move() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it took effect twice")]
 async fn a_plain_write_that_version_1_saved_under_a_padded_key_is_known_by_the_bare_key() {
     let federation = Federation::for_freight_on_version_1().await;
     let (broker, _) = federation.broker(0);
@@ -355,6 +353,47 @@ async fn a_plain_write_that_version_1_saved_under_a_padded_key_is_known_by_the_b
     broker.request().transact(copy).await.unwrap();
     assert!(broker.request().key("order 7 ").put(writes).await.unwrap().is_repeat);
     assert!(broker.request().key("order 7").put(writes).await.unwrap().is_repeat, "it took effect twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_version_1_saved_under_a_padded_key_is_known_by_the_bare_key() {
+    let federation = Federation::for_freight_on_version_1().await;
+    let ((old, _), (new, _)) = (federation.broker(0), federation.broker(0));
+    let (deltas, marker) = (&[(key(A), 1)], |name| harborline_client::marker_key("b0", name).unwrap());
+    old.request().key("model").add(deltas).await.unwrap();
+    let stored = old.client().get(&[marker("model")], Height(0)).await.unwrap().rows[0].value().cloned();
+    old.request().put(&[(marker("order 7\r\n"), stored)]).await.unwrap();
+    for (name, count) in [("order 8", 2), ("order 7", 1)] {
+        assert_eq!(new.request().key(name).add(deltas).await.unwrap().value, Some(vec![count]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lengthened_booking_is_followed_through_later_moves_and_can_be_moved_once_it_is_short_again() {
+    let federation = Federation::start().await;
+    let ((broker, _), earlier) = (federation.broker(0), "dock/d/0700");
+    let keys = |slots: &[&str]| Vec::from_iter(slots.iter().map(|slot| key(slot)));
+    let shift = async |from: &[&str], to: &[&str]| {
+        let from = Won { keys: keys(from), value: value("L1") };
+        let done = broker.request().move_to(from, vec![keys(to)]).await.unwrap();
+        (done.value, done.is_repeat)
+    };
+    broker.request().book(&booking(&[A], "L1")).await.unwrap();
+    for is_repeat in [false, true] {
+        assert_eq!(shift(&[A], &[A, B]).await, (Booked::Choice(0), is_repeat));
+    }
+    assert_eq!(shift(&[A, B], &[earlier, A]).await, (Booked::Choice(0), false));
+    assert_eq!(shift(&[A], &["dock/d/1400"]).await, (Booked::Gone, false));
+    broker.request().release(&won(earlier, "L1")).await.unwrap();
+    assert_eq!(shift(&[A], &["dock/d/1400"]).await, (Booked::Choice(0), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_of_no_keys_books_nothing() {
+    let federation = Federation::start().await;
+    let ((broker, _), nothing) = (federation.broker(0), Won { keys: Vec::new(), value: value("L1") });
+    let moved = broker.request().move_to(nothing, vec![vec![key(A)]]).await;
+    assert!(matches!(moved, Err(Error::BadRequest(_))), "{moved:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -399,7 +438,6 @@ async fn an_offer_whose_first_choice_is_deleted_since_its_read_takes_neither_tha
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was starved")]
 async fn a_rival_that_keeps_deleting_the_first_choice_does_not_starve_an_offer() {
     let booked = book_beside_a_rival_that_keeps_writing(None).await;
     assert_eq!(booked.expect("it was starved"), Booked::Choice(0));
@@ -509,7 +547,6 @@ async fn a_rival_that_keeps_rewriting_five_choices_does_not_starve_an_offer_unde
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was starved")]
 async fn a_rival_that_keeps_rewriting_six_choices_does_not_starve_an_offer() {
     let booked = book_behind_a_rival(&[Act::Rewrite; 6], None).await;
     assert_eq!(booked.expect("it was starved"), Booked::Choice(6));

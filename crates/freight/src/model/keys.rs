@@ -16,15 +16,6 @@ pub fn folder(text: String) -> Folder {
     Folder::new(&text).expect("names are short and printable")
 }
 
-/// One of the folders over which a broker's markers are spread.
-pub fn marker_folder(broker: &str, number: u8) -> Folder {
-    folder(format!("@{broker}{}{number:02x}/", Key::MARKERS))
-}
-
-pub fn marker_folder_of(marker: &Key) -> Option<u8> {
-    u8::from_str_radix(marker.as_str().rsplit('/').nth(1)?, 16).ok()
-}
-
 /// A booking's record, which is also the marker of its request key.
 pub fn record(broker: &str, id: Id) -> Key {
     let id = id.to_string();
@@ -44,6 +35,11 @@ pub fn lists_pages(key: &Key) -> bool {
 /// The days on which version 1 had any run, as the broker found them.
 pub fn old_days(broker: &str) -> Key {
     key(format!("@{broker}/.freight/old-days"))
+}
+
+/// Which facilities were usable when a batch with no request key last began.
+pub fn batch(broker: &str, digest: proofs::Hash) -> Key {
+    key(format!("@{broker}/.freight/batches/{digest}"))
 }
 
 /// Where version 1 kept a sealed load.

@@ -22,6 +22,11 @@ pub fn whole_or_none<'de, T: TryFrom<u64>, D: Deserializer<'de>>(from: D) -> Res
     Option::deserialize(from)?.map(convert).transpose()
 }
 
+/// For `#[serde(deserialize_with)]`, on a whole number that is 0 if it is left out. Null counts as left out.
+pub fn whole_or_zero<'de, T: TryFrom<u64> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    whole_or_none(from).map(Option::unwrap_or_default)
+}
+
 /// For `#[serde(deserialize_with)]`, on a change that sets a whole number, or removes it by null.
 pub fn set_or_removed<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Option<u32>>, D::Error> {
     whole_or_none(from).map(Some)

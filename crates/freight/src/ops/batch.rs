@@ -44,6 +44,7 @@ pub(crate) const WEEKS_MAX: u32 = 260;
 #[serde(default, deny_unknown_fields)]
 pub struct BatchRequest {
     /// A time with no offset is read by its facility's clocks.
+    #[serde(deserialize_with = "or_default")]
     pub appointments: Vec<AppointmentRequest>,
     /// A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type` and
     /// `latest_start`. Every other column goes into the details.
@@ -53,6 +54,7 @@ pub struct BatchRequest {
     #[serde(deserialize_with = "crate::whole_or_none")]
     pub weeks: Option<u32>,
     /// Say what would happen now, and change nothing.
+    #[serde(deserialize_with = "or_default")]
     pub dry_run: bool,
     /// Make only this many of the bookings, so that a caller can show progress.
     #[schema(minimum = 1, maximum = 10000)]
@@ -60,8 +62,15 @@ pub struct BatchRequest {
     pub limit: Option<usize>,
     /// How many bookings earlier requests for the same batch have dealt with.
     #[schema(maximum = 10000)]
-    #[serde(deserialize_with = "crate::model::number::whole")]
+    #[serde(deserialize_with = "crate::model::number::whole_or_zero")]
     pub offset: usize,
+}
+
+/// Null counts as left out.
+fn or_default<'de, T: Deserialize<'de> + Default, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<T, D::Error> {
+    Option::deserialize(from).map(Option::unwrap_or_default)
 }
 
 /// What became of each booking of a batch.
@@ -217,6 +226,8 @@ impl Freight {
         let mut usable = steps.usable(begun, digest, &facilities);
         if let Some(key) = key {
             usable = key.bind((&sheet, digest), &facilities, usable).boxed().await?;
+        } else if !batch.dry_run {
+            usable = steps.share(self, digest, usable).boxed().await?;
         }
         let mut orders = Self::orders(&sheet, weeks, &facilities, key).boxed().await;
         steps.sort(&mut orders, &facilities, &usable);

@@ -44,7 +44,7 @@ pub struct AppointmentRequest {
     pub start: String,
     /// It may be left out if there is a `load_type`.
     #[schema(minimum = 1, maximum = 1440, example = 90)]
-    #[serde(default, deserialize_with = "crate::model::number::whole")]
+    #[serde(default, deserialize_with = "crate::model::number::whole_or_zero")]
     pub minutes: u32,
     /// Sealed, as are the details, to this broker and the facility's owner.
     #[schema(example = "L123")]

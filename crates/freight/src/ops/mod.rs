@@ -32,6 +32,7 @@ pub mod old_runs;
 pub mod outdated;
 pub mod owner;
 pub mod pallets;
+mod plain;
 pub mod portfolio;
 pub mod recipient;
 pub mod repeat;

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use client::{MarkerPlace, RequestKey, Tx};
 use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
 use proofs::claims::{Claim, View};
 use proofs::{Hash, Height, Position};
 
@@ -17,21 +16,8 @@ use crate::model::name::Id;
 use crate::ops::load::Load;
 use crate::ops::write::Ask;
 use crate::state::keyring::LACKS_KEY;
-use crate::state::markers::{EarlierMarkers, fingerprint};
+use crate::state::markers::EarlierMarkers;
 use crate::{Error, Freight, Keyring, SealingKey};
-
-const FOLDERS_AT_ONCE: usize = 16;
-
-/// `key` with the white space that a file's line or a field of fixed width leaves around it.
-fn paddings(key: &str) -> impl Iterator<Item = String> {
-    const BLANKS: [&str; 6] = ["", " ", "\t", "\r", "\n", "\u{a0}"];
-    const SPACES_MAX: usize = 255;
-    let short = || BLANKS.into_iter().flat_map(|first| BLANKS.map(|second| format!("{first}{second}")));
-    let around = short().flat_map(move |before| short().map(move |after| format!("{before}{key}{after}")));
-    let filled = (1..=SPACES_MAX)
-        .flat_map(move |width| [format!("{key}{:width$}", ""), format!("{:width$}{key}", "")]);
-    around.chain(filled.flat_map(|field| ["", "\n", "\r\n"].map(|end| format!("{field}{end}"))))
-}
 
 impl SealingKey {
     /// The id of the booking that is made under `request_key` while this key is announced.
@@ -104,7 +90,7 @@ impl Freight {
             }
             Ok::<_, Error>(places)
         };
-        if let Some(likely) = self.likely_key() {
+        if let Some(likely) = self.likely_key().filter(|_| ask.uses_sealing_key) {
             let markers = Vec::from_iter(under(&likely, &self.keyring())?.into_iter().map(|place| place.key));
             try_join(tx.prefetch(&markers), tx.prefetch_shared(&keys::sealing_terms(self.broker_name())))
                 .await?;
@@ -114,7 +100,9 @@ impl Freight {
         if keyring.keys().len() > 1 {
             let earlier = Box::pin(self.earlier_markers(tx)).await?;
             for key in keyring.keys().iter().filter(|key| key.seed() != present.seed()) {
-                places.extend(under(key, &keyring)?.into_iter().filter(|place| earlier.contains(&place.key)));
+                places.extend(
+                    under(key, &keyring)?.into_iter().filter(|place| earlier.index.contains(&place.key)),
+                );
             }
         }
         Ok(places)
@@ -125,9 +113,11 @@ impl Freight {
         let earlier = {
             let kept = &mut *self.kept_markers().lock();
             kept.take_if(|kept| kept.announced != announced);
-            kept.get_or_insert_with(|| Arc::new(EarlierMarkers::new(announced))).clone()
+            kept.get_or_insert_with(|| Arc::new(EarlierMarkers { announced, index: Default::default() }))
+                .clone()
         };
-        self.list_all_markers(&earlier, announced.map_or(Height(0), |position| position.height)).await?;
+        let height = announced.map_or(Height(0), |position| position.height);
+        earlier.index.fill(self.client(), self.broker_name(), height).await?;
         Ok(earlier)
     }
 
@@ -140,15 +130,12 @@ impl Freight {
             return Ok(());
         };
         let (markers, height) =
-            (self.known().old_markers.get_or_init(|| EarlierMarkers::new(None)), self.client().tip().height);
-        self.list_all_markers(markers, height).await?;
-        let (keyring, read) = (self.keyring(), request_key.spellings(true));
-        let is_marked = |padded: &String| {
-            let marker = |key: &SealingKey| client::marker_key(self.broker_name(), &key.marker_name(padded));
-            !read.contains(&padded.into())
-                && keyring.keys().iter().flat_map(marker).any(|marker| markers.contains(&marker))
-        };
-        match ask.padded_key.get_or_init(|| paddings(request_key.as_str()).find(is_marked)) {
+            (self.known().old_markers.get_or_init(Default::default), self.client().tip().height);
+        markers.fill(self.client(), self.broker_name(), height).await?;
+        let keyring = self.keyring();
+        let is_marked =
+            |padded: &str| keyring.keys().iter().any(|key| markers.has_name(&key.marker_name(padded)));
+        match ask.padded_key.get_or_init(|| request_key.find_padded(is_marked)) {
             Some(_) => {
                 Err(client::Error::Conflict { name: "the request key".into(), changed_at: height }.into())
             }
@@ -181,19 +168,5 @@ impl Freight {
              To book it a second time, change its details"
         );
         Err(client::Error::unsettled(why).into())
-    }
-
-    async fn list_all_markers(&self, markers: &EarlierMarkers, height: Height) -> Result<(), Error> {
-        let lists = Vec::from_iter((0..=u8::MAX).map(|folder| self.list_markers(markers, folder, height)));
-        stream::iter(lists).buffer_unordered(FOLDERS_AT_ONCE).try_collect().await
-    }
-
-    async fn list_markers(&self, earlier: &EarlierMarkers, folder: u8, height: Height) -> Result<(), Error> {
-        let list = || async {
-            let markers =
-                self.client().markers_in(&keys::marker_folder(self.broker_name(), folder), height).await?;
-            Ok::<_, Error>(markers.iter().map(fingerprint).collect())
-        };
-        Box::pin(earlier.folders[usize::from(folder)].get_or_try_init(list)).await.map(drop)
     }
 }

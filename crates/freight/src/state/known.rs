@@ -43,7 +43,7 @@ pub struct Known {
     pub old_runs: Cache<claims::Label, Option<crate::state::known::Makers>, 8192>,
     pub old_days: crate::state::known::Search,
     /// Where version 1's markers may lie.
-    pub old_markers: std::sync::OnceLock<crate::state::markers::EarlierMarkers>,
+    pub old_markers: std::sync::OnceLock<client::MarkerIndex>,
     /// Whether anything can be sealed to each key, which takes a square root to tell.
     pub recipients: Cache<proofs::PeerKey, bool, 4096>,
     pub pairs: PairKeys,

@@ -91,6 +91,10 @@ impl Lazy {
     pub fn new(secret: Secret) -> Self {
         Self { secret, opened: OnceCell::new() }
     }
+
+    pub fn guard(&self, broker: client::Broker) -> client::Broker {
+        self.secret.guard_request_keys(broker)
+    }
 }
 
 impl Gateway {

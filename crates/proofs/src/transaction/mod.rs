@@ -131,6 +131,9 @@ impl BorshDeserialize for Offer {
 pub type Holders = (List<Key, NAMES_MAX>, HolderProof);
 
 impl Read {
+    /// A transaction whose common part reads this key, which no one can write, asks for a turn at the keys that it loses.
+    pub const TURN: &str = ".turn/wanted";
+
     pub fn as_str(&self) -> &str {
         match self {
             Self::Key(key) => key.as_str(),

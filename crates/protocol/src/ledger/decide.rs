@@ -38,6 +38,7 @@ use super::contention::{Reserved, publishes, reserved_names};
 use super::fingerprints::{Fingerprint, Fingerprints, Marker, marked_name};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, Opening, State};
+use super::turns::Turns;
 use super::{Payload, claims, weight};
 
 /// So many transactions stay in a core's cache from one step of judging them alone to the next.
@@ -251,6 +252,9 @@ impl State {
             let mut marks = written_fingerprints(&runs, included.len());
             marks.extend(outcomes.iter().map(|outcome| Fingerprint::of_id(&outcome.id.0.0)));
             marks.extend(amended.chain(claims::expulsion(pool.protocol(), removes_a_broker)));
+            let losers =
+                body.transactions.iter().filter(|each| matches!(each.verdict, Verdict::Conflict { .. }));
+            marks.extend(Turns::after(self).give(losers.map(|each| (each.writer, &each.transaction))));
             Changes {
                 fingerprints: Fingerprints::new(marks).with(footprints),
                 outcomes: Outcomes::new(outcomes),
@@ -280,14 +284,18 @@ impl State {
         claimed: &mut claims::Draft<'a>,
         room: Option<Room>,
     ) -> Vec<Decided> {
-        let mut enacted = docket.enacted.iter();
+        let (mut enacted, turns) = (docket.enacted.iter(), Turns::after(self));
         let mut draft =
             Draft { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
         let mut judge = |index: u32, each: &Candidate<'a>| match (each.alone, each.writer, each.refusal) {
             (Verdict::Overdrawn { .. }, ..) => each.alone,
             _ if each.transaction.action().is_some() => *enacted.next().expect("one for each action"),
             (.., Some(refusal)) => refusal,
-            (Verdict::Committed { .. } | Verdict::Conflict { .. }, Some(Writer { broker, .. }), _) => {
+            (
+                Verdict::Committed { .. } | Verdict::Conflict { .. },
+                Some(writer @ Writer { broker, .. }),
+                _,
+            ) => {
                 // Where room is short, all contend for that.
                 let (transaction, contends) = (each.transaction, each.is_contended || draft.room.is_some());
                 let judge = Judge {
@@ -301,6 +309,9 @@ impl State {
                     if contends { judge.choose() } else { each.alone },
                     self.asked(docket.stamp, index, each),
                 ) {
+                    (Verdict::Committed { choice }, _) if turns.hold_up(writer, transaction, choice) => {
+                        Verdict::Full
+                    }
                     (Verdict::Committed { choice }, Some(asked)) => {
                         claimed.decide((asked, each.first_page), transaction.read_height(), |commit| {
                             let fits = !contends
@@ -685,16 +696,20 @@ impl Judge<'_> {
 
     fn choose(&self) -> Verdict {
         let conflict = |it: &Obstacle| Verdict::Conflict { name: it.place, changed_at: it.changed_at };
-        let mut parts = self.parts().map(|(first, part)| self.obstacles(first, part).peekable());
-        if let Some(obstacle) = parts.next().into_iter().flatten().next() {
+        let mut parts = self.parts().map(|(first, part)| (part, self.obstacles(first, part).peekable()));
+        if let Some(obstacle) = parts.next().and_then(|(_, mut common)| common.next()) {
             return conflict(&obstacle);
         }
         let mut lost = None;
-        for (choice, mut obstacles) in (0..).zip(parts) {
+        for (choice, (part, mut obstacles)) in (0..).zip(parts) {
             let Some(obstacle) = obstacles.peek() else { return Verdict::Committed { choice } };
             lost.get_or_insert(conflict(obstacle));
             // The choice may be free again, so its signer must look before it settles for a worse one.
-            if obstacles.all(|each| self.was_deleted_at(each.name, each.changed_at)) {
+            // One that only reads stands for many, each of which one of its keys rules out.
+            let is_freed = |each: Obstacle| self.was_deleted_at(each.name, each.changed_at);
+            let is_many =
+                self.parent.header().protocol >= Protocol::V3 && part.name_count() == part.read_count();
+            if if is_many { obstacles.any(is_freed) } else { obstacles.all(is_freed) } {
                 break;
             }
         }

@@ -19,6 +19,7 @@ mod replay;
 mod room;
 mod snapshot;
 mod state;
+mod turns;
 mod weight;
 mod window;
 
@@ -29,5 +30,6 @@ pub use fold_certificate::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate};
 pub use payload::{PAYLOAD_BYTES_MAX, PAYLOAD_FOLDS_MAX, Payload};
 pub use snapshot::{Gap, Patch, Snapshot, Sources};
 pub use state::{Block, Changes, Opening, State, StateDelta};
+pub use turns::TURN_BLOCKS;
 pub use weight::{BLOCK_WEIGHT_MAX, checking_weight, weight};
 pub use window::{WINDOW_BYTES_MAX, Window};

@@ -19,6 +19,7 @@ mod rotation;
 mod serial;
 mod snapshots;
 mod stake_lines;
+mod turns;
 mod upgrade;
 mod window;
 

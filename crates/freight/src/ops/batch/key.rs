@@ -44,25 +44,24 @@ pub fn digest_of<'a>(rows: impl IntoIterator<Item = &'a Typed>) -> Hash {
 }
 
 impl BatchKey<'_> {
-    /// Fails if the key has been used for other rows. Gives what its first call had for [`usable`](super::Steps::usable).
+    /// Fails if the key has been used for other rows, or for a request of another kind. Gives what its first call had for [`usable`](super::Steps::usable).
     pub async fn bind(
         self,
         (rows, digest): (&[Row], Hash),
         facilities: &Facilities,
         usable: String,
     ) -> Result<String, Error> {
-        let key = self.of_part("")?;
-        let ask = &Ask::of(Some(&key), &("batch", self.weeks, digest.to_string()))?;
+        let ask = &Ask::of(Some(self.key), &("batch", self.weeks, digest.to_string()))?;
+        let in_doubt = |trouble: Error| trouble.under_key(Some(self.key));
         match self.kept(ask).await {
             Ok(Some(stored)) => return serde_json::from_slice(&stored).map_err(|_| self.reused()),
-            Err(Error::Client(client::Error::KeyReused { .. })) => return Err(self.reused()),
-            unused => unused?,
-        };
-        let in_doubt = |trouble: Error| trouble.under_key(Some(self.key));
-        if !self.has_booked_others(rows, facilities).boxed().await.map_err(in_doubt)? {
-            return self.keep(ask, &Ok(usable)).await;
+            Ok(None) if !self.has_booked_others(rows, facilities).boxed().await.map_err(in_doubt)? => {
+                return self.keep(ask, &Ok(usable)).await;
+            }
+            Ok(None) | Err(Error::Client(client::Error::KeyReused { .. })) => {}
+            Err(trouble) => return Err(trouble),
         }
-        // Release 9647447a took several batches under one key, and each is owed its first answer.
+        // Release 9647447a took several requests under one key, and each is owed its first answer.
         if self.have_all_ended(rows, facilities).boxed().await? { Ok(usable) } else { Err(self.reused()) }
     }
 

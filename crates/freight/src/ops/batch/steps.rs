@@ -8,15 +8,17 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use jiff::tz::TimeZone;
-use proofs::Hash;
+use proofs::{Hash, Time};
 use tokio::time::Instant;
 
 use super::{Facilities, Origin, each_week, present_zone};
-use crate::BatchRequest;
+use crate::freight::to_value;
+use crate::model::keys;
 use crate::ops::batch_row::{Row, Typed};
 use crate::ops::site::no_facility;
 use crate::state::known::Batches;
 use crate::typed::Reading;
+use crate::{BatchRequest, Error, Freight};
 
 /// A step that comes later than this after the one before it is taken for part of another run.
 const PAUSE_MAX: Duration = Duration::from_secs(300);
@@ -46,6 +48,30 @@ impl<'a> Steps<'a> {
             Some((usable, noted)) if noted.elapsed() < PAUSE_MAX => usable,
             _ => facilities.values().map(|(_, zones)| if zones.is_ok() { '1' } else { '0' }).collect(),
         }
+    }
+
+    /// What the run's first step found [usable](Self::usable), through whichever gateway. That step leaves a row in the log if it
+    /// misses a facility, or if an earlier run has left one.
+    pub async fn share(&self, freight: &Freight, digest: Hash, usable: String) -> Result<String, Error> {
+        if self.former.is_none() {
+            return Ok(usable);
+        }
+        let (keyring, BatchRequest { offset, limit, .. }) = (freight.refresh_keyring().await?, self.batch);
+        let name =
+            keyring.keys().last().expect("a keyring has a key").digest(&self.name(digest, 0).to_string());
+        let (place, now) = (keys::batch(freight.broker_name(), name), freight.client().tip().time);
+        let row = freight.at_tip().snapshot().await?.rows(std::slice::from_ref(&place)).await?.remove(0);
+        let noted = row.and_then(|row| serde_json::from_slice::<(String, u64)>(row.value?.as_bytes()).ok());
+        if *offset > 0 {
+            let age_max = PAUSE_MAX * offset.div_ceil(limit.unwrap_or(1)) as u32;
+            let noted = noted
+                .filter(|(first, began)| first.len() == usable.len() && now.since(Time(*began)) < age_max);
+            return Ok(noted.map_or(usable, |(first, _)| first));
+        }
+        if usable.contains('0') || noted.is_some_and(|(first, _)| first != usable) {
+            freight.broker().request().put(&[(place, Some(to_value(&(&usable, now.0))?))]).await?;
+        }
+        Ok(usable)
     }
 
     /// Leaves `usable` for the next step.

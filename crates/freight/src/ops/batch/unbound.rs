@@ -87,7 +87,8 @@ impl BatchKey<'_> {
                 async { Ok::<_, Error>(futures::future::try_join_all(each).await?.contains(&true)) }.boxed(),
             );
         }
-        stream::iter(looks).buffer_unordered(AT_ONCE).try_all(std::future::ready).await
+        Ok(!looks.is_empty()
+            && stream::iter(looks).buffer_unordered(AT_ONCE).try_all(std::future::ready).await?)
     }
 
     /// Each booking that `rows` ask for, by every time zone that its facility has had.

@@ -140,6 +140,15 @@ impl Revision {
 
 impl Standing {
     fn is_twin_of(&self, order: &Order, now: Minute) -> bool {
+        self.fits(order, now) && !self.is_too_weak_for(order)
+    }
+
+    /// Whether it is a hold, and `order` is firm.
+    fn is_too_weak_for(&self, order: &Order) -> bool {
+        self.newest.placed.state == State::Held && order.hold_seconds.is_none()
+    }
+
+    fn fits(&self, order: &Order, now: Minute) -> bool {
         let Self { first, newest } = self;
         // A sheet is run again to fill its gaps. Whoever asks anew for one load that has left or missed its time wants another door.
         let is_spent = || {
@@ -151,7 +160,6 @@ impl Standing {
         (first.is_placed_for(order) || newest.is_placed_for(order))
             && (first.carries(order) || newest.carries(order))
             && newest.names_load_of(order)
-            && (newest.placed.state != State::Held || order.hold_seconds.is_some())
             && !(order.source == Source::Alone && is_spent())
     }
 
@@ -249,6 +257,11 @@ impl Freight {
             })
         };
         let Some((_, twin)) = owned_by(Some(own)).next() else {
+            if let Some((_, held)) =
+                owned_by(None).find(|(_, it)| it.fits(order, now) && it.is_too_weak_for(order))
+            {
+                return Err(held.refusal("is only held, and can be confirmed", now));
+            }
             let unmatched =
                 Vec::from_iter(owned_by(None).map(|(_, it)| it).filter(|_| order.source != Source::Alone));
             let refusal = |it: &Standing| it.refusal(it.difference(order), now);

@@ -64,9 +64,8 @@ fn a_rivals_rubbish_makes_a_listing_slow_and_not_impossible() {
     })
 }
 
-/// A page carries 1,000 tombstones, and a transaction must have every page of a listing within 64 blocks.
+/// A page carries 1,000 tombstones, so on a slow link this listing takes over 64 blocks.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the folder cannot be listed")]
 async fn a_rivals_tombstones_do_not_end_a_listing_in_a_transaction() {
     let federation = Federation::start("");
     federation.peers[0].put(json!({"dock/day/slot": "load L1"}));

@@ -382,6 +382,21 @@ fn a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_book
 }
 
 #[test]
+fn a_plain_booking_that_may_be_a_repeat_from_before_a_restore_takes_no_fallback() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let booking = |any_of| json!({"any_of": any_of, "value": "L1", "also": {"@b0/L1": "booked"}});
+    let (both, later) =
+        (booking(json!([["dock/d/0800"], ["dock/d/0900"]])), booking(json!([["dock/d/0900"]])));
+    old.peers[0].post("/v1/bookings", both.clone());
+    old.peers[0].put(json!({"@b0/L1": "on its way"}));
+    let (ran, _peers) = restore(&old, &[]);
+    let peer = restored_peer(&old, &ran, "b0");
+    let (_, answer) = peer.ask("POST /v1/bookings", &[], &both.to_string());
+    assert_eq!(answer["kind"], "declined", "{answer}");
+    assert_eq!(peer.post("/v1/bookings", later)["result"], "booked");
+}
+
+#[test]
 fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again() {
     let mut federation = Federation::start("--peers 2 --shards 2");
     let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));

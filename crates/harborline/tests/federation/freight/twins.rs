@@ -56,6 +56,46 @@ fn offset_counts_as_release_9647447a_did_though_a_facility_is_made_between_steps
 }
 
 #[test]
+fn steps_with_no_key_leave_no_row_out_though_a_facility_is_made_and_the_gateway_restarts() {
+    let federation = federation();
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    let rows = [wish("F", "08:00", 60, "L1"), wish("G", "08:00", 60, "L2")];
+    let step = |offset: usize| {
+        acme.expect(200, BATCH, json!({"appointments": rows, "offset": offset, "limit": 1}))["rows"][0]["row"]
+            .take()
+    };
+    assert_eq!(step(0), 2);
+    owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
+    acme.kill();
+    let _running = acme.restart();
+    assert_eq!([1, 0, 1].map(step), [1, 1, 2]);
+}
+
+#[test]
+fn null_counts_as_missing_in_a_batch() {
+    let federation = federation();
+    let row = |minutes: Value| {
+        let nulls = json!({"door": null, "details": null, "latest_start": null, "hold_seconds": null, "load_type": null});
+        with(with(wish("F", "08:00", 60, "L1"), nulls), json!({"minutes": minutes}))
+    };
+    let nulls = json!({"csv": null, "weeks": null, "dry_run": null, "limit": null, "offset": null});
+    let batch = with(nulls, json!({"appointments": [row(Value::Null), row(json!(60))]}));
+    assert_eq!(
+        columns(&federation.peers[1].expect(200, BATCH, batch)["rows"], &["result"]),
+        json!([["invalid"], ["booked"]])
+    );
+}
+
+#[test]
+fn a_firm_booking_with_no_key_gets_no_second_door_beside_its_loads_hold() {
+    let federation = federation();
+    let (acme, firm) = (&federation.peers[1], wish("F", "08:00", 60, "L1"));
+    let held = acme.appoint(with(firm.clone(), json!({"hold_seconds": 600})));
+    acme.refuses(409, "POST /v1/appointments", firm.clone(), &held);
+    has(&acme.once("another truck", "POST /v1/appointments", &firm), json!({"result": "booked"}));
+}
+
+#[test]
 fn a_time_that_a_load_has_left_can_be_booked_for_it_anew() {
     let federation = federation();
     let acme = &federation.peers[1];

@@ -103,7 +103,7 @@ impl Model {
             return;
         }
         let writer = self.roll.writer(&transaction.signer());
-        let mut expected = self.judge(offer, writer, position.height, age);
+        let mut expected = self.judge(offer, writer, position.height, age, header.protocol);
         if let Some(claims) = &offer.claims {
             assert!(header.protocol >= proofs::Protocol::V2, "a block of version 1 has claims");
             if writer.is_some() && offer.read_height < header.protocol_since {
@@ -182,7 +182,14 @@ impl Model {
         self.writes.entry(row.key.clone()).or_default().push(row);
     }
 
-    fn judge(&self, offer: &Offer, writer: Option<Writer>, height: Height, age: u64) -> Expected {
+    fn judge(
+        &self,
+        offer: &Offer,
+        writer: Option<Writer>,
+        height: Height,
+        age: u64,
+        protocol: proofs::Protocol,
+    ) -> Expected {
         let Some(Writer { broker, .. }) = writer else { return Expected::Denied };
         if age > WINDOW || offer.holders.iter().any(|(_, proof)| height.0 - 1 > proof.as_of().0 + WINDOW) {
             return Expected::TooOld;
@@ -226,7 +233,14 @@ impl Model {
             read && part.writes.iter().all(|write| may_stand(write) || is_excused(&write.key))
         };
         let holds = |part: &Part| holds_but_for(part, &|_| false);
-        let may_be_free = |part: &Part| holds_but_for(part, &|key| deletion(key).is_some());
+        let is_freed =
+            |read: &Read| matches!(read, Read::Key(key) if !is_unchanged(key) && deletion(key).is_some());
+        let may_be_free = |part: &Part| {
+            holds_but_for(part, &|key| deletion(key).is_some())
+                || protocol >= proofs::Protocol::V3
+                    && part.writes.is_empty()
+                    && part.reads.iter().any(is_freed)
+        };
         let best =
             if offer.choices.is_empty() { Some(0) } else { offer.choices.iter().position(may_be_free) };
         best.filter(|choice| holds(&offer.common) && offer.choices.get(*choice).is_none_or(holds))

@@ -229,7 +229,8 @@ pub fn run(command: Command) -> ExitCode {
                 load_type,
             };
             how.run(|gateway| {
-                request.details = details.map(|text| how.json(&text)).transpose()?;
+                request.details =
+                    details.map(|text| how.json(weeks.is_none().then_some(gateway), &text)).transpose()?;
                 match weeks.is_some() || dry_run {
                     true => batch::series(gateway, request, weeks, dry_run, &how),
                     false => book(gateway, &request, &how),
@@ -238,14 +239,14 @@ pub fn run(command: Command) -> ExitCode {
         }
         Command::Import(import) => import.run(),
         Command::Trip { file, how } => how.run(|gateway| {
-            let read = || how.json(&home::read_text(&file)?);
+            let read = || how.json(Some(gateway), &home::read_text(&file)?);
             trip(gateway, read().with_context(|| format!("cannot read {}", file.display()))?, &how)
         }),
         Command::Confirm { id, how } => {
             how.run(|gateway| how.book(gateway, ("POST", &target(&["appointments", &id, "confirm"])), &()))
         }
         Command::Edit { id, load, details, replaces, how } => how.run(|gateway| {
-            let details = details.map(|text| how.json(&text)).transpose()?;
+            let details = details.map(|text| how.json(Some(gateway), &text)).transpose()?;
             how.book(
                 gateway,
                 ("PATCH", &target(&["appointments", &id])),
@@ -314,7 +315,10 @@ fn book(gateway: &Remote, request: &AppointmentRequest, how: &HowOnce) -> Result
     match &request.latest_start {
         Some(typed) => {
             let start = with_date(&request.start, when::today());
-            how.unless_once_taken(check_ends(&start, &with_date(typed, when::today())).map_err(Into::into))?;
+            how.unless_once_taken(
+                Some(gateway),
+                check_ends(&start, &with_date(typed, when::today())).map_err(Into::into),
+            )?;
             let typed = on_day_of(&start, typed);
             how.at_time(gateway, &typed, facility, |latest| until(Some(latest)))
         }

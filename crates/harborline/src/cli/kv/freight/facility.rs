@@ -140,7 +140,12 @@ pub fn run(command: Command) -> ExitCode {
             let show =
                 |facility: Facility| how.how.saved(&facility, format!("Saved. {}", in_words(&facility)));
             how.run(|gateway| {
-                let ran = how.send(gateway, ("PATCH", &target), &how.unless_once_taken(changes)?, show);
+                let ran = how.send(
+                    gateway,
+                    ("PATCH", &target),
+                    &how.unless_once_taken(Some(gateway), changes)?,
+                    show,
+                );
                 how.unless_read_otherwise(may_differ, ran)
             })
         }

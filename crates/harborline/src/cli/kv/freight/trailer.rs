@@ -78,7 +78,7 @@ pub fn run(command: Command) -> ExitCode {
         }),
         Command::Book { trailer, day, pallets, sealed: Sealed { load, details }, how } => {
             how.run(|gateway| {
-                let details = details.map(|text| how.json(&text)).transpose()?;
+                let details = details.map(|text| how.json(Some(gateway), &text)).transpose()?;
                 how.on_day(&day, |day| {
                     let target = target(&["trailers", &trailer, day, "space"]);
                     how.book(gateway, ("POST", &target), &SpaceRequest { pallets, load, details })
