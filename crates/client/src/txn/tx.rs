@@ -416,8 +416,10 @@ impl Tx {
         choices[0].iter().for_each(|write| _ = checked.remove(&Read::Key(write.key.clone())));
     }
 
+    /// Their keys are named as read, since the answer rests on their being free.
     pub(crate) fn withdraw_choices(&self) {
-        self.0.draft.lock().choices.clear();
+        let Draft { choices, checked, .. } = &mut *self.0.draft.lock();
+        checked.extend(choices.drain(..).flatten().map(|write| Read::Key(write.key)));
     }
 
     /// Forgets all that was to be written, and keeps what has been read.
@@ -552,7 +554,6 @@ impl Tx {
             return Ok(None);
         }
         let Shared { core, deadline, draft, .. } = &*self.0;
-        let needs_subsets = !draft.lock().is_of(Protocol::V3);
         let (named_height, common, choices) = {
             let Draft {
                 named_height, checked, writes, choices, occupied, dropped, restless, overwrites, ..
@@ -570,7 +571,7 @@ impl Tx {
                 choices.drain(..).map(|writes| part(Vec::new(), writes)).collect::<Result<_, _>>()?
             } else {
                 writes.extend(choices.drain(..).flatten());
-                while_occupied(restless, needs_subsets)?
+                while_occupied(restless)?
             };
             let common = part(std::mem::take(checked).into_iter().collect(), writes)?;
             (*named_height, common, List::new(choices).map_err(|_| BadTransaction::TooManyKeys)?)
@@ -639,12 +640,13 @@ impl Tx {
 
 /// Choices that write nothing, of which one commits just if each of `keys`, which all held values, still holds one.
 ///
-/// From protocol version 3 on, one reads them all and the next reads none. Earlier seats need more.
 /// There is one that reads each subset of `keys`, after all that read more. The seats stop at a choice whose changed keys
 /// were all last deleted. So if they reach one that has not changed, each key that it leaves out holds a value: the
 /// choice that reads that key besides was passed over for that key alone.
-fn while_occupied(keys: &[Key], needs_subsets: bool) -> Result<Vec<Part>, BadTransaction> {
-    if !needs_subsets {
+///
+/// More than [`RESTLESS_MAX`] keys need protocol version 3. One choice then reads them all, and the next reads none.
+fn while_occupied(keys: &[Key]) -> Result<Vec<Part>, BadTransaction> {
+    if keys.len() > RESTLESS_MAX {
         return Ok(vec![part(keys.iter().cloned().map(Read::Key).collect(), Vec::new())?, Part::default()]);
     }
     let reads = |subset: usize| {

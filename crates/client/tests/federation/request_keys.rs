@@ -52,6 +52,19 @@ pub async fn delete(broker: &Broker, name: &str) -> Height {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_that_lags_finds_a_moves_slot_booked_as_a_current_one_does() {
+    for name in [None, Some("k")] {
+        let federation = Federation::start().await;
+        let ((current, _), (lagging, wire)) = (federation.broker(0), federation.broker(0));
+        lag(&wire, put(&lagging, "dock/tick", "1").await);
+        current.request().book(&booking(&[B], "L1")).await.unwrap();
+        let request = name.into_iter().fold(lagging.request(), |request, name| request.key(name));
+        let moved = request.move_to(won(A, "L1"), vec![vec![key(B)]]).await.unwrap();
+        assert_eq!((moved.value, moved.is_repeat), (Booked::Choice(0), true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_repeat_writes_nothing_though_its_body_writes_before_it_awaits() {
     let federation = Federation::start().await;
     let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));

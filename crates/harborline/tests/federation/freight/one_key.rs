@@ -43,6 +43,7 @@ fn a_request_key_is_refused_for_every_other_kind_of_request_though_the_sealing_k
         }
     };
     check();
+    federation.out("keygen new.root --name b1");
     federation.until_it_waits("rekey new.root --broker b1");
     check();
 }
