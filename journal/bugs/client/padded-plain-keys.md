@@ -6,6 +6,7 @@
 It takes only a result of the very same request.
 
 **Wrong guess.** To search always is simpler. But every short program on an upgraded log would then list all of its broker's markers, and one silent shard would stop every keyed write.
+The shared list first took all names for 32 digits, and so lost freight's shorter ones after a change of the sealing key. Three tests of theft showed that.
 
 **Tests.** `a_plain_write_that_version_1_saved_under_a_padded_key_is_known_by_the_bare_key`, and the same for `an_add_`.
 

@@ -21,10 +21,10 @@ impl Default for MarkerIndex {
     }
 }
 
-/// The digits of a marker's folder and name.
+/// The digits of a marker's folder and name. Freight's names are shorter, and the folder must be the first byte.
 fn number_of(marker: &Key) -> Option<u128> {
     let folder = marker.as_str().rsplit('/').nth(1)?;
-    u128::from_str_radix(&format!("{folder}{}", marker.name()), 16).ok()
+    u128::from_str_radix(&format!("{folder}{:0<30}", marker.name()), 16).ok()
 }
 
 impl MarkerIndex {

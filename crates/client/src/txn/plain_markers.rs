@@ -65,7 +65,7 @@ impl Broker {
     async fn may_be_old(&self, keys: &[Key]) -> Result<bool, Error> {
         let core = &self.client.core;
         let read = core.read(keys, At::AtLeast(core.height()), core.deadline()).await?;
-        let is_old = |height| read.header.protocol == Protocol::V1 || height <= read.header.protocol_since;
+        let is_old = |height| read.header.protocol == Protocol::V1 || height <= read.header.v2_since;
         let rows = Vec::from_iter(read.rows.iter().filter_map(ProvenRow::row));
         if rows.len() > HISTORIES_MAX || rows.iter().any(|row| is_old(row.position.height)) {
             return Ok(true);

@@ -73,7 +73,7 @@ fn a_closed_log_refuses_writes_for_good_and_its_heir_takes_the_same_request_keys
     old.resume();
     is_closed(&book_once(&peer, "dock/after"));
     has(&peer.get("/v1/keys/dock/before"), json!({"value": "L1"}));
-    old.run("export snapshot").says(0, "all 2 keys");
+    old.run("export snapshot").says(0, "all 3 keys");
 
     let successor = successor_of(&old, "--peers 2");
     has(&successor.peers[0].get("/v1/status"), json!({"generation": 2, "closed_at": null}));

@@ -51,6 +51,7 @@ fn no_flag_and_no_part_of_one_is_dropped() {
     let plan = run(put.arg(r#"1,"Bay 1, North",R1"#)).json(0);
     has(&plan, json!({"doors": ["1", "Bay 1, North", "R1"], "door_types": {"reefer": ["1", "R1"]}}));
     let book = "appointment book F 2100-01-04T1:00 --minutes 60 --load L1";
+    federation.out("facility put F --load-type dry=90 --request-key used");
     for (words, cause) in [
         ("facility put F --load-type dry=60 --load-type dry=90", "gives dry twice"),
         ("facility put F --load-type dry=60 --load-type none", "both `none` and dry"),
@@ -58,7 +59,8 @@ fn no_flag_and_no_part_of_one_is_dropped() {
         (&format!("{book} --latest-start 3pm"), "Add AM or PM"),
     ] {
         federation.run(words).says(1, cause);
-        federation.run(&format!("{words} --request-key k")).says(4, cause);
+        federation.run(&format!("{words} --request-key k")).says(1, cause);
+        federation.run(&format!("{words} --request-key used")).says(4, cause);
     }
 }
 
