@@ -33,6 +33,7 @@ pub mod outdated;
 pub mod owner;
 pub mod pallets;
 mod pausing;
+mod plain;
 pub mod portfolio;
 pub mod recipient;
 pub mod repeat;
