@@ -56,6 +56,9 @@ pub struct BatchRequest {
     /// Say what would happen now, and change nothing.
     #[serde(deserialize_with = "or_default")]
     pub dry_run: bool,
+    /// For a dry run of one appointment: foresee a single booking, under this call's request key, and not a row.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "std::ops::Not::not")]
+    pub alone: bool,
     /// Make only this many of the bookings, so that a caller can show progress.
     #[schema(minimum = 1, maximum = 10000)]
     #[serde(deserialize_with = "crate::whole_or_none")]
@@ -209,7 +212,12 @@ impl Freight {
     /// even if that has been moved or edited. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
     /// each row keeps its first result, a refusal included, and other rows are refused.
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
-        let request_key = request_key.filter(|_| !batch.dry_run);
+        require!(
+            !batch.alone || batch.dry_run && batch.appointments.len() == 1 && batch.weeks.is_none(),
+            "alone is only for a dry run of one appointment"
+        );
+        let (own_key, request_key) =
+            (request_key.filter(|_| batch.alone), request_key.filter(|_| !batch.dry_run));
         key_of_part(request_key, 0)?;
         require!(
             batch.limit.is_none_or(|limit| (1..=BOOKINGS_MAX).contains(&limit))
@@ -232,7 +240,11 @@ impl Freight {
         let mut orders = Self::orders(&sheet, weeks, &facilities, key).boxed().await;
         steps.sort(&mut orders, &facilities, &usable);
         steps.note(begun, digest, usable);
-        let source = if batch.dry_run { Source::DryRun } else { Source::Batch };
+        let source = match batch.dry_run {
+            true if batch.alone => Source::DryRunAlone,
+            true => Source::DryRun,
+            false => Source::Batch,
+        };
         orders.iter_mut().flat_map(|(_, order)| order).for_each(|order| order.source = source);
         introduce(orders.iter_mut().flat_map(|(_, order)| order));
 
@@ -262,7 +274,7 @@ impl Freight {
                     continue;
                 }
                 let row = move || match batch.dry_run {
-                    true => async move { recent.foresee_alone(order).await }.boxed(),
+                    true => async move { recent.foresee_alone(order, own_key).await }.boxed(),
                     false => async move { self.book_row(order, request_key).boxed().await }.boxed(),
                 };
                 bookings.push(outwait_overload(&gives_up_at, row).boxed());
@@ -270,8 +282,9 @@ impl Freight {
             let outcomes: Vec<_> = stream::iter(bookings).buffered(AT_ONCE).collect().await;
             for ((origin, order), mut outcome) in wave.iter().zip(outcomes) {
                 // What is free by itself may be wanted by an earlier row.
-                if batch.dry_run && outcome.as_ref().is_ok_and(|it| !it.is_repeat) {
-                    outcome = recent.foresee(order, planned.entry(order.facility.label()).or_default()).await;
+                if source == Source::DryRun && outcome.as_ref().is_ok_and(|it| !it.is_repeat) {
+                    outcome =
+                        recent.foresee(order, None, planned.entry(order.facility.label()).or_default()).await;
                 }
                 rows.push(BatchRow::new(*origin, outcome));
             }
@@ -335,8 +348,8 @@ impl Freight {
     }
 
     /// What would become of `order` if it were the only row, given that seats deny a broker that is barred.
-    async fn foresee_alone(&self, order: &Order) -> Outcome {
-        let foreseen = self.foresee(order, &mut Vec::new()).await?;
+    async fn foresee_alone(&self, order: &Order, request_key: Option<&str>) -> Outcome {
+        let foreseen = self.foresee(order, request_key, &mut Vec::new()).await?;
         if !foreseen.is_repeat
             && let Some(title) = self.title(&self.snapshot().await?, &order.facility, None).await?
             && self.is_barred_by(title.resource.owner).boxed().await?
@@ -347,8 +360,8 @@ impl Freight {
     }
 
     /// Decides `order` as a booking does, after those that are `planned`, and sends nothing.
-    async fn foresee(&self, order: &Order, planned: &mut Vec<Placing>) -> Outcome {
-        let (ask, earlier) = (&Ask::of(None, &order.canonical())?.sealing(), &*planned);
+    async fn foresee(&self, order: &Order, request_key: Option<&str>, planned: &mut Vec<Placing>) -> Outcome {
+        let (ask, earlier) = (&Ask::of(request_key, &order.canonical())?.sealing(), &*planned);
         let body = |tx: Tx| {
             async move {
                 match self.decide_booking(&tx, ask, order, earlier).await {
@@ -366,7 +379,8 @@ impl Freight {
                 planned.push(*placing);
                 Ok(Saved::now(foreseen, None))
             }
-            Written::Earlier(..) => unreachable!("a request with no key has no marker"),
+            // A repeat sends nothing.
+            Written::Earlier(..) => self.book_order(ask, order).boxed().await,
         }
     }
 }

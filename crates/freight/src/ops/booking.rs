@@ -93,6 +93,18 @@ pub enum Source {
     Batch,
     /// A batch that has proved freshness once, and sends nothing.
     DryRun,
+    /// The same for a single booking.
+    DryRunAlone,
+}
+
+impl Source {
+    fn is_alone(self) -> bool {
+        matches!(self, Self::Alone | Self::DryRunAlone)
+    }
+
+    fn is_dry_run(self) -> bool {
+        matches!(self, Self::DryRun | Self::DryRunAlone)
+    }
 }
 
 impl Order {
@@ -228,29 +240,29 @@ impl Freight {
         self.check_clock(tx, order)?;
         let likely_id = self
             .likely_key(tx)
-            .filter(|_| order.source != Source::DryRun && ask.naming_key().is_none())
+            .filter(|_| !order.source.is_dry_run() && ask.naming_key().is_none())
             .and_then(|key| unnamed_ids(ask, &key).next());
         let secret = self.prepare_record(tx, ask, &title, likely_id);
         let (secret, mut survey) =
             try_join(secret, self.survey(snapshot, facility, wanted.span(), Doors::Named)).await?;
 
         let mut other_doors = OtherDoors::default();
-        if ask.looks_for_twins() || order.source != Source::Alone {
+        if ask.looks_for_twins() || !order.source.is_alone() {
             survey = self.widened(tx, survey, wanted.window()).await?;
             other_doors = match Box::pin(self.twin(tx, &survey, order)).await? {
                 Twin::Found(found) => {
-                    if order.source != Source::DryRun {
+                    if !order.source.is_dry_run() {
                         tx.require_fresh()?;
                     }
                     return Ok(Booking::found(order, found));
                 }
                 Twin::Absent(other_doors) => other_doors,
             };
-            if order.source == Source::DryRun {
-                let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, false)).await?;
-                other_doors.check(&placing)?;
-                return Ok(Decision::storing(Booking::New(placing.into()), &()));
-            }
+        }
+        if order.source.is_dry_run() {
+            let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, false)).await?;
+            other_doors.check(&placing)?;
+            return Ok(Decision::storing(Booking::New(placing.into()), &()));
         }
         let id = match ask.naming_key() {
             Some(request_key) => secret.id_for(request_key),
@@ -287,7 +299,7 @@ impl Freight {
             Source::Alone => is_imminent || order.hold_seconds.is_some(),
             // Rows share their proofs, and then need no guard against each other.
             Source::Batch => true,
-            Source::DryRun => false,
+            Source::DryRun | Source::DryRunAlone => false,
         };
         if needs_proof {
             tx.require_fresh()?;

@@ -108,7 +108,7 @@ impl Freight {
             return key.has_ended(order).await;
         }
         order.source = Source::DryRun;
-        match self.at_tip().foresee(&order, &mut Vec::new()).await {
+        match self.at_tip().foresee(&order, None, &mut Vec::new()).await {
             Err(trouble @ Error::Client(_)) => Err(trouble),
             foreseen => Ok(foreseen.is_ok_and(|it| it.is_repeat)),
         }

@@ -160,7 +160,7 @@ impl Standing {
         (first.is_placed_for(order) || newest.is_placed_for(order))
             && (first.carries(order) || newest.carries(order))
             && newest.names_load_of(order)
-            && !(order.source == Source::Alone && is_spent())
+            && !(order.source.is_alone() && is_spent())
     }
 
     /// Whether the load of `order` has or first had this door at the one time that it asks for, or has handed it to another load.
@@ -263,7 +263,7 @@ impl Freight {
                 return Err(held.refusal("is only held, and can be confirmed", now));
             }
             let unmatched =
-                Vec::from_iter(owned_by(None).map(|(_, it)| it).filter(|_| order.source != Source::Alone));
+                Vec::from_iter(owned_by(None).map(|(_, it)| it).filter(|_| !order.source.is_alone()));
             let refusal = |it: &Standing| it.refusal(it.difference(order), now);
             if let Some(it) = unmatched.iter().find(|it| {
                 it.is_in_way_of(order, survey.site.published.as_ref()) || self.had_window_of(it, order)
@@ -407,7 +407,7 @@ impl Freight {
             }
         };
         let is_near = |span: Span| match order.source {
-            Source::Alone => (window.start..=order.wanted.latest).contains(&span.start),
+            Source::Alone | Source::DryRunAlone => (window.start..=order.wanted.latest).contains(&span.start),
             Source::Batch | Source::DryRun => span.overlaps(window),
         };
         Ok(traces.into_iter().filter(|it| shifts.iter().any(|by| is_near(shifted(it.span, -by)))).collect())

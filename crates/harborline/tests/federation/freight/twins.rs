@@ -284,3 +284,20 @@ fn another_load_with_the_same_value_gets_its_fallback_though_its_other_key_exist
     has(&book("L3"), json!({"choice": 2}));
     has(&book("L1"), json!({"result": "taken"}));
 }
+
+#[test]
+fn a_dry_run_of_one_booking_says_what_that_booking_would_do() {
+    let federation = Federation::start("--peers 1");
+    let peer = &federation.peers[0];
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
+    let book = |flags: &str| {
+        federation.out(&format!("appointment book F {} --minutes 60 --load L {flags}", super::at("08:00")))
+    };
+    let id = peer.appoint(wish("F", "08:00", 60, "L"));
+    assert!(book("--dry-run").contains(",already,"));
+    assert!(book("--dry-run --request-key k").contains(",free,"));
+    peer.post(&format!("/v1/appointments/{id}/move"), json!({"start": super::at("12:00")}));
+    assert!(book("--dry-run").contains(",free,"));
+    book("--request-key k");
+    assert!(book("--dry-run --request-key k").contains(",already,"));
+}

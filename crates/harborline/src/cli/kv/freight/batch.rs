@@ -51,7 +51,13 @@ pub fn series(
         zone.iter().for_each(|zone| when::warn_of_another_date(time, zone));
         *time = with_date(time, when::today());
     }
-    let batch = BatchRequest { appointments: vec![request], weeks, dry_run, ..BatchRequest::default() };
+    let batch = BatchRequest {
+        appointments: vec![request],
+        weeks,
+        dry_run,
+        alone: weeks.is_none(),
+        ..BatchRequest::default()
+    };
     how.unless_reworded(may_differ, send(gateway, batch, how))
 }
 
