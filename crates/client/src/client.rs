@@ -59,6 +59,8 @@ pub struct Config {
     pub pin: Option<CertifiedHeader>,
     /// The enrolled key to read as, since peers answer no one else. By default, the first given to [`Client::broker`].
     pub reader: Option<SecretKey>,
+    /// A limit on what it sends, which a gateway shares with its peer.
+    pub upload: Option<links::Limit>,
 }
 
 /// One certified height and one set of links, for any number of brokers and tasks. Cheap to clone.
@@ -124,6 +126,7 @@ impl Config {
             host: None,
             pin: None,
             reader: None,
+            upload: None,
         }
     }
 }

@@ -78,10 +78,16 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn start(federation: FederationId, inbox: Inbox, reader: Arc<Reader>) -> Arc<Self> {
+    pub fn start(
+        federation: FederationId,
+        limit: Option<links::Limit>,
+        inbox: Inbox,
+        reader: Arc<Reader>,
+    ) -> Arc<Self> {
         // One key is one process, and a signing key may be in use in several.
         let config = links::Config {
             rest: LINK_REST,
+            limit,
             ..links::Config::new(SecretKey::from_seed(links::entropy()), federation)
         };
         let links = Links::start(config, move |event| {

@@ -127,7 +127,11 @@ async fn serve(
         witness: Some(VotingSecret::from_seed(secrets.voting)),
         address: settings.address()?,
         archive_bytes_max: Some(u64::from(settings.archive_megabytes) * 1_000_000),
+        sent_bytes_per_s: settings
+            .upload_kb_per_s
+            .and_then(|kb| (u64::from(kb.get()) * 1000).try_into().ok()),
     };
+    let upload = options.sent_bytes_per_s.map(links::Limit::new);
     let address = settings.http_address();
     let listen = async |address: &str| {
         TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
@@ -151,9 +155,7 @@ async fn serve(
         data: home.data(),
         retired: home.retired_before(&genesis),
         threads: settings.threads.get(),
-        sent_bytes_per_s: settings
-            .upload_kb_per_s
-            .and_then(|kb| (u64::from(kb.get()) * 1000).try_into().ok()),
+        upload: upload.clone(),
         trust_disk: args.trust_disk,
         lies: args.lie.map(Misbehaviour::habits),
         answers_strangers: settings.answers_strangers,
@@ -168,6 +170,7 @@ async fn serve(
         contacts: home.contacts()?,
         own_peer: home.contact()?,
         pin: options.pin,
+        upload,
         reader: Some(secret.clone()),
         ..client::Config::new(genesis.clone())
     };

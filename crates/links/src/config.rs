@@ -1,11 +1,10 @@
 //! The settings of one key's links.
 
-use std::num::NonZero;
 use std::time::Duration;
 
 use proofs::{Address, FederationId, SecretKey};
 
-use crate::{Listener, STRANGER_MESSAGE_BYTES_MAX};
+use crate::{Limit, Listener, STRANGER_MESSAGE_BYTES_MAX};
 
 pub struct Config {
     pub secret: SecretKey,
@@ -24,7 +23,10 @@ pub struct Config {
     /// How long a link rests after a short write, so that a busy sender's messages share the next.
     pub rest: Duration,
     /// The most to send, over all connections together.
-    pub sent_bytes_per_s: Option<NonZero<u64>>,
+    pub limit: Option<Limit>,
+    /// Whether a long message is dropped while the same bytes have yet to be written to the same key. Only the link can tell
+    /// slow from lost, so this keeps those who ask again from filling a slow link with copies.
+    pub drops_repeats: bool,
 }
 
 impl Config {
@@ -38,7 +40,8 @@ impl Config {
             strangers_max: 4096,
             introduced_bytes_max: STRANGER_MESSAGE_BYTES_MAX,
             rest: Duration::ZERO,
-            sent_bytes_per_s: None,
+            limit: None,
+            drops_repeats: false,
         }
     }
 

@@ -19,8 +19,8 @@ const LAST: u8 = 2;
 
 /// The most that a lane may put into one write.
 pub const TURN_BYTES: usize = u16::MAX as usize;
-/// Each lane has a share of every write, so none can starve another. Votes wait for the whole of a write.
-const SHARES: [usize; LANES] = [TURN_BYTES, TURN_BYTES, 16 << 10, 16 << 10];
+/// Bulk has this many times a background lane's share of a write.
+pub const BACKGROUND_PARTS: usize = 4;
 
 /// A fragment that adds nothing to any message.
 pub const PROBE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
@@ -34,11 +34,14 @@ impl Outgoing {
         &mut self.0[lane as usize]
     }
 
-    /// The bytes of the next write, which are none if nothing is in hand.
-    pub fn next_write(&mut self) -> Vec<u8> {
+    /// The bytes of the next write, which are none if nothing is in hand. Each lane has a share of every write, so none
+    /// can starve another. Votes wait for the whole of a write.
+    pub fn next_write(&mut self, bulk_bytes: usize) -> Vec<u8> {
+        let background_bytes = bulk_bytes.div_ceil(BACKGROUND_PARTS);
+        let shares = [TURN_BYTES, bulk_bytes, background_bytes, background_bytes];
         let bytes = self.0.iter().flatten().map(|message| HEADER_BYTES + message.len().min(TURN_BYTES));
         let mut write = Vec::with_capacity(bytes.sum());
-        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(SHARES) {
+        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(shares) {
             while let Some(message) = messages.front_mut().filter(|_| room > 0) {
                 let len = message.len().min(room);
                 let last = len == message.len();
@@ -128,9 +131,9 @@ mod tests {
     fn an_urgent_message_overtakes_bulk_that_has_begun() {
         let (mut outgoing, mut incoming, mut heard) = (Outgoing::default(), Incoming::default(), Vec::new());
         outgoing.lane(Lane::Bulk).push_back(vec![0; 10 * TURN_BYTES].into());
-        incoming.feed(&outgoing.next_write(), usize::MAX, &mut heard).unwrap();
+        incoming.feed(&outgoing.next_write(TURN_BYTES), usize::MAX, &mut heard).unwrap();
         outgoing.lane(Lane::Urgent).push_back("vote".into());
-        incoming.feed(&outgoing.next_write(), usize::MAX, &mut heard).unwrap();
+        incoming.feed(&outgoing.next_write(TURN_BYTES), usize::MAX, &mut heard).unwrap();
         assert_eq!(heard, ["vote"]);
     }
 
@@ -140,7 +143,7 @@ mod tests {
         outgoing.lane(Lane::background(1 << 20)).push_back(vec![0; 1 << 20].into());
         outgoing.lane(Lane::background(4)).push_back("fold".into());
         outgoing.lane(Lane::Bulk).push_back("shred".into());
-        incoming.feed(&outgoing.next_write(), usize::MAX, &mut heard).unwrap();
+        incoming.feed(&outgoing.next_write(TURN_BYTES), usize::MAX, &mut heard).unwrap();
         assert_eq!(heard, ["shred", "fold"]);
     }
 
@@ -174,7 +177,7 @@ mod tests {
             }
             let sent: Vec<Bytes> = outgoing.0.iter().flatten().cloned().collect();
             let mut stream = PROBE.to_vec();
-            while let write @ [_, ..] = &outgoing.next_write()[..] {
+            while let write @ [_, ..] = &outgoing.next_write(TURN_BYTES)[..] {
                 stream.extend(write);
             }
             let (mut incoming, mut heard) = (Incoming::default(), Vec::new());

@@ -23,7 +23,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use self::connection::Connection;
 use crate::greeting::Greeting;
 use crate::handshakes::Handshakes;
-use crate::limit::Limit;
+use crate::limit::Share;
 use crate::nat::Nat;
 use crate::party::{ANY_KEY, Group, Tier};
 use crate::relay::Relay;
@@ -64,7 +64,7 @@ struct Shared {
     greeting: Greeting,
     introduced_bytes_max: usize,
     rest: Duration,
-    limit: Option<Limit>,
+    limit: Option<Share>,
     handler: Box<dyn Fn(Event) -> BoxFuture<'static, ()> + Send + Sync>,
     relay: Option<Arc<Relay>>,
     is_client: bool,
@@ -101,7 +101,7 @@ impl Links {
             greeting: Greeting::new(&config.federation),
             introduced_bytes_max: config.introduced_bytes_max.min(MESSAGE_BYTES_MAX),
             rest: config.rest,
-            limit: config.sent_bytes_per_s.map(Limit::new),
+            limit: config.limit.clone().map(|limit| limit.share(own)),
             handler: Box::new(move |event| handler(event).boxed()),
             own,
             own_ip: config.listener.as_ref().map(|listener| listener.address().ip()),

@@ -15,6 +15,10 @@ const BYTES_MAX: usize = 16 << 20;
 pub const OVERHEAD_BYTES: usize = 96;
 /// By this age, a message to a peer that cannot be reached has been sent again or is no longer wanted.
 const STALE_AFTER: Duration = Duration::from_secs(3);
+/// A shorter message is never taken for a repeat.
+pub const REPEAT_BYTES_MIN: usize = 16 << 10;
+/// A message is compared with no more than this many before it.
+const COMPARED_MAX: usize = 256;
 
 /// Memory that many links share. It can be overdrawn by as much again, while some are made to give theirs back.
 #[derive(Clone)]
@@ -69,6 +73,8 @@ impl Budget {
 pub struct Queue {
     messages: VecDeque<(Bytes, Instant, Charge)>,
     bytes: usize,
+    /// The last long message that the connection has taken, until it comes for more.
+    in_hand: Option<Bytes>,
 }
 
 impl Queue {
@@ -83,6 +89,17 @@ impl Queue {
     /// Since when its oldest message has waited, and the bytes of all.
     pub fn backlog(&self) -> Option<(Instant, usize)> {
         self.messages.front().map(|(_, queued, _)| (*queued, self.bytes))
+    }
+
+    /// Whether `message` is long, and has yet to be written.
+    pub fn is_repeat(&self, message: &Bytes) -> bool {
+        let queued = self.messages.iter().rev().take(COMPARED_MAX).map(|(queued, ..)| queued);
+        message.len() >= REPEAT_BYTES_MIN && queued.chain(&self.in_hand).any(|unsent| unsent == message)
+    }
+
+    /// The connection has ended, and what it had in hand may be lost.
+    pub fn forget_hand(&mut self) {
+        self.in_hand = None;
     }
 
     /// Says whether there was room.
@@ -114,6 +131,7 @@ impl Queue {
             hand.push_back(message);
             charges.extend(charge.permit.is_some().then_some(charge));
         }
+        self.in_hand = hand.iter().rfind(|message| message.len() >= REPEAT_BYTES_MIN).cloned();
         charges
     }
 
@@ -147,6 +165,19 @@ mod tests {
         assert!(!modest.push(large.clone(), now, Some(&budget)));
         drop(greedy);
         assert!(modest.push(large, now, Some(&budget)));
+    }
+
+    #[test]
+    fn a_long_message_is_a_repeat_only_until_it_has_been_written() {
+        let (mut queue, long) = (Queue::default(), |byte| Bytes::from(vec![byte; REPEAT_BYTES_MIN]));
+        queue.push("short".into(), Instant::now(), None);
+        queue.push(long(1), Instant::now(), None);
+        assert!(queue.is_repeat(&long(1)) && !queue.is_repeat(&long(2)) && !queue.is_repeat(&"short".into()));
+        let after_each_turn = [(); 2].map(|()| {
+            queue.take_turn(&mut VecDeque::new());
+            queue.is_repeat(&long(1))
+        });
+        assert_eq!(after_each_turn, [true, false]);
     }
 
     #[test]

@@ -164,6 +164,7 @@ pub struct Table {
     displaceable: fair::Queue<Class, Option<BrokerId>, PeerKey, PeerKey>,
     displaceable_max: usize,
     is_client: bool,
+    drops_repeats: bool,
     /// The keys in the book whose last connection ended before they had greeted.
     refusers: HashSet<PeerKey>,
     pub knocks: Knocks,
@@ -194,6 +195,7 @@ impl Table {
             displaceable: fair::Queue::new(usize::MAX).with_shares(class_share, |_| 1),
             displaceable_max: config.strangers_max,
             is_client: config.is_client(),
+            drops_repeats: config.drops_repeats,
             refusers: HashSet::new(),
             knocks: Knocks::default(),
             roots: HashMap::new(),
@@ -371,6 +373,9 @@ impl Table {
         let queued =
             self.links.get_mut(to).filter(|_| message.len() <= MESSAGE_BYTES_MAX).is_some_and(|link| {
                 let queue = &mut link.queues[lane as usize];
+                if self.drops_repeats && *to != self.own && queue.is_repeat(&message) {
+                    return true;
+                }
                 if let Some(line) = link.current.as_ref().filter(|_| queue.is_empty()) {
                     line.wake.notify_one();
                 }
@@ -507,6 +512,7 @@ impl Table {
     pub fn release(&mut self, key: &PeerKey, line: &Arc<Line>, fault: Fault) -> bool {
         let Some(link) = self.links.get_mut(key).filter(|link| link.is_current(line)) else { return false };
         link.current = None;
+        link.queues.iter_mut().for_each(Queue::forget_hand);
         link.retire(line.clone());
         // The other end retires a crossed connection as soon as it has both, which may be before this end does.
         let crossed = link.dialling && fault == Fault::Idle;

@@ -434,7 +434,7 @@ async fn closed_links_say_when_their_port_is_free() {
 #[tokio::test]
 async fn a_limit_is_shared_by_all_connections() {
     let mut peers = [1, 2].map(|seed| End::start(listening(seed)));
-    let limited = Config { sent_bytes_per_s: 1_000_000.try_into().ok(), ..config(3) };
+    let limited = Config { limit: 1_000_000.try_into().ok().map(Limit::new), ..config(3) };
     let (sender, began) =
         (End::start(limited).knowing(&peers[0]).knowing(&peers[1]), std::time::Instant::now());
     peers.iter().for_each(|peer| sender.send(peer, vec![7; 500_000]));
@@ -443,6 +443,20 @@ async fn a_limit_is_shared_by_all_connections() {
     }
     // A busy machine can only make this longer.
     assert!(began.elapsed() >= Duration::from_millis(750));
+}
+
+/// At a byte a second, nothing that is limited arrives, however quick the machine is.
+#[tokio::test]
+async fn keys_that_share_a_limit_are_held_to_it_except_towards_each_other() {
+    let limit = 1.try_into().ok().map(Limit::new);
+    let (mut own, far) =
+        (End::start(Config { limit: limit.clone(), ..listening(1) }), End::start(listening(2)));
+    let gateway = End::start(Config { limit, ..config(3) }).knowing(&own).knowing(&far);
+    gateway.reach(&far).await;
+    gateway.send(&far, vec![7; 500_000]);
+    gateway.send(&own, vec![7; 500_000]);
+    assert_eq!(own.receive(gateway.key).await.len(), 500_000);
+    assert!(far.links.counters().received_bytes < 2000);
 }
 
 fn relaying(seed: u8) -> Config {

@@ -1,6 +1,5 @@
 //! What a peer is started with.
 
-use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -27,7 +26,7 @@ pub struct Config {
     /// About how many cores the peer may keep busy.
     pub threads: usize,
     /// The most that it sends to others.
-    pub sent_bytes_per_s: Option<NonZero<u64>>,
+    pub upload: Option<links::Limit>,
     /// The operator's word that a peer whose WAL is in doubt may vote again while the log is stuck.
     pub trust_disk: bool,
     /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.

@@ -303,7 +303,7 @@ impl Post {
         if others.peek().is_some() {
             let bytes = Bytes::from(codec::encode(&message));
             let lane = match &message {
-                _ if message.is_fold() => Lane::background(bytes.len()),
+                _ if message.is_background() => Lane::background(bytes.len()),
                 _ if message.is_bulk() => Lane::Bulk,
                 _ => Lane::Urgent,
             };

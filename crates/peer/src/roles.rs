@@ -122,7 +122,8 @@ impl Roles {
             listener,
             address: config.options.address.clone(),
             relay: config.relay,
-            sent_bytes_per_s: config.sent_bytes_per_s,
+            limit: config.upload.clone(),
+            drops_repeats: true,
             // A peer that walks the archive knows its archivists only by hearsay.
             introduced_bytes_max: proofs::bundle::Manifest::epoch_bytes_max(genesis.federation().settings),
             ..links::Config::new(config.secret.clone(), genesis.id())

@@ -96,7 +96,7 @@ impl Federation {
             data: self.data(number),
             retired: Vec::new(),
             threads: 1 + number,
-            sent_bytes_per_s: None,
+            upload: None,
             trust_disk: false,
             lies: None,
             answers_strangers: false,

@@ -60,15 +60,21 @@ it had first to cast one quick vote to notarize, which undid what the seats had 
 and they waited twice as long as the liar had been late: the log resumed after 474 s, against 114 s under the old limit. Now a seat that has cast no vote in its round counts the round as split from when it decided the block, and the log resumes after 8 s.
 With 30% or 60% of votes lost, or with peers restarting in mid-round, the log resumed sooner than under the old limit. Among 102 peers it took fewer votes in all, though twice as many a second.
 
-## What is left
+## A liar that only skips, and one slow peer
 
-A liar that votes only to skip stops the log for as long as an honest peer that is needed votes over 12 s after the others. It could before this fix too: the seats learn only from rounds that are notarized, and none is.
+Such a liar stopped the log for as long as an honest peer that was needed voted over 12 s after the others. It could before this fix too: the seats learn only from rounds that are notarized, and none is.
 The waiting seats hear one peer vote to skip, and nothing from another. They would hear the same after an outage, from an honest peer that is back and a liar that has fallen silent.
-So whatever time they give the slow peer, they give to each liar that leads. This is a known issue, with a test.
+So whatever time they give the slow peer, they give to each liar that leads. A separate reading of this journal suggested giving it only now and then.
+
+Now, in a run of eight skips or more, seats wait 24 s in every eighth round, and half as long again each time (`consensus/late_votes.rs`). They do so only while votes to notarize do come after their rounds were skipped,
+so an outage in which no one is late costs nothing. In those rounds a vote goes to all the seats that are next to wait, so that each can see it come late. Once a wait has helped it is kept, until a round is quick or is skipped all the same.
+No rule of agreement and no encoding changed. Seats of release 9647447a do not wait, so it helps once the honest seats have all been upgraded.
+
+**The cost.** A liar that sends late votes during an outage can add about half of that outage's length to it, if the log would have resumed in one of those rounds. Only four peers were tried.
 
 ## Tests
 
 `sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up`, `blocks_are_saved_though_every_vote_takes_twenty_seconds`, `blocks_are_saved_though_every_vote_takes_over_two_minutes`,
-`a_liars_quick_votes_to_skip_do_not_cut_short_the_wait_for_slow_votes`, `the_log_soon_resumes_after_a_liars_late_votes_and_a_block_that_no_seat_may_vote_for`,
+`a_liars_quick_votes_to_skip_do_not_cut_short_the_wait_for_slow_votes`, `blocks_are_saved_though_a_liar_skips_every_round_and_one_peers_votes_take_twenty_seconds`, `the_log_soon_resumes_after_a_liars_late_votes_and_a_block_that_no_seat_may_vote_for`,
 `the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_minute_late` and `a_large_committee_soon_resumes_after_an_outage_in_which_a_liars_votes_were_late`.
 `protocol`: `leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout` and `a_seat_waits_for_slow_votes_only_while_all_are_slow_and_no_quorum_is_split`.

@@ -43,6 +43,8 @@ const STALLED: Duration = Duration::from_secs(2);
 const SWALLOWED_BLOCKS: u64 = 8;
 /// A thief gains by every moment that its victim's proxies can delay a revocation, so that goes to this many members at once.
 const REVOCATION_COPIES: usize = 12;
+/// A client, its proxy and a batcher each upload a transaction before a leader has it.
+const UPLOADS: usize = 3;
 
 /// One sending of the transaction.
 #[derive(Clone)]
@@ -238,8 +240,12 @@ impl Chase<'_> {
         }
         self.tried.push(to.key);
         let (sent, timeout) = (self.hand(to), self.timeout());
-        // Nothing is overtaken much sooner.
-        self.enter(Stage::Awaiting(sent, Instant::now() + timeout), timeout.min(3 * RESEND_MIN));
+        // Nothing is overtaken much sooner. Another copy of a long transaction would only slow the first on its way.
+        let uploads = protocol::consensus::slow_upload_time(UPLOADS * bytes);
+        self.enter(
+            Stage::Awaiting(sent, Instant::now() + timeout + uploads),
+            timeout.min(3 * RESEND_MIN) + uploads,
+        );
     }
 
     fn hand(&mut self, to: Arc<Remote>) -> Sent {

@@ -18,7 +18,8 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Shared;
-use crate::frame::{Incoming, Outgoing, PROBE};
+use crate::frame::{Incoming, Outgoing, PROBE, TURN_BYTES};
+use crate::limit::Limit;
 use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
 use crate::stream::{Stream, in_time};
 use crate::table::Line;
@@ -108,6 +109,7 @@ impl Connection {
     /// Writes until the connection is retired, and then says goodbye.
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<(), Fault> {
         let mut outgoing = Outgoing::default();
+        let limit = self.shared.limit.as_ref().and_then(|share| share.towards(&self.key));
         let mut charges: [Vec<Charge>; LANES] = Default::default();
         let (mut written_bytes, mut rested_at) = (0, Instant::now());
         // A peer that dials attaches on hearing the callee's greeting, so the callee has always attached first.
@@ -117,7 +119,7 @@ impl Connection {
             // The refill takes all that an earlier wake-up was about.
             std::pin::pin!(self.line.wake.notified()).enable();
             let current = self.refill(&mut outgoing, &mut charges, written_bytes);
-            let mut write = outgoing.next_write();
+            let mut write = outgoing.next_write(limit.map_or(TURN_BYTES, Limit::turn_bytes));
             if self.line.doubted.swap(false, Ordering::Relaxed) {
                 write.extend(PROBE);
             }
@@ -133,7 +135,7 @@ impl Connection {
                 }
                 continue;
             }
-            if let Some(limit) = &self.shared.limit {
+            if let Some(limit) = limit {
                 limit.admit(write.len()).await;
             }
             let now = Instant::now();

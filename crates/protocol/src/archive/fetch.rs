@@ -261,7 +261,7 @@ impl Fetcher {
             return Some(fetch.state.items.clone());
         }
         if cx.is_time(fetch.ask_at) {
-            fetch.ask_at = cx.wake_by(now + fetch.state.patience);
+            fetch.ask_at = cx.wake_by(now + fetch.state.patience * super::pace::slowness(&cx.me.options));
             // The holders may have changed or moved since the search began.
             if fetch.state.is_in_vain() {
                 fetch.state.turn_to(view.sources(catalog, items, is_filed, 0));

@@ -23,7 +23,7 @@ use super::parcels::Packed;
 use super::read::table_at;
 use super::snapshot::{inspect, recode};
 use super::view::View;
-use super::{BYTES_A_SECOND, Host, Tools, fetch, pace, time_for};
+use super::{Host, Tools, fetch, pace};
 use crate::consensus::BLOCK_GAP;
 use crate::runtime::{Context, Tick, ms};
 use crate::storage::archive::{Disk, Page, Pieces, Volume, check_room};
@@ -76,10 +76,12 @@ enum Stage {
 
 /// How long a repairer is waited for, if the usual stripe has `bytes`. All the turns together must take less time than
 /// a vault has for an epoch. Any leader can make stripes large, so each of the three parts has its bound.
-fn quiet(settings: Settings, bytes: usize, leisure: Duration) -> Duration {
+fn quiet(cx: &Context<impl Host>, bytes: usize, leisure: Duration) -> Duration {
+    let (settings, options) = (cx.federation().settings, &cx.me.options);
     let blocks = settings.epoch_blocks.saturating_mul(settings.shards.count() as u64);
-    let parts: [_; 3] = [ms(blocks.saturating_mul(QUIET_MS_A_BLOCK)), time_for(10 * bytes), leisure / 16];
-    parts.into_iter().map(|part| part.min(QUIET_MAX)).sum()
+    let parts: [_; 3] =
+        [ms(blocks.saturating_mul(QUIET_MS_A_BLOCK)), pace::time_for(options, 10 * bytes), leisure / 16];
+    parts.into_iter().map(|part| part.min(QUIET_MAX) * pace::slowness(options)).sum()
 }
 
 fn write(disk: &dyn Disk, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
@@ -240,7 +242,7 @@ impl Filling {
                 _ if is_safe => Stage::Syncing { at: now },
                 // All get a new bundle at once. If all synced it at once, a quorum's votes would wait behind that.
                 _ => {
-                    let spread = time_for(self.catalog.bytes() as usize).min(QUIET_MAX);
+                    let spread = pace::time_for(&cx.me.options, self.catalog.bytes() as usize).min(QUIET_MAX);
                     Stage::Syncing { at: now + spread * (cx.random() % 256) as u32 / 256 }
                 }
             };
@@ -294,7 +296,7 @@ impl Filling {
         let most =
             if self.view.maker(self.bundle()).is_some() { SNAPSHOT_REPAIRERS_MAX } else { stripes.len() };
         // A repairer fetches each byte once, and sends it four times over.
-        let each = REPAIRER_BYTES.max(BYTES_A_SECOND * leisure.as_secs() / 5);
+        let each = REPAIRER_BYTES.max(pace::BYTES_A_SECOND * leisure.as_secs() / 5);
         let repairers = (1 + (self.catalog.bytes() / each) as usize).min(most).min(peers.len());
         let first = Hash::of("couriers", &(self.bundle(), turn)).number() as usize % peers.len();
         let is_own =
@@ -318,7 +320,7 @@ impl Filling {
         while rebuilding.is_none() {
             let Some(items) = self.next_own(turn, leisure) else {
                 let usual = catalog.bytes() as usize / catalog.stripes().len();
-                let quiet = quiet(cx.federation().settings, usual, leisure);
+                let quiet = quiet(cx, usual, leisure);
                 if turn == REPAIRER_TURNS || !cx.is_time(quiet_since + quiet) {
                     break;
                 }

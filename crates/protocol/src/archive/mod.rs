@@ -2,7 +2,7 @@
 //!
 //! It tells the log that it holds a bundle only once every piece has been checked and synced, and frees nothing
 //! until a certified record says that others have it. Nothing waits for it: it works a stripe at a time, at a
-//! fixed pace, in jobs that share no thread with a round's.
+//! pace that suits its uplink, in jobs that share no thread with a round's.
 
 mod audit;
 mod canvass;
@@ -56,8 +56,6 @@ use crate::storage::BlockStoreItem;
 use crate::wire::archive::{Bookmark, Handover, Parcel};
 use crate::wire::{Answer, AskId, Cannot, Message};
 
-/// What a peer fetches and sends to fill the archive. At 40,000 bookings a second a repairer needs a twentieth.
-const BYTES_A_SECOND: u64 = 8 << 20;
 /// Not all tasks may work on a backlog, so that there is always room for a vault with a new bundle.
 const VAULT_TASKS_MAX: usize = 12;
 const BACKLOGS_MAX: usize = 8;
@@ -112,10 +110,6 @@ pub(crate) struct Tools {
     room: usize,
 }
 
-fn time_for(bytes: usize) -> Duration {
-    Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND)
-}
-
 /// Whether a large pool is in the first sixteenth of a busy epoch. The block that files the last epoch calls 200 archivists,
 /// whose pairings and new links would otherwise come just as the new seats are coldest.
 fn is_pool_settling(cx: &mut Context<impl Host>) -> bool {
@@ -138,7 +132,7 @@ impl Tools {
         let may_go = self.may_go(cx, is_safe);
         if may_go {
             for free_at in &mut self.free_at[usize::from(is_safe)..] {
-                *free_at = cx.now.tick.max(*free_at) + time_for(bytes);
+                *free_at = cx.now.tick.max(*free_at) + pace::time_for(&cx.me.options, bytes);
             }
         }
         may_go
@@ -300,7 +294,7 @@ impl Archivist {
         self.reader.advance(cx, &mut self.tools.fetcher, state);
         while self.run_vault_tasks(cx, own, state, fresh) {}
         self.tools.fetcher.forget_unwanted(now);
-        self.tools.parcels.expire(now);
+        self.tools.parcels.expire(now, pace::slowness(&cx.me.options));
         self.rest = Some((tip, cx.wake_at));
         cx.wake_by(others_wake_at);
         std::mem::take(&mut self.tools.reports)
@@ -375,7 +369,7 @@ impl Archivist {
                 _ if vault_task.is_working() => return true,
                 Left::Nothing => (standing.called, standing.answered) = (None, Some(vault_task.called)),
                 Left::Backlog if !vault_task.has_turn => standing.put_off = Some(vault_task.called),
-                _ if cx.is_time(vault_task.progressed + STUCK) => {
+                _ if cx.is_time(vault_task.progressed + STUCK * pace::slowness(&cx.me.options)) => {
                     standing.rest_until = cx.now.tick + STUCK / 4
                 }
                 _ => return true,

@@ -8,14 +8,33 @@ use std::time::Duration;
 use proofs::settings::Settings;
 
 use crate::consensus::BLOCK_GAP;
-use crate::runtime::ms;
+use crate::runtime::{Options, ms};
 
+/// The most that a peer fetches and sends to fill the archive. At 40,000 bookings a second a repairer needs a twentieth.
+pub const BYTES_A_SECOND: u64 = 8 << 20;
+/// The archivist's timeouts suit a pace of this or more.
+const TIMED_FOR_BYTES_A_SECOND: u64 = 2 << 20;
 /// What all of a vault's archivists rebuild together. With 12 or fewer, each peer's own pace is the lower limit.
 const VAULT_BYTES_A_SECOND: f64 = (96 << 20) as f64;
 /// A longer pause could be taken for a lack of progress.
 const GAP_MAX: Duration = ms(3000);
 /// The registry asks for more snapshots after about this many blocks, finished or not, so slower ones would pile up.
 const SNAPSHOT_BLOCKS_MAX: u64 = 512;
+
+/// This peer's own pace, which leaves half of a limited uplink to the log.
+fn bytes_a_second(options: &Options) -> u64 {
+    options.sent_bytes_per_s.map_or(BYTES_A_SECOND, |limit| limit.get().div_ceil(2).min(BYTES_A_SECOND))
+}
+
+/// How long `bytes` take at this peer's pace.
+pub fn time_for(options: &Options, bytes: usize) -> Duration {
+    Duration::from_micros(bytes as u64 * 1_000_000 / bytes_a_second(options))
+}
+
+/// How many times as long as usual this peer waits, so that it does not take work at its own pace for stuck.
+pub fn slowness(options: &Options) -> u32 {
+    (TIMED_FOR_BYTES_A_SECOND / bytes_a_second(options)).max(1) as u32
+}
 
 /// The time from the start of a stripe of `bytes` to the start of the next. All `stripes_left` must fit in `time_left`.
 pub fn gap(archivists: usize, bytes: usize, stripes_left: usize, time_left: Duration) -> Duration {

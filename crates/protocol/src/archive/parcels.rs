@@ -65,8 +65,8 @@ impl Parcels {
         self.0.extract_if(.., move |each| each.parcel.volume.bundle == bundle).map(|each| each.parcel)
     }
 
-    pub fn expire(&mut self, now: Tick) {
-        self.0.retain(|each| now.since(each.came) < WAIT);
+    pub fn expire(&mut self, now: Tick, slowness: u32) {
+        self.0.retain(|each| now.since(each.came) < WAIT * slowness);
     }
 }
 

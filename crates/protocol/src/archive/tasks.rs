@@ -341,7 +341,7 @@ impl Tasks {
         for task in &mut self.0 {
             // A laptop that slept has not been seeking it all that time.
             let spent = now.since(std::mem::replace(&mut task.noted, now)).min(TURN);
-            *held.wasted.entry(task.bundle).or_default() += spent;
+            *held.wasted.entry(task.bundle).or_default() += spent / super::pace::slowness(&cx.me.options);
         }
         let given_way = held.wasted.values().filter(|wasted| **wasted >= TURN).count();
         for queue in Queue::ALL {

@@ -8,6 +8,8 @@ use std::time::Duration;
 use proofs::pool::LEADERS;
 use proofs::{Header, Height, PeerKey, Time};
 
+use super::late_votes::LateVotes;
+use super::uploads::Uploads;
 use crate::runtime::{Now, Tick, ms};
 use crate::wire::StepTimes;
 
@@ -96,6 +98,8 @@ pub struct Pacemaker {
     pub voting: Lately,
     /// Peers whose link broke, or who did not propose, and that have not been heard from since.
     pub silent: BTreeSet<PeerKey>,
+    pub uploads: Uploads,
+    pub late_votes: LateVotes,
 }
 
 /// How long one step has taken in the last few rounds.
@@ -144,6 +148,8 @@ impl Default for Pacemaker {
             spreading: guess(),
             voting: guess(),
             silent: BTreeSet::new(),
+            uploads: Uploads::default(),
+            late_votes: LateVotes::default(),
         }
     }
 }
@@ -332,6 +338,16 @@ impl Pacemaker {
             Progress::Decided { at, .. } => deadline.max(at + 2 * self.voting.usual),
             Progress::Unproposed(_) | Progress::Working(_) => usual,
         })
+    }
+
+    /// Puts off the `usual` vote to skip, for a payload that takes `upload_bytes` to spread, or for late votes.
+    pub fn put_off(&self, usual: Tick, progress: Progress, upload_bytes: usize, has_voted: bool) -> Tick {
+        // The other seats may be the last to be sent the payload, so one that has it waits too.
+        let usual = usual + self.uploads.time_for(upload_bytes);
+        match progress {
+            Progress::Decided { at, .. } if has_voted => usual.max(at + self.late_votes.patience()),
+            _ => usual,
+        }
     }
 
     /// When a member that has said nothing in a round first asks whether the round is over.

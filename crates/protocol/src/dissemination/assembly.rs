@@ -47,7 +47,10 @@ pub struct Assembly {
     payload: Option<(PayloadId, Code)>,
     forecast: Option<Forecast>,
     shreds: BTreeMap<usize, Bytes>,
+    /// See [`shred::upload_bytes`].
+    pub upload_bytes: usize,
     pub first_shred_at: Option<Tick>,
+    last_shred_at: Tick,
     pub complete_at: Option<Tick>,
     pub checked_at: Option<Tick>,
     /// The shreds that we have passed on to every member, and those that we have passed on to our groups.
@@ -70,7 +73,9 @@ impl Assembly {
             payload: None,
             forecast: None,
             shreds: BTreeMap::new(),
+            upload_bytes: 0,
             first_shred_at: None,
+            last_shred_at: Tick::default(),
             complete_at: None,
             checked_at: None,
             relayed: Seats::default(),
@@ -98,6 +103,7 @@ impl Assembly {
     fn start_on(&mut self, id: PayloadId) {
         let len = id.len as usize;
         (self.payload, self.shreds) = (Some((id, shred::code(&self.committee, len))), BTreeMap::new());
+        self.upload_bytes = shred::upload_bytes(&self.committee, len);
         self.supply = match len {
             0 => Supply::Ready(Arc::default()),
             1..=PAYLOAD_BYTES_MAX => Supply::Short,
@@ -175,6 +181,7 @@ impl Assembly {
         }
         if is_needed {
             self.first_shred_at.get_or_insert(cx.now.tick);
+            self.last_shred_at = cx.now.tick;
             self.shreds.insert(index, shred.bytes);
         }
         if is_needed && self.shreds.len() == code.needed {
@@ -236,8 +243,12 @@ impl Assembly {
     /// Asks the leader for the shreds that we lack, once they are overdue.
     pub fn fetch(&mut self, cx: &mut Context<impl Host>, pacemaker: &Pacemaker) {
         let (Supply::Short, Some(proposed_at)) = (&self.supply, self.proposed_at) else { return };
-        if cx
-            .is_time(self.asked_at.map_or(pacemaker.fetch_at(proposed_at), |at| at + pacemaker.resend_gap(1)))
+        // While shreds trickle in over slow links, to ask for the rest would have them sent twice.
+        let lull = pacemaker.uploads.time_for(self.upload_bytes) / 4;
+        if cx.is_time(proposed_at.max(self.last_shred_at) + lull)
+            && cx.is_time(
+                self.asked_at.map_or(pacemaker.fetch_at(proposed_at), |at| at + pacemaker.resend_gap(1)),
+            )
         {
             self.asked_at = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + pacemaker.resend_gap(1));

@@ -6,6 +6,10 @@
 //!
 //! A large witness may take longer to arrive than a signature is good for. So a seat that has been sent it is asked
 //! again by a short message, and is sent another copy ever more seldom.
+//!
+//! Where one copy takes seconds, one carrier's copies would take longer than the shard has room for. Such a fold is *relayed*:
+//! each seat that gets it carries it too, and each sends one copy at a time, so its holders double with every copy's time. A copy cannot be taken
+//! back from a link, so a carrier first *probes* with two copies of a large fold, and sends the rest once a seat has signed in time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +25,7 @@ use proofs::seats::{ONE_HONEST, SEATS, Seats};
 use proofs::{PeerKey, Round, Shard};
 
 use super::Host;
-use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule};
+use crate::consensus::{BLOCK_GAP, Pacemaker, ROUNDS_AHEAD, Schedule};
 use crate::ledger::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate, State};
 use crate::runtime::{Context, Tick, ms};
 use crate::wire::SeatMessage;
@@ -40,6 +44,13 @@ pub const SLOW_BYTES_A_SECOND: usize = 250_000;
 /// Copies go this much time's worth together, so that each is not encoded and woken for alone.
 const BURST: Duration = ms(20);
 const DOUBLINGS_MAX: u32 = 4;
+/// A fold is relayed if it has this many bytes, and one copy takes this many rounds.
+const RELAYED_BYTES_MIN: usize = 256 << 10;
+const RELAYED_ROUNDS_MIN: u32 = 16;
+/// How often the carrier of a relayed fold asks which seats have it.
+const POLL_ROUNDS: u32 = 6;
+const PROBE_COPIES: usize = 2;
+const RELAY_WAIT_MAX: Duration = ms(60_000);
 /// A carrier that holds this much takes no more folds.
 const BYTES_MAX: usize = 64 << 20;
 
@@ -74,6 +85,22 @@ struct Carried {
     certificate: Option<FoldCertificate>,
     /// The round in which to ask more seats, or to give the certificate to another leader.
     next_try: Round,
+    probe: Option<Probe>,
+    relay: Option<Relay>,
+}
+
+struct Probe {
+    /// The last of those that were sent a copy, and the holders that wait for theirs.
+    last: PeerKey,
+    held_back: Vec<MemberId>,
+}
+
+#[derive(Clone, Copy)]
+struct Relay {
+    /// About how long one copy takes.
+    copy_time: Duration,
+    /// Who is being sent a copy, and when the next may go though that one has not signed.
+    awaited: Option<(PeerKey, Tick)>,
 }
 
 #[derive(Default)]
@@ -96,17 +123,47 @@ impl Carrier {
 
     /// Takes on a fold that we have checked ourselves.
     pub fn carry(&mut self, schedule: &Schedule, fold: Arc<CompressedFold>, result: FoldResult) {
+        self.take_on(schedule, fold, result, None);
+    }
+
+    /// Whether a witness that was sent in `round`, and has just come, is to be relayed.
+    pub fn would_relay(&self, schedule: &Schedule, round: Round, fold: &CompressedFold) -> bool {
+        schedule.round().since(round) >= RELAYED_ROUNDS_MIN
+            && !self.has(fold.shard)
+            && encoded_len(fold) >= RELAYED_BYTES_MIN
+    }
+
+    /// Takes on such a fold, once we have checked it.
+    pub fn relay(
+        &mut self,
+        schedule: &Schedule,
+        round: Round,
+        fold: Arc<CompressedFold>,
+        result: FoldResult,
+    ) {
+        self.take_on(schedule, fold, result, Some(BLOCK_GAP * schedule.round().since(round)));
+    }
+
+    fn take_on(
+        &mut self,
+        schedule: &Schedule,
+        fold: Arc<CompressedFold>,
+        result: FoldResult,
+        copy_time: Option<Duration>,
+    ) {
+        // A liar can name any round, and must not make us wait for a silent seat without end.
+        let relay = copy_time.map(|time| Relay { copy_time: time.min(RELAY_WAIT_MAX), awaited: None });
         if !self.has(fold.shard)
             && self.carried.values().map(|each| each.fold.memory_bytes()).sum::<usize>() < BYTES_MAX
         {
-            self.carried.insert(fold.shard, Carried::new(schedule, fold, result));
+            self.carried.insert(fold.shard, Carried { relay, ..Carried::new(schedule, fold, result) });
             self.looked_in = None;
         }
     }
 
     pub fn handle_attestation(&mut self, from: MemberId, round: Round, shard: Shard, signature: Signature) {
         if let Some(carried) = self.carried.get_mut(&shard).filter(|each| each.committee.round() == round)
-            && carried.sign(from, signature)
+            && (carried.sign(from, signature) || carried.probe.is_some())
         {
             self.looked_in = None;
         }
@@ -163,6 +220,8 @@ impl Carried {
             answered: Seats::default(),
             certificate: None,
             next_try: Round(0),
+            probe: None,
+            relay: None,
         }
     }
 
@@ -202,19 +261,23 @@ impl Carried {
 
     fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
         let (pool, round) = (schedule.pool(), schedule.round());
-        let is_due = round >= self.next_try && self.unsent.is_empty();
+        self.judge_probe(cx.now.tick, round);
+        let is_due = round >= self.next_try && self.unsent.is_empty() && self.probe.is_none();
         let is_stale = pool.epoch() != self.committee.pool().epoch()
             || round.plus(ROUNDS_AHEAD).since(self.committee.round()) > FOLD_CERTIFICATE_ROUNDS;
         if is_stale || is_due && self.certificate.is_none() && self.asked == SEATS {
             *self = Self {
                 shown: std::mem::take(&mut self.shown),
+                relay: self.relay,
                 ..Self::new(schedule, self.fold.clone(), self.result)
             };
         } else if !is_due {
             return;
         }
-        if self.certificate.is_none() {
-            self.ask(cx, schedule);
+        match self.relay {
+            _ if self.certificate.is_some() => {}
+            Some(relay) => self.poll(cx, schedule, relay),
+            None => self.ask(cx, schedule),
         }
         let has_missed = self.next_try > Round(0);
         // A certificate ends with its epoch, so the closing block is its last chance.
@@ -231,6 +294,47 @@ impl Carried {
             let certificate = Box::new(certificate.clone());
             cx.out.send(pool.key(leader), SeatMessage::FoldCertificate { epoch: pool.epoch(), certificate });
             self.next_try = round.plus(ahead + 2);
+        }
+    }
+
+    /// Sends the other copies if a seat has signed, or turns to relaying if none has in time.
+    fn judge_probe(&mut self, now: Tick, round: Round) {
+        let is_answered = self.signatures.len() > 1;
+        let is_overdue = round.since(self.committee.round()) >= RELAYED_ROUNDS_MIN;
+        match self.probe.take_if(|_| is_answered || is_overdue || self.certificate.is_some()) {
+            _ if self.certificate.is_some() => {}
+            Some(probe) if is_answered => self.unsent = probe.held_back,
+            Some(Probe { last, .. }) => {
+                self.relay =
+                    Some(Relay { copy_time: RELAY_WAIT_MAX, awaited: Some((last, now + RELAY_WAIT_MAX)) })
+            }
+            None => {}
+        }
+    }
+
+    /// Asks every seat that has not signed, since another carrier may have reached it. One that did not answer last time is sent
+    /// the next copy, once the last has arrived.
+    fn poll(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, relay: Relay) {
+        let (pool, round, FoldResult { shard, to, .. }) =
+            (self.committee.pool().clone(), self.committee.round(), self.result);
+        let mut lacking = self.committee.members();
+        lacking.retain(|each| *each != schedule.me && !self.signatures.contains_key(each));
+        let keys = Vec::from_iter(lacking.iter().map(|each| pool.key(*each)));
+        let is_sending = relay.awaited.is_some_and(|(key, until)| keys.contains(&key) && cx.now.tick < until);
+        cx.out.send_all(
+            keys,
+            SeatMessage::WantAttestation { epoch: pool.epoch(), round, shard, to: to.height },
+        );
+        self.next_try = schedule.round().plus(POLL_ROUNDS);
+        let copies = |each: &MemberId| self.shown.get(&pool.key(*each)).map(|(copies, _)| *copies);
+        let fewest = lacking.iter().map(copies).min();
+        lacking.retain(|each| Some(copies(each)) == fewest);
+        if std::mem::replace(&mut self.asked, 1) == 0 {
+            self.sign(schedule.me, cx.me.secret.sign(&FoldCertificate::digest(&pool, round, &self.result)));
+        } else if !is_sending && let Some(&next) = cx.pick(&lacking) {
+            self.relay =
+                Some(Relay { awaited: Some((pool.key(next), cx.now.tick + relay.copy_time)), ..relay });
+            self.unsent = vec![next];
         }
     }
 
@@ -255,6 +359,10 @@ impl Carried {
         cx.out.send_all(shown, SeatMessage::WantAttestation { epoch, round, shard, to: to.height });
         self.unsent.retain(|each| self.shown.get(&pool.key(*each)).is_none_or(|(_, at)| *at <= cx.now.tick));
         if std::mem::replace(&mut self.asked, asked) == 0 {
+            if self.bytes >= RELAYED_BYTES_MIN && self.unsent.len() > PROBE_COPIES {
+                let held_back = self.unsent.split_off(PROBE_COPIES);
+                self.probe = self.unsent.last().map(|last| Probe { last: pool.key(*last), held_back });
+            }
             self.sign(me, cx.me.secret.sign(&digest));
         }
     }

@@ -32,6 +32,8 @@ pub enum Purpose {
     Carry,
     /// A carrier wants our signature, as a seat of this round.
     Attest(Round),
+    /// Likewise, and the witness was so slow to come that we pass it on too.
+    Relay(Round),
 }
 
 /// A fold that has been checked. It is good if it has a result.

@@ -157,6 +157,11 @@ impl Payloads {
         self.assemblies.get(&round).map_or(Supply::Short, |assembly| assembly.supply.clone())
     }
 
+    /// How much is uploaded to spread that payload.
+    pub fn upload_bytes(&self, round: Round) -> usize {
+        self.assemblies.get(&round).map_or(0, |assembly| assembly.upload_bytes)
+    }
+
     /// The payloads that we have rebuilt, of `rounds`.
     pub fn ready(&self, rounds: Range<Round>) -> impl Iterator<Item = &Payload> {
         self.assemblies.range(rounds).filter_map(|(_, assembly)| match &assembly.supply {

@@ -8,6 +8,7 @@ use proofs::erasure::{Code, Fragments};
 use proofs::log::Tree;
 use proofs::pool::MemberId;
 use proofs::seats::SEATS;
+use proofs::transaction::TRANSACTION_BYTES_MAX;
 use proofs::{Epoch, Hash, Round, SecretKey};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;
@@ -39,6 +40,14 @@ pub fn code(committee: &Committee, len: usize) -> Code {
     }
     let needed = len.div_ceil(SHRED_BYTES).clamp(1, NEEDED_MAX);
     Code { needed, count: needed + spare(needed) }
+}
+
+/// About how many bytes are uploaded, one after another, before every seat has a payload of `len` bytes. What is longer than
+/// one transaction counts for no more, since a lower cap would shorten it.
+pub fn upload_bytes(committee: &Committee, len: usize) -> usize {
+    // The leader sends a coded payload one and a half times, and the busiest relay somewhat more.
+    let copies = if code(committee, len).count == 1 { committee.members().len() - 1 } else { 4 };
+    copies * len.min(TRANSACTION_BYTES_MAX)
 }
 
 /// With a tenth of the relays faulty, more than this many fail at most about once in 2,000 rounds. Each shred costs 200

@@ -1,5 +1,6 @@
 //! What all of a keeper's shards share: the certified headers, the pool, the disk and the way out.
 
+mod downloads;
 mod feeds;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -10,6 +11,7 @@ use proofs::pool::{MemberId, Pool};
 use proofs::seats::SEATS;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
 
+use self::downloads::Downloads;
 pub use self::feeds::{FEED_BLOCKS, FEED_PATIENCE, FETCHED_BLOCKS, Feeds, REMINDER_GAP};
 use super::disk::Disk;
 use super::job::Spell;
@@ -52,6 +54,7 @@ pub struct Context {
     pub origin: Height,
     pub rebuilding: BTreeSet<Height>,
     pub feeds: Feeds,
+    pub downloads: Downloads,
     /// The last few fellows that let a query time out, for any shard, and have given no good answer since.
     pub silent: VecDeque<PeerKey>,
     /// Numbers spells and queries.

@@ -163,6 +163,7 @@ impl Keeper {
             origin: table.height(),
             rebuilding: BTreeSet::new(),
             feeds: Default::default(),
+            downloads: Default::default(),
             silent: Default::default(),
             serial: 0,
             now: Tick::default(),
@@ -330,8 +331,10 @@ impl Keeper {
                 holdings.for_each(|(shard, holding)| holding.chain.rebuilt(height, runs.get(shard).cloned()));
             }
             Input::Received(from, Message::Answer { id, answer, .. }) => {
+                context.downloads.answered(from.link(), id);
                 if let Some((_, holding)) = holdings.find(|(_, holding)| holding.awaits(from.link(), id)) {
                     holding.answered(
+                        id,
                         if let wire::Answer::Keeper(answer) = answer { Some(answer) } else { None },
                         context,
                     );
@@ -346,7 +349,10 @@ impl Keeper {
                     .find(|(shard, _)| **shard == commission.shard)
                     .and_then(|(_, holding)| holding.take_snapshot(commission, context));
             }
-            Input::LinkDown(peer) => holdings.for_each(|(_, holding)| holding.link_down(peer, context)),
+            Input::LinkDown(peer) => {
+                context.downloads.link_down(peer);
+                holdings.for_each(|(_, holding)| holding.link_down(peer, context))
+            }
             Input::Done(Done(outcome)) => self.done(outcome),
             Input::Received(..) | Input::Woke => {}
         }

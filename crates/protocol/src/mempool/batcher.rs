@@ -16,7 +16,7 @@ use super::account::{Account, Roots};
 use super::backlog::{Backlog, Pending, QUEUED_PAYLOADS, Room};
 use super::cap::Cap;
 use super::clients::{Client, Waiting, busy};
-use super::{BEHIND_BLOCKS_MAX, Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
+use super::{BEHIND_BLOCKS_MAX, Host, LATE_ROUNDS, LIGHT_WEIGHT_MAX, PART_WEIGHT, is_large};
 use crate::consensus::{SEALING_ROUNDS_MAX, Schedule};
 use crate::ledger::{Block, State, weight};
 use crate::runtime::{Context, Tick};
@@ -54,6 +54,9 @@ pub struct Batcher {
     sent: BTreeMap<Round, Sent>,
     /// The same for the next epoch's first rounds.
     sent_early: BTreeMap<Round, Sent>,
+    /// Large transactions that were still on their way when a second leader sealed, each with the round by which that leader
+    /// will have led again. More copies would only slow those.
+    travelling: Vec<(Round, Pending)>,
     /// Leaders whose blocks lacked what they were sent, each with the round by which its term is surely over, and
     /// whether it is passed over until then.
     suspects: BTreeMap<MemberId, (Round, bool)>,
@@ -146,6 +149,12 @@ impl Batcher {
         }
         let mut left = Vec::new();
         for (number, part) in sent.parts.iter_mut().enumerate() {
+            if number >= taken.parts.len() {
+                let is_slow =
+                    |each: &mut Pending| is_large(&each.transaction) && self.backlog.misses(each) > 0;
+                self.travelling
+                    .extend(part.extract_if(.., is_slow).map(|each| (taken.round.plus(LATE_ROUNDS), each)));
+            }
             let mut is_taken = taken.parts.get(number).into_iter().flat_map(|part| part.iter());
             left.extend(part.extract_if(.., |_| is_taken.next() != Some(&true)));
         }
@@ -172,9 +181,16 @@ impl Batcher {
     pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule) -> Vec<OwnPart> {
         self.backlog.batchers = schedule.pool().batchers().len();
         self.follow(cx, schedule);
+        self.stop_waiting(schedule.round());
         let mut own = Vec::new();
         while !self.backlog.is_empty() && self.send(cx, schedule, &mut own).is_some() {}
         own
+    }
+
+    /// Takes back what was travelling, and should have been in a payload before `round`.
+    fn stop_waiting(&mut self, round: Round) {
+        let overdue = self.travelling.extract_if(.., |(due, _)| *due < round).map(|(_, each)| each).collect();
+        self.requeue(overdue);
     }
 
     /// Takes back what the rounds that are over did not notarize.
@@ -299,6 +315,7 @@ impl Batcher {
             self.sent = std::mem::take(&mut self.sent_early);
         }
         self.suspects.clear();
+        self.stop_waiting(Round(u32::MAX));
     }
 
     /// Sends every waiting client on to the new batchers.
@@ -306,7 +323,7 @@ impl Batcher {
         if !self.waiting.is_empty() || !self.sent.is_empty() || !self.sent_early.is_empty() {
             let ids = self.waiting.ids();
             self.waiting.turn_back(cx, ids.into_iter().map(|id| (id, Rejection::NotGathering)));
-            (self.backlog, self.sent, self.sent_early) = Default::default();
+            (self.backlog, self.sent, self.sent_early, self.travelling) = Default::default();
         }
     }
 }

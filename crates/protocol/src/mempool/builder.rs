@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use proofs::codec::List;
 use proofs::identity::all_signed;
 use proofs::pool::{MemberId, Pool};
 use proofs::transaction::{SignedTransaction, Transaction};
@@ -14,11 +15,12 @@ use proofs::{BrokerId, Epoch, FederationId, Round, Shard, Time};
 use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
 use super::{Host, LIGHT_WEIGHT_MAX};
+use super::{LATE_ROUNDS, is_large};
 use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
-use crate::dissemination::{Payloads, Sealed};
+use crate::dissemination::{Payloads, Sealed, Supply};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{Forecast, Part, SeatMessage};
+use crate::wire::{Forecast, PARTS_MAX, Part, SeatMessage};
 
 /// What one job checks: about 2,000 signatures, which is enough for each to cost its least.
 const JOB_WEIGHT: usize = 512 << 10;
@@ -67,6 +69,8 @@ pub struct Builder {
     /// Each batcher is named with its stake. Its brokers take turns too, so what is left unchecked is the busiest's.
     /// Heavy transactions queue apart from light ones.
     unchecked: fair::Queue<(), (MemberId, u32), (Option<BrokerId>, bool), Unchecked>,
+    /// Each batcher's last large transaction that came after its payload was sealed. On a slow link every copy would.
+    late: BTreeMap<MemberId, (Round, Transaction)>,
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
     /// There is one job at a time, so the busier the leader is, the less each signature costs.
     is_checking: bool,
@@ -82,9 +86,20 @@ impl Default for Builder {
     fn default() -> Self {
         // Each open payload lets in only so much.
         let unchecked = fair::Queue::new(usize::MAX).with_shares(|()| 1, |(_, stake)| *stake);
-        let (open, sealed, unchecked_folds, folds, shunned) = Default::default();
+        let (open, sealed, late, unchecked_folds, folds, shunned) = Default::default();
         let (is_checking, job_weight, jobs_ended) = (false, 0, 0);
-        Self { open, sealed, unchecked, unchecked_folds, is_checking, job_weight, jobs_ended, folds, shunned }
+        Self {
+            open,
+            sealed,
+            unchecked,
+            late,
+            unchecked_folds,
+            is_checking,
+            job_weight,
+            jobs_ended,
+            folds,
+            shunned,
+        }
     }
 }
 
@@ -150,12 +165,17 @@ impl Builder {
         part: Part,
     ) {
         let Part { round, number, transactions, .. } = part;
-        if schedule.pool().is_batcher(from)
-            && !self.shunned.contains(&from)
-            && transactions.iter().all(|each| each.protocol() <= schedule.pool().protocol())
-            && let Some(open) = self.open(schedule, round)
-            && open.draft.open_part(from, number)
+        if !schedule.pool().is_batcher(from)
+            || self.shunned.contains(&from)
+            || transactions.iter().any(|each| each.protocol() > schedule.pool().protocol())
         {
+            return;
+        }
+        let Some(open) = self.open(schedule, round) else {
+            let large = transactions.into_iter().rfind(is_large);
+            return self.late.extend(large.map(|large| (from, (schedule.round(), large))));
+        };
+        if open.draft.open_part(from, number) {
             let mut admits = open.draft.admitter(schedule.pool(), from, cap);
             let weighed = transactions.into_iter().map(|each| (weight(&each), each)).enumerate();
             let batcher = (from, schedule.pool().batcher_stake(from) as u32);
@@ -165,6 +185,22 @@ impl Builder {
                 let broker = tip.registry.sponsor(&transaction.signer(), None, tip.header().time);
                 let sender = ((), batcher, (broker, weight > LIGHT_WEIGHT_MAX));
                 _ = self.unchecked.push(sender, (round, (from, number, index), transaction), weight);
+            }
+        }
+    }
+
+    /// Offers what came late to our next payload, under the last number that a part may have.
+    fn offer_late(&mut self, schedule: &Schedule, tip: &State, cap: usize) {
+        let present = schedule.round();
+        self.late.retain(|_, (came, _)| present.since(*came) <= LATE_ROUNDS);
+        let mut rounds = present.through(present.plus(ROUNDS_AHEAD));
+        if !self.late.is_empty()
+            && let Some(round) = rounds.find(|round| self.open(schedule, *round).is_some())
+        {
+            let (epoch, number) = (schedule.pool().epoch(), (PARTS_MAX - 1) as u8);
+            for (from, (_, transaction)) in std::mem::take(&mut self.late) {
+                let part = Part { epoch, round, number, transactions: List::first_of([transaction]) };
+                self.handle_part((schedule, tip), cap, from, part);
             }
         }
     }
@@ -245,10 +281,16 @@ impl Builder {
         let present = schedule.round();
         self.open.retain(|round, _| *round >= present);
         self.sealed.retain(|round| *round >= present);
+        self.offer_late(schedule, tip, limits.payload);
         let (has_unchecked, jobs) = (self.is_checking || !self.unchecked.is_empty(), self.jobs_ended);
         let is_behind = self.is_behind(limits.payload);
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
-        for (ahead, round) in (0..=ROUNDS_AHEAD).map(|ahead| (ahead, present.plus(ahead))) {
+        // Until a slow payload has come, we cannot tell whether ours would be another slow copy of its transactions.
+        let is_slow = matches!(payloads.supply(present), Supply::Short)
+            && !pacemaker.uploads.time_for(payloads.upload_bytes(present)).is_zero();
+        for (ahead, round) in
+            (0..=if is_slow { 0 } else { ROUNDS_AHEAD }).map(|ahead| (ahead, present.plus(ahead)))
+        {
             if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
                 && (pacemaker
                     .seal_at(timing, ahead, open.filling(cx.now.tick, schedule.pool()))
@@ -360,7 +402,6 @@ impl Builder {
 #[cfg(test)]
 mod tests {
     use fixtures::Log;
-    use proofs::codec::List;
 
     use super::*;
     use crate::ledger::BLOCK_WEIGHT_MAX;

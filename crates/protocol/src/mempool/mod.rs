@@ -45,3 +45,11 @@ pub(crate) const BEHIND_BLOCKS_MAX: u64 = 8;
 
 /// A host that takes the results of the mempool's jobs.
 pub(crate) trait Host: RoleHost<Done: From<Vec<Arrival>> + From<CheckedParts> + From<Sealed>> {}
+
+/// A leader keeps a large transaction that came late for this many rounds, in which it leads again. Its batcher waits as long.
+const LATE_ROUNDS: u32 = 2 * proofs::pool::LEADERS as u32;
+
+/// Whether a slow link may need longer for `transaction` than a payload is open.
+fn is_large(transaction: &proofs::transaction::Transaction) -> bool {
+    transaction.encoded_len() > PART_WEIGHT / 2
+}

@@ -140,6 +140,8 @@ pub struct Options {
     pub address: Option<Address>,
     /// It leaves to others whatever would make its part of the archive larger.
     pub archive_bytes_max: Option<u64>,
+    /// The most that its links send. The archive keeps to a part of that.
+    pub sent_bytes_per_s: Option<std::num::NonZero<u64>>,
 }
 
 /// Messages to send, and what was found on the way that is worth persisting.

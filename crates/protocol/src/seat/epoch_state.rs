@@ -20,7 +20,7 @@ use super::route::{self, COLLECTORS};
 use super::speculation::Speculation;
 use super::{Held, Host, timings};
 use crate::agreement::{Agreement, Notarized};
-use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
+use crate::consensus::{BLOCK_GAP, PROBE_ROUNDS, Pacemaker, Progress, Schedule};
 use crate::dissemination::{Payloads, Supply};
 use crate::fresh::Gathered;
 use crate::mempool::Builder;
@@ -35,6 +35,9 @@ const ROUNDS_NEAR: u32 = 4;
 const ROUNDS_ASKED_AGAIN: u32 = 32;
 /// A round is long after this many resends, which take 15 to 20 s.
 const LONG_ROUND_RESENDS: u32 = 10;
+/// The gap between questions for certificates doubles after every so many in vain, and at most so many times.
+const ASKS_TO_DOUBLE: u32 = 3;
+const ASK_DOUBLINGS_MAX: u32 = 4;
 
 pub struct EpochState {
     pub pool: Arc<Pool>,
@@ -69,8 +72,9 @@ struct Turn {
     /// When to say again what we have said in this round, and how often we have.
     resend_at: Tick,
     resends: u32,
-    /// When to ask for certificates that are missing.
+    /// When to ask for certificates that are missing, and how often we have since we last learned one.
     ask_at: Tick,
+    asks_in_vain: u32,
 }
 
 fn begin(now: Tick, committee: Committee, me: MemberId, held: &Held) -> (Schedule, Turn) {
@@ -207,6 +211,12 @@ impl EpochState {
         if is_resent && round < self.agreement.round() {
             self.share_certificates(cx, held, [self.pool.key(from)], round);
         }
+        if matches!(vote_kind, VoteKind::Notarize(_))
+            && round < self.agreement.round()
+            && self.agreement.latest().0 < round
+        {
+            held.pacemaker.late_votes.heard();
+        }
         if self.is_near(round) && (self.agreement.lacks(round, vote_kind) || self.collector.has_ballot(round))
         {
             let evidence = self.collector.receive(|| self.pool.committee(round), from, vote, cx.out);
@@ -292,6 +302,7 @@ impl EpochState {
     fn learn(&mut self, cx: &mut Context<impl Host>, held: &mut Held, certificate: Certificate) {
         held.wal.compare_seats(&certificate, &self.pool, self.me, cx.out);
         held.wal.keep(certificate, cx.out);
+        (self.turn.ask_at, self.turn.asks_in_vain) = (self.turn.ask_at.min(cx.now.tick + BLOCK_GAP), 0);
         if matches!(certificate.statement.vote_kind, VoteKind::Certify(_)) {
             cx.chain.checked = Some(certificate);
         }
@@ -359,7 +370,14 @@ impl EpochState {
         let Some(voting) = &cx.me.voting else { return };
         let vote = statement.sign(cx.federation().id, voting);
         self.sent.push(vote);
-        let collectors = self.pool.committee(statement.round).collectors(COLLECTORS);
+        let mut collectors = Vec::from_iter(self.pool.committee(statement.round).collectors(COLLECTORS));
+        // If this vote is late, all the seats that are next to wait for late votes must know.
+        if matches!(statement.vote_kind, VoteKind::Notarize(_))
+            && held.pacemaker.late_votes.is_probe(statement.round)
+        {
+            let next = self.pool.committee(statement.round.plus(PROBE_ROUNDS)).members().into_iter();
+            collectors.extend(Vec::from_iter(next.filter(|member| !collectors.contains(member))));
+        }
         cx.out.send_all(
             collectors.into_iter().map(|id| self.pool.key(id)),
             SeatMessage::Vote { vote, is_resent: false },
@@ -444,6 +462,7 @@ impl EpochState {
     fn enter_round(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         let (left, round) = (self.schedule.round(), self.agreement.round());
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
+        self.note_waits(cx.now.tick, &mut held.pacemaker, was_skipped);
         if was_skipped {
             self.note_skip(held)
         } else if self.agreement.is_voting() && held.voting_since < self.schedule.timing.entered_at {
@@ -468,6 +487,23 @@ impl EpochState {
         self.sent.retain(|vote| vote.statement.round >= oldest);
         let tip = held.blocks.tip.id.height;
         self.proposals.retain(|round, proposed| *round >= oldest && proposed.proposal.parent.1.height >= tip);
+    }
+
+    /// Learns from the round that has just ended whether large payloads or late votes need more time.
+    fn note_waits(&self, now: Tick, pacemaker: &mut Pacemaker, was_skipped: bool) {
+        let (round, took) = (self.schedule.round(), now.since(self.schedule.timing.entered_at));
+        let (proposed, bytes) = (self.proposals.get(&round), self.payloads.upload_bytes(round));
+        if !was_skipped {
+            pacemaker.uploads.came(bytes, took);
+            return pacemaker.late_votes.notarized(took);
+        }
+        let is_missed =
+            matches!(self.payloads.supply(round), Supply::Short) || self.turn.own_proposal.is_some();
+        pacemaker.uploads.missed(if is_missed { bytes } else { 0 });
+        // A member with no seat cannot tell whether there was a block to wait for.
+        let has_waited =
+            !self.schedule.is_on_duty() || proposed.is_some_and(|it| matches!(it.stage, Stage::Valid(_)));
+        pacemaker.late_votes.skipped(self.agreement.round(), has_waited.then_some(took));
     }
 
     /// Learns from the round that has just been skipped.
@@ -610,6 +646,7 @@ impl EpochState {
             proposed.split_at.get_or_insert(cx.now.tick);
         }
         let proposed = self.proposals.get(&round);
+        let upload_bytes = proposed.map_or(0, |_| self.payloads.upload_bytes(round));
         let leader = self.pool.key(self.schedule.leader());
         // A leader whose payload has come is most likely still deciding the parent, and a skip would send that
         // payload round again. It gets as long as one who has proposed and whose payload is missing.
@@ -632,9 +669,12 @@ impl EpochState {
             Progress::Decided { at, .. } if !has_voted() => Progress::Decided { at, split_at: Some(at) },
             progress => progress,
         });
-        let skip_at = progress.map_or(cx.now.tick, |progress| match self.schedule.is_trial {
-            true => held.pacemaker.end_trial_at(timing, progress, !self.payloads.has_nothing(round)),
-            false => held.pacemaker.skip_at(timing, progress),
+        let skip_at = progress.map_or(cx.now.tick, |progress| {
+            let usual = match self.schedule.is_trial {
+                true => held.pacemaker.end_trial_at(timing, progress, !self.payloads.has_nothing(round)),
+                false => held.pacemaker.skip_at(timing, progress),
+            };
+            held.pacemaker.put_off(usual, progress, upload_bytes, has_voted())
         });
         if self.gave_up < round
             && self.agreement.is_voting()
@@ -650,7 +690,9 @@ impl EpochState {
     fn fetch_certificates(&mut self, cx: &mut Context<impl Host>) {
         if self.lacks_certificates() && cx.is_time(self.turn.ask_at) {
             let is_unjustified = self.is_unjustified();
-            self.turn.ask_at = cx.wake_by(cx.now.tick + BLOCK_GAP);
+            let doublings = (self.turn.asks_in_vain / ASKS_TO_DOUBLE).min(ASK_DOUBLINGS_MAX);
+            self.turn.ask_at = cx.wake_by(cx.now.tick + BLOCK_GAP * (1 << doublings));
+            self.turn.asks_in_vain += 1;
             let anyone = cx.pick(self.schedule.committee.holders()).map(|id| self.pool.key(*id));
             self.want_certificates(
                 cx,

@@ -70,7 +70,13 @@ impl Folds {
     ) {
         // One that has taken too long for its round is checked all the same, since its carrier will ask again.
         if has_seat(schedule, round) {
-            self.checker.receive(tip, from, Purpose::Attest(round), fold);
+            let is_relayed = self.carrier.would_relay(schedule, round, &fold);
+            self.checker.receive(
+                tip,
+                from,
+                if is_relayed { Purpose::Relay(round) } else { Purpose::Attest(round) },
+                fold,
+            );
         }
     }
 
@@ -103,6 +109,10 @@ impl Folds {
         let CheckedFold { from, purpose, fold, result: Some(result) } = checked else { return };
         match purpose {
             Purpose::Carry => self.carrier.carry(schedule, fold, result),
+            Purpose::Relay(round) => {
+                attest(cx, schedule, from, round, &result);
+                self.carrier.relay(schedule, round, fold, result);
+            }
             Purpose::Attest(round) => attest(cx, schedule, from, round, &result),
         }
     }

@@ -97,9 +97,24 @@ pub enum Message {
 }
 
 impl Message {
-    /// Whether this carries a fold, which no round waits for.
+    /// Whether this carries a fold.
     pub fn is_fold(&self) -> bool {
         matches!(self, Self::Seat(SeatMessage::Fold(_) | SeatMessage::Witness { .. }))
+    }
+
+    /// Whether this is bulk that no round waits for: a fold, the archive's pieces, or a copy of a shard.
+    pub fn is_background(&self) -> bool {
+        match self {
+            Self::Answer { answer, .. } => {
+                matches!(
+                    answer,
+                    Answer::Pieces(_)
+                        | Answer::Keeper(keeper::Answer::Chunk(_) | keeper::Answer::Runs { .. })
+                )
+            }
+            Self::Parcel(_) => true,
+            _ => self.is_fold(),
+        }
     }
 
     /// Whether a member whose certified height is `tip` should catch up before it handles this.

@@ -102,7 +102,7 @@ impl Outside {
             }
         }
         if let Some(machines) = &mut self.machines {
-            machines.send(from, limited, &message, bytes.len());
+            machines.send(from, limited, &message, &bytes);
         }
     }
 

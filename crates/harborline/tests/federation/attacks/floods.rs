@@ -210,7 +210,8 @@ fn callers_who_never_finish_keep_no_one_from_the_port() {
     allow_many_files();
     let slow = |_| {
         let config = links::Config::new(anyone(), siege.genesis.id());
-        siege.caller(links::Config { sent_bytes_per_s: std::num::NonZero::new(200_000), ..config })
+        siege
+            .caller(links::Config { limit: std::num::NonZero::new(200_000).map(links::Limit::new), ..config })
     };
     let (slow, mut sockets) = (Vec::from_iter((0..STRANGERS).map(slow)), std::collections::VecDeque::new());
     for Caller { links, peers, .. } in &slow {

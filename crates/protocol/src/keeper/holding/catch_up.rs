@@ -4,13 +4,16 @@
 //! If no keeper answers at all, the archive's snapshot and the blocks since. A copy only overwrites rows with newer ones,
 //! so a liar who starts one and falls silent destroys nothing. Nor can fellows keep it from the archive by giving a little
 //! now and then: a meagre answer counts as a miss, and copies that never end count against them all.
+//!
+//! An answer counts however late it is, until another has helped. So no link is too slow.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::chunk::ProvenChunk;
+use proofs::codec::encoded_len;
 use proofs::run::{Link, Run};
-use proofs::{Hash, Key, PeerKey};
+use proofs::{Contact, Hash, Key, PeerKey};
 
 use super::restore::Restoring;
 use super::serve::{BULK_BYTES, is_ample};
@@ -35,10 +38,15 @@ const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
 const SILENT_FELLOWS_MAX: usize = 64;
+const OVERDUE_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Search {
     asked: Option<Asked>,
+    /// The questions that have timed out since the last good answer, oldest first.
+    overdue: Vec<Asked>,
+    /// Until when it waits for a silent fellow that is being asked about other shards.
+    queued_until: Option<Tick>,
     /// Counts up through the fellows.
     fellow: usize,
     chunks: usize,
@@ -57,6 +65,7 @@ struct Asked {
     id: AskId,
     of: PeerKey,
     sought: Sought,
+    at: Tick,
     until: Tick,
 }
 
@@ -75,6 +84,9 @@ impl Holding {
         if let Some(asked) = self.search.asked.take_if(|asked| asked.until <= context.now) {
             context.silent.truncate(SILENT_FELLOWS_MAX - 1);
             context.silent.push_front(asked.of);
+            context.downloads.timed_out(asked.of);
+            self.search.overdue.push(asked);
+            self.search.overdue.drain(..self.search.overdue.len().saturating_sub(OVERDUE_MAX));
             self.missed(context);
         }
         if self.search.copies > COPIES_MAX {
@@ -92,6 +104,7 @@ impl Holding {
             return self.close(Opening::Aside, Duration::ZERO, context);
         }
         if self.restore(rounds >= 3, gap, context) {
+            self.search.overdue.clear();
             return self.search.asked = None;
         }
         // One feed mends all of a peer's shards, and wakes no fellow that nobody else is asking.
@@ -187,22 +200,49 @@ impl Holding {
                 (Query::Chunk { shard, tree: *tree, after: after.clone() }, ms(4000))
             }
         };
+        let is_large = match sought {
+            Sought::Runs { last } => last.height.since(self.chain.through()) > NEAR_BLOCKS,
+            Sought::Chunk { .. } => true,
+        };
+        let full_until =
+            |fellow: &Contact| context.downloads.full_until(context.now, fellow.key).filter(|_| is_large);
         if self.search.misses == 0 {
             // Otherwise each new shard would wait for the same silent fellow again. After a miss, all are asked in turn.
-            let mut fellows = self
+            let fellows = self
                 .fellows
                 .iter()
                 .cycle()
                 .skip(self.search.fellow % self.fellows.len().max(1))
                 .take(self.fellows.len());
+            let hindrance =
+                |fellow: &Contact| (context.silent.contains(&fellow.key), full_until(fellow).is_some());
             self.search.fellow +=
-                fellows.position(|fellow| !context.silent.contains(&fellow.key)).unwrap_or(0);
+                fellows.enumerate().min_by_key(|(_, fellow)| hindrance(fellow)).map_or(0, |(nth, _)| nth);
         }
-        if let Some(index) = self.search.fellow.checked_rem(self.fellows.len()) {
-            let (fellow, until) = (&self.fellows[index], context.now + patience * (1 << (rounds / 2).min(3)));
-            self.search.asked = Some(Asked { id: context.ask(fellow, query), of: fellow.key, sought, until });
-            context.wake_by(until);
+        let Some(index) = self.search.fellow.checked_rem(self.fellows.len()) else { return };
+        let (fellow, at) = (&self.fellows[index], context.now);
+        let learned = if is_large { context.downloads.patience() } else { Duration::ZERO };
+        let until = at + learned.max(patience * (1 << (rounds / 2).min(3)));
+        let queued_until = self.search.queued_until.take().unwrap_or(until);
+        if let Some(free_at) = full_until(fellow) {
+            context.wake_by(free_at);
+            // Its silence about other shards counts for this one, or each would wait its turn to find all the fellows gone.
+            if context.silent.contains(&fellow.key) {
+                if queued_until <= at {
+                    self.missed(context);
+                    return context.wake_by(at);
+                }
+                self.search.queued_until = Some(queued_until);
+                context.wake_by(queued_until);
+            }
+            return;
         }
+        let id = context.ask(fellow, query);
+        if is_large {
+            context.downloads.asked(at, fellow.key, id, until);
+        }
+        self.search.asked = Some(Asked { id, of: fellow.key, sought, at, until });
+        context.wake_by(until);
     }
 
     fn missed(&mut self, context: &Context) {
@@ -221,14 +261,18 @@ impl Holding {
     }
 
     pub fn awaits(&self, from: PeerKey, id: AskId) -> bool {
-        self.search.asked.as_ref().is_some_and(|asked| (asked.of, asked.id) == (from, id))
+        self.search.asked.iter().chain(&self.search.overdue).any(|asked| (asked.of, asked.id) == (from, id))
     }
 
     /// Takes the answer that it awaits, or `None` for a refusal.
-    pub fn answered(&mut self, answer: Option<Answer>, context: &mut Context) {
-        let from = self.search.asked.as_ref().map(|asked| asked.of);
-        let is_good = match (self.search.asked.take().map(|asked| asked.sought), answer) {
-            (Some(Sought::Runs { last }), Some(Answer::Runs { before, runs })) => {
+    pub fn answered(&mut self, id: AskId, answer: Option<Answer>, context: &mut Context) {
+        let timely = self.search.asked.take_if(|asked| asked.id == id);
+        let is_timely = timely.is_some();
+        let overdue = || self.search.overdue.extract_if(.., |asked| asked.id == id).next();
+        let Some(Asked { of, sought, at, .. }) = timely.or_else(overdue) else { return };
+        let bytes = encoded_len(&answer);
+        let is_good = match (sought, answer) {
+            (Sought::Runs { last }, Some(Answer::Runs { before, runs })) => {
                 let through = self.chain.through();
                 let is_full = runs.len() == usize::from(u8::MAX)
                     || runs.iter().map(Run::bytes).sum::<usize>() >= BULK_BYTES;
@@ -237,7 +281,7 @@ impl Holding {
                     before.height <= through || is_full && last.height.since(through) <= AHEAD_MAX as u64;
                 self.chain.offer(before, &runs, last) && is_ample
             }
-            (Some(Sought::Chunk { folded, tree, after }), Some(Answer::Chunk(chunk))) => {
+            (Sought::Chunk { folded, tree, after }, Some(Answer::Chunk(chunk))) => {
                 let chunk = chunk.check(tree, after.as_ref()).ok().filter(is_ample);
                 let is_taken = chunk.is_some_and(|chunk| self.copy(folded, after.is_none(), chunk, context));
                 if is_taken && after.is_none() {
@@ -249,10 +293,14 @@ impl Holding {
             _ => false,
         };
         if !is_good {
-            return self.missed(context);
+            // One that is overdue has been counted already.
+            return if is_timely {
+                self.missed(context)
+            };
         }
-        self.search.misses = 0;
-        context.silent.retain(|fellow| Some(*fellow) != from);
+        (self.search.misses, self.search.asked, self.search.overdue) = Default::default();
+        context.silent.retain(|fellow| *fellow != of);
+        context.downloads.helped(of, bytes, context.now.since(at));
     }
 
     /// Takes a chunk of the tree as of `folded`, unless the shard has moved on since it was asked for.

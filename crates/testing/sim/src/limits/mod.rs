@@ -19,7 +19,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
 use self::costs::{Costs, KEEPER_JOB_US, Price};
-use self::interface::Line;
+use self::interface::{Line, Priority};
 use self::threads::{Queue, THREADS, Task, Threads, rank};
 use crate::event::{Event, HostTask};
 use crate::network::{Network, Place};
@@ -87,6 +87,8 @@ pub struct Packet {
     to: (Place, PeerKey),
     message: Rc<Message>,
     price: Price,
+    /// The hash of a message that is long enough for a link to drop its repeats.
+    long: Option<Hash>,
     /// When the receiver's socket had all of it.
     since_ms: Option<u64>,
 }
@@ -96,7 +98,15 @@ pub struct Packet {
 struct Flow {
     /// What has been sent and not yet read.
     bytes: u64,
+    long: Vec<Hash>,
     last_arrival_ms: u64,
+}
+
+impl Flow {
+    fn remove(&mut self, packet: &Packet) {
+        self.bytes -= packet.price.bytes;
+        self.long.retain(|hash| Some(*hash) != packet.long);
+    }
 }
 
 #[derive(Default)]
@@ -117,7 +127,7 @@ pub struct Machines {
     costs: Costs,
     machines: Vec<Machine>,
     peers: Vec<Threads>,
-    flows: HashMap<(Place, Place, bool), Flow>,
+    flows: HashMap<(Place, Place, Priority), Flow>,
     /// What has left an uplink or a client, and has yet to be given its delay.
     leaving: Vec<Packet>,
     travelling: BTreeMap<u64, Vec<Packet>>,
@@ -140,22 +150,25 @@ impl Machines {
         }
     }
 
-    /// Sends `message`, which is `bytes` long, to each of these places.
+    /// Sends `message`, whose encoding is `bytes`, to each of these places.
     pub fn send(
         &mut self,
         from: (Place, PeerKey),
         to: Vec<(Place, PeerKey)>,
         message: &Rc<Message>,
-        bytes: usize,
+        bytes: &[u8],
     ) {
-        let price = self.costs.of_message(message, bytes);
+        let price = self.costs.of_message(message, bytes.len());
+        let is_long = bytes.len() >= links::REPEAT_BYTES_MIN && from.0 < self.peers.len();
+        let long = is_long.then(|| Hash::of_bulk(bytes));
         for to in to {
-            let packet = Packet { from, to, message: message.clone(), price, since_ms: None };
+            let packet = Packet { from, to, message: message.clone(), price, long, since_ms: None };
             let flow = self.flow(&packet);
-            if flow.bytes >= LANE_BYTES_MAX {
+            if flow.bytes >= LANE_BYTES_MAX || long.is_some_and(|hash| flow.long.contains(&hash)) {
                 continue;
             }
             flow.bytes += price.bytes;
+            flow.long.extend(long);
             let Some(sender) = self.peers.get_mut(from.0) else {
                 self.leaving.push(packet);
                 continue;
@@ -246,7 +259,7 @@ impl Machines {
     ) {
         let (from, to) = (packet.from.0, packet.to.0);
         let bytes = if self.machine(from) == self.machine(to) { 0 } else { packet.price.bytes };
-        line(&mut self.machines[at]).push((from, to), packet.message.is_bulk(), bytes, packet);
+        line(&mut self.machines[at]).push((from, to), Priority::of(&packet.message), bytes, packet);
     }
 
     /// The weather may delay a packet further, or lose it. It never passes the one before it.
@@ -258,7 +271,7 @@ impl Machines {
             apart => 10 + 25 * (apart - 1) / self.limits.sites.saturating_sub(2).max(1),
         };
         let (due_ms, flow) = (self.now_ms + distance_ms as u64, self.flow(&packet));
-        let Some(weather_ms) = weather_ms else { return flow.bytes -= packet.price.bytes };
+        let Some(weather_ms) = weather_ms else { return flow.remove(&packet) };
         flow.last_arrival_ms = flow.last_arrival_ms.max(due_ms + weather_ms);
         let arrival_ms = flow.last_arrival_ms;
         self.travelling.entry(arrival_ms).or_default().push(packet);
@@ -286,7 +299,7 @@ impl Machines {
 
     /// Takes a packet off its link.
     fn read(&mut self, packet: Packet) -> Event {
-        self.flow(&packet).bytes -= packet.price.bytes;
+        self.flow(&packet).remove(&packet);
         Event::Arrives {
             from: packet.from,
             key: packet.to.1,
@@ -296,7 +309,7 @@ impl Machines {
     }
 
     fn flow(&mut self, packet: &Packet) -> &mut Flow {
-        self.flows.entry((packet.from.0, packet.to.0, packet.message.is_bulk())).or_default()
+        self.flows.entry((packet.from.0, packet.to.0, Priority::of(&packet.message))).or_default()
     }
 
     /// A client has none.

@@ -130,7 +130,6 @@ fn a_shard_takes_bookings_on_slow_links_while_a_rival_deletes_ordinary_keys() {
 
 /// The fold has 440 KB, and so takes as long as one of 44 MB would at 20 Mbit/s.
 #[test]
-#[should_panic(expected = "the shard refused a booking: Overloaded")]
 fn a_shard_takes_bookings_on_slow_links_while_a_rival_makes_a_huge_fold() {
     book_beside_deletions(true);
 }

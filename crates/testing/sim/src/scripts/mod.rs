@@ -17,6 +17,7 @@ mod reads;
 mod repairers;
 mod restarts;
 mod sleepers;
+mod slow_links;
 mod snapshots;
 mod uncertified;
 

@@ -128,7 +128,6 @@ fn a_liars_quick_votes_to_skip_do_not_cut_short_the_wait_for_slow_votes() {
 }
 
 #[test]
-#[should_panic(expected = "the log stood still")]
 fn blocks_are_saved_though_a_liar_skips_every_round_and_one_peers_votes_take_twenty_seconds() {
     expect_blocks_to_be_saved_beside_a_liar_that_skips(&[0], 20_000, 20);
 }
@@ -220,6 +219,33 @@ fn a_large_committee_soon_resumes_after_an_outage_in_which_a_liars_votes_were_la
     let mut plan = with_liar(102, 3);
     (plan.stakes[0], plan.stakes[3]) = (50_000, 50_000);
     expect_the_log_to_resume_after_late_votes(plan, 40_000);
+}
+
+/// The liar names a parent that no certificate justifies, and then no round can end.
+#[test]
+fn seats_ask_ever_more_seldom_for_a_certificate_that_no_one_has() {
+    play(with_liar(4, 3), async |sim| {
+        reach(sim, 5).await;
+        let (asked, mut has_lied) = (Rc::new(Cell::new(0)), false);
+        let counted = asked.clone();
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| match (from, message) {
+            (3, Message::Seat(SeatMessage::Proposal(honest))) => {
+                has_lied = true;
+                let lie = Proposal { parent: (honest.round, honest.parent.1), ..Proposal::clone(honest) };
+                Some(vec![(to.to_vec(), SeatMessage::Proposal(lie.into()).into())])
+            }
+            (0, Message::Seat(SeatMessage::WantCertificates { .. })) if has_lied => {
+                counted.set(counted.get() + 1);
+                None
+            }
+            (_, Message::Seat(SeatMessage::Vote { .. })) if has_lied => Some(Vec::new()),
+            _ => None,
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        assert!(within(sim, 120, |_| asked.get() > 0).await);
+        seconds(60).await;
+        assert!((10..60).contains(&asked.get()), "a seat asked {} times in a minute", asked.get());
+    });
 }
 
 thread_local! {

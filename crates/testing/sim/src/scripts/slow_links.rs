@@ -1,0 +1,128 @@
+//! Honest peers on the links of small offices.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use futures::future::join;
+use proofs::PeerKey;
+use proofs::codec::encoded_len;
+use protocol::wire::{Answer, keeper};
+
+use super::*;
+use crate::plan::text;
+use crate::{Limits, Load};
+
+/// Each peer has a machine of its own, with links of `mbit_s`.
+fn offices(peers: usize, mbit_s: u64) -> Plan {
+    let limits = Limits { machines: peers, sites: 1, scale: 1, mbit_s, ..Load::default().limits };
+    let mut plan = Plan { limits: Some(limits), latency_ms: 5, ..calm(peers) };
+    (plan.settings.shards, plan.settings.fold_period) = (Shards::new(64).unwrap(), 32);
+    plan.settings.whole_payloads_kib = 4096;
+    plan
+}
+
+/// Books one slot after another until `work` is done, and returns the milliseconds that each took, longest first.
+async fn book_during(sim: &Sim, work: impl Future<Output = ()>) -> Vec<u64> {
+    let (office, is_done) = (Office::open(sim, 0, Rc::default(), PATIENCE), Cell::new(false));
+    let mut waits = Vec::new();
+    let booking = async {
+        while !is_done.get() {
+            let began = sim.now_ms();
+            book(&office, &text(format!("dock/slots/{began}"))).await.unwrap();
+            waits.push(sim.now_ms() - began);
+        }
+    };
+    let working = async {
+        work.await;
+        is_done.set(true);
+    };
+    join(booking, working).await;
+    waits.sort_unstable_by(|one, other| other.cmp(one));
+    waits
+}
+
+/// From now on, counts the bytes of the messages that are `wanted`.
+fn count_bytes(sim: &Sim, wanted: fn(&Message) -> bool) -> Rc<RefCell<usize>> {
+    let bytes = Rc::new(RefCell::new(0));
+    let counted = bytes.clone();
+    let tap = move |_: Place, to: &[PeerKey], message: &Message| {
+        *counted.borrow_mut() += if wanted(message) { to.len() * encoded_len(message) } else { 0 };
+        None
+    };
+    sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+    bytes
+}
+
+/// One broker makes five writes of 720 KB, one after another. Another's bookings must each take under `limit_ms`.
+fn book_beside_large_writes(peers: usize, mbit_s: u64, limit_ms: u64) {
+    play(offices(peers, mbit_s), async |sim| {
+        reach(sim, 10).await;
+        let writer = Office::open(sim, 1, Rc::default(), PATIENCE);
+        let write = async {
+            for _ in 0..5 {
+                let value = || String::from_iter((0..16_000).map(|_| sim.within('!'..='~')));
+                let row = |nth| (text(format!("@b1/documents/{nth}")), Some(text(value())));
+                let (rows, began) = (Vec::from_iter((0..45).map(row)), sim.now_ms());
+                writer.broker.request().put(&rows).await.expect("a large write is saved");
+                println!("a large write took {} ms", sim.now_ms() - began);
+            }
+        };
+        let waits = book_during(sim, write).await;
+        println!("{} rounds were skipped, and bookings took {waits:?} ms", sim.oracle().skipped_rounds());
+        assert!(waits[0] < limit_ms, "a booking took {} ms", waits[0]);
+    });
+}
+
+/// A leader needs 3.5 s to send the payload whole to three seats.
+#[test]
+fn large_writes_are_saved_beside_bookings_among_four_offices() {
+    book_beside_large_writes(4, 5, 10_000);
+}
+
+/// The payload goes in shreds.
+#[test]
+fn large_writes_are_saved_beside_bookings_among_twelve_offices() {
+    book_beside_large_writes(12, 5, 10_000);
+}
+
+#[test]
+fn snapshots_are_made_and_hold_up_no_booking_among_offices() {
+    let mut plan = offices(4, 2);
+    (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (100, u8::MAX);
+    play(plan.with_rows(40_000), async |sim| {
+        reach(sim, 10).await;
+        let bytes = count_bytes(sim, |message| {
+            matches!(message, Message::Parcel(_) | Message::Answer { answer: Answer::Pieces(_), .. })
+        });
+        let made = |world: &mut World| world.outside.oracle.registry().archive().snapshots;
+        let waits = book_during(sim, async { _ = within(sim, 900, |world| made(world) == 64).await }).await;
+        println!(
+            "{} MB by {} s, and bookings took {:?} ms",
+            bytes.take() >> 20,
+            sim.now_ms() / 1000,
+            &waits[..9]
+        );
+        assert!(waits[0] < 2000, "a booking took {} ms", waits[0]);
+        assert_eq!(sim.with(made), 64);
+    });
+}
+
+/// The rows have 18 MB, which its link brings in 72 s.
+#[test]
+fn a_wiped_keeper_is_sent_its_rows_about_once_among_offices() {
+    play(offices(4, 2).with_rows(40_000), async |sim| {
+        reach(sim, 10).await;
+        kill(sim, 3);
+        sim.with(|world| world.hosts[3].disks.rows = Default::default());
+        let bytes = count_bytes(sim, |message| {
+            matches!(message, Message::Answer { answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. })
+        });
+        start(sim, 3);
+        seconds(5).await;
+        let serves =
+            within(sim, 150, |world| world.hosts[3].status().is_some_and(|(_, serves)| serves)).await;
+        let megabytes = bytes.take() >> 20;
+        println!("{megabytes} MB by {} s", sim.now_ms() / 1000);
+        assert!(serves && (15..27).contains(&megabytes), "it was sent {megabytes} MB, and serves: {serves}");
+    });
+}

@@ -1,0 +1,27 @@
+# One large write held up every booking on office uplinks
+
+**Who found it.** A separate test of the core.
+
+**How it showed.** Four peers had uplinks of 5 Mbit/s, and one broker wrote 720 KiB in one transaction. Seven of eight such writes ended "unknown" after 30 s, and another broker's bookings took up to 16 s.
+
+**The causes, and the fix for each.**
+
+| cause | now |
+| --- | --- |
+| The leader needed 3.5 s to send the payload, and seats gave up after one. Each later leader took it again | After one such skip, seats allow for a payload's length (`consensus/uploads.rs`) |
+| Seats asked for what was still on its way, and the leader queued it again | A peer's link drops a long message while the same bytes are still unsent. That holds for every role |
+| A batcher's copy took six rounds to arrive, so it missed each payload, and another was sent | The leader keeps it for its next payload, and the batcher stops at two copies |
+| The next leaders sealed the same transaction ahead of time, since they could not yet see it in the slow payload | No one seals ahead while a slow payload is awaited |
+| The client sent further copies while its first was on its way | It allows for three uploads |
+
+No rule of agreement and no encoding changed.
+
+**The cost.** A round that carries such a write still takes as long as its upload, and bookings wait for it. The first one after 256 blocks without any costs a skipped round as well.
+A lying leader can use this: once a round with a large payload has been skipped, the next that names one is given 4 to 6 s among few peers, and at most 20 s.
+Seats of release 9647447a still give up early, so the fix helps once two-thirds of the seats have it.
+
+**Wrong guesses.** We first had seats forget their patience whenever a large payload came soon after its proposal. But a leader has its own at once, and another may have come during a long round before.
+With that, five writes cost 22 skipped rounds. We did not let every length earn time from the start, since any liar could then hold each of its rounds.
+
+**Tests.** `sim`: `large_writes_are_saved_beside_bookings_among_four_offices` and `large_writes_are_saved_beside_bookings_among_twelve_offices`, in which a write was left undecided before.
+`links`: `a_long_message_is_a_repeat_only_until_it_has_been_written`. The simulation's links now drop repeats and have a background lane, as real ones do.
