@@ -5,7 +5,6 @@ from conftest import KnownIssue
 from scene import play
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_a_gateway_keeps_to_its_peers_upload_limit():
     play("rest/gateway_ignores_upload_limit.py", rests_on_timing=True)
 

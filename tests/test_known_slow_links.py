@@ -1,20 +1,15 @@
-"""Known stalls on slow uplinks. docs/known-issues.md describes each."""
+"""Real peers on slow uplinks."""
 
-import pytest
-from conftest import KnownIssue
 from scene import play
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_a_large_write_holds_up_no_booking_on_office_uplinks():
     play("core/large_write_stalls_log.py", rests_on_timing=True)
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_snapshots_hold_up_no_round_on_office_uplinks():
     play("core/snapshots_starve_rounds.py", rests_on_timing=True)
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssue)
 def test_a_wiped_keeper_fills_its_shards_on_office_uplinks():
     play("core/slow_links_keeper_never_fills.py", rests_on_timing=True)

@@ -17,11 +17,14 @@
 No rule of agreement and no encoding changed.
 
 **The cost.** A round that carries such a write still takes as long as its upload, and bookings wait for it. The first one after 256 blocks without any costs a skipped round as well.
-A lying leader can use this: once a round with a large payload has been skipped, the next that names one is given 4 to 6 s among few peers, and at most 20 s.
+On real peers the writes took about 6 s, and the slowest booking 3.7 s. In the simulation, whose downlinks are as slow, they took 9 to 17 s, and the slowest booking 9.5 s.
+A lying leader that has a term can use this, and loses its term. While no honest payload is large enough to show that links are fast, and once a round with a large payload has been skipped, the next that names one is given 4 to 6 s among few peers, and at most 20 s.
 Seats of release 9647447a still give up early, so the fix helps once two-thirds of the seats have it.
 
 **Wrong guesses.** We first had seats forget their patience whenever a large payload came soon after its proposal. But a leader has its own at once, and another may have come during a long round before.
-With that, five writes cost 22 skipped rounds. We did not let every length earn time from the start, since any liar could then hold each of its rounds.
+With that, five writes cost 22 skipped rounds, against 7 now. We also gave the time to leaders on trial, and learned from every skip. By reading, liars that withhold their shreds as an epoch begins would then each have held a busy log for seconds.
+We did not let every length earn time from the start, since any liar could then hold each of its rounds.
 
 **Tests.** `sim`: `large_writes_are_saved_beside_bookings_among_four_offices` and `large_writes_are_saved_beside_bookings_among_twelve_offices`, in which a write was left undecided before.
 `links`: `a_long_message_is_a_repeat_only_until_it_has_been_written`. The simulation's links now drop repeats and have a background lane, as real ones do.
+Folds stay in its bulk lane, as before. In one run that had moved them too, `an_overloaded_client_spares_a_quiet_broker` failed by one booking of 3.2 s, against a limit of 3.

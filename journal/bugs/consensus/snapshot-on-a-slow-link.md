@@ -21,12 +21,18 @@ an old snapshot a row at a time. The pace is the time since the last part that w
 
 The cost: a member that is cut off in the middle of a snapshot may wait up to 30 s to ask again, where it waited 2.1 s. Nothing changes for one that lacks only deltas and is under 48 blocks behind.
 
+## It was still slow
+
+A separate reading of this journal found that this was not among the known issues. The log resumed after about 420 s at 5 Mbit/s, 1,000 s at 2 and 2,000 s at 1, which is five or six times what the snapshot alone needs.
+Parts waited in one lane behind the early copies, and behind all else that is sent to the peer. With ten peers it took 830 s at 5 Mbit/s and 2,200 s at 2.
+
+Links now drop the repeats of a long message that they have yet to send, and [a keeper's transfers](../storage/keeper-on-a-slow-link.md) are paced and have other lanes. Measured again at 5 Mbit/s, the log resumed 193 s into the test
+before those changes, and 90 s into it after them. The snapshot alone needs 72 s. The changes were not measured apart, nor at other speeds.
+
 ## What is left
 
-It is slow. The log resumed after about 420 s at 5 Mbit/s, 1,000 s at 2 and 2,000 s at 1, which is five or six times what the snapshot alone needs.
-Parts wait in one lane behind the early copies, and behind all else that is sent to the peer. With ten peers it took 830 s at 5 Mbit/s and 2,200 s at 2.
-And while a busy log moves on without it, members keep a snapshot's sources only for seconds, so such a peer catches up when the load falls.
+While a busy log moves on without it, members keep a snapshot's sources only for seconds, so such a peer catches up when the load falls.
 
 ## Tests
 
-`sim`: `the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot`, which stood still for all of its 1,800 s before.
+`sim`: `the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot`, which stood still for all of its 1,800 s before. It now allows 150 s.

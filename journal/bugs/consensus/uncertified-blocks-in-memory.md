@@ -38,6 +38,7 @@ if it notarizes too, since rounds are then quick. A bound needs seats either to 
 - *Keep only the steps of old empty blocks, and not their states.* Memory would grow more slowly, and still without end.
 - *Make each round longer than the last.* Memory would grow ever more slowly, but the log would resume as late as the last round is long, for each liar that leads.
 - *The same, but start afresh when a member is heard from again.* A liar with two peers can have one leave and come back. If each member may do so only once, an honest peer that has restarted twice brings back the long wait.
+- *Let the [longer waits for late votes](notarized-too-late.md) apply in every stall.* Rounds would grow only with the logarithm of an outage, but every long outage could then last half as long again, and a liar that notarizes would keep rounds quick.
 
 ## What was tried against it
 

@@ -326,8 +326,7 @@ impl Pacemaker {
     /// lie costs much more than another. `has_shreds` says that some of the payload has come.
     pub fn end_trial_at(&self, round: Timing, progress: Progress, has_shreds: bool) -> Tick {
         let usual = self.skip_at(round, progress);
-        // After so many timeouts every leader is on trial, and the network is the likelier cause.
-        if !round.is_busy || self.timeouts > LEADERS as u32 {
+        if !round.is_busy || self.are_all_failing() {
             return usual;
         }
         let deadline = (self.fetch_at(round.due) + self.timeout()).max(round.due + 2 * self.period);
@@ -338,6 +337,11 @@ impl Pacemaker {
             Progress::Decided { at, .. } => deadline.max(at + 2 * self.voting.usual),
             Progress::Unproposed(_) | Progress::Working(_) => usual,
         })
+    }
+
+    /// After so many timeouts every leader is on trial, and the network is the likelier cause.
+    pub fn are_all_failing(&self) -> bool {
+        self.timeouts > LEADERS as u32
     }
 
     /// Puts off the `usual` vote to skip, for a payload that takes `upload_bytes` to spread, or for late votes.

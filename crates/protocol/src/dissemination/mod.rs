@@ -188,7 +188,7 @@ impl Payloads {
     /// Asks for the shreds that the present round still lacks, once they are overdue.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
         if let Some(assembly) = self.assemblies.get_mut(&schedule.round()) {
-            assembly.fetch(cx, pacemaker);
+            assembly.fetch(cx, pacemaker, schedule.is_trial);
         }
     }
 }

@@ -499,7 +499,7 @@ impl EpochState {
         }
         let is_missed =
             matches!(self.payloads.supply(round), Supply::Short) || self.turn.own_proposal.is_some();
-        pacemaker.uploads.missed(if is_missed { bytes } else { 0 });
+        pacemaker.uploads.missed(if is_missed { bytes } else { 0 }, took);
         // A member with no seat cannot tell whether there was a block to wait for.
         let has_waited =
             !self.schedule.is_on_duty() || proposed.is_some_and(|it| matches!(it.stage, Stage::Valid(_)));
@@ -646,7 +646,8 @@ impl EpochState {
             proposed.split_at.get_or_insert(cx.now.tick);
         }
         let proposed = self.proposals.get(&round);
-        let upload_bytes = proposed.map_or(0, |_| self.payloads.upload_bytes(round));
+        let is_trusted = !self.schedule.is_trial || held.pacemaker.are_all_failing();
+        let upload_bytes = proposed.filter(|_| is_trusted).map_or(0, |_| self.payloads.upload_bytes(round));
         let leader = self.pool.key(self.schedule.leader());
         // A leader whose payload has come is most likely still deciding the parent, and a skip would send that
         // payload round again. It gets as long as one who has proposed and whose payload is missing.

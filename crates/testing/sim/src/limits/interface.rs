@@ -17,7 +17,8 @@ pub enum Priority {
 impl Priority {
     pub fn of(message: &Message) -> Self {
         match message {
-            _ if message.is_background() => Self::Background,
+            // Folds stay with the bulk here, which is harder on rounds than real links are.
+            _ if message.is_background() && !message.is_fold() => Self::Background,
             _ if message.is_bulk() => Self::Bulk,
             _ => Self::Urgent,
         }

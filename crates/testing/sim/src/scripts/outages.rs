@@ -101,7 +101,7 @@ fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
 /// The snapshot has 18 parts, and each takes four seconds when it has the link to itself.
 #[test]
 fn the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot() {
-    come_back_to_heavy_blocks(55, 5, 1800);
+    come_back_to_heavy_blocks(55, 5, 150);
 }
 
 /// No one lies. Two clocks are a minute slow, and their operators put them right and restart, one after the other.

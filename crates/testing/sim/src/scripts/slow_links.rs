@@ -73,16 +73,16 @@ fn book_beside_large_writes(peers: usize, mbit_s: u64, limit_ms: u64) {
     });
 }
 
-/// A leader needs 3.5 s to send the payload whole to three seats.
+/// A leader needs 3.5 s to send the payload whole to three seats, and a booking may wait for two such rounds.
 #[test]
 fn large_writes_are_saved_beside_bookings_among_four_offices() {
-    book_beside_large_writes(4, 5, 10_000);
+    book_beside_large_writes(4, 5, 12_000);
 }
 
 /// The payload goes in shreds.
 #[test]
 fn large_writes_are_saved_beside_bookings_among_twelve_offices() {
-    book_beside_large_writes(12, 5, 10_000);
+    book_beside_large_writes(12, 5, 12_000);
 }
 
 #[test]
