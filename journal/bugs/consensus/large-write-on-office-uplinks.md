@@ -28,3 +28,11 @@ We did not let every length earn time from the start, since any liar could then 
 **Tests.** `sim`: `large_writes_are_saved_beside_bookings_among_four_offices` and `large_writes_are_saved_beside_bookings_among_twelve_offices`, in which a write was left undecided before.
 `links`: `a_long_message_is_a_repeat_only_until_it_has_been_written`. The simulation's links now drop repeats and have a background lane, as real ones do.
 Folds stay in its bulk lane, as before. In one run that had moved them too, `an_overloaded_client_spares_a_quiet_broker` failed by one booking of 3.2 s, against a limit of 3.
+
+**Not explained.** With this and the other changes for slow links, `as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_withhold_all` missed its limit. That test uses seed 1.
+Each seed skipped as many rounds as before, so it may be the luck of which proxies swallow, but we did not show that.
+
+| p99 in seconds, by seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 4.7 | 4.9 | 3.4 | 2.2 | 2.8 | 4.7 | 4.4 |
+| after | 5.3 | 4.8 | 2.5 | 2.8 | 3.3 | 7.7 | 4.1 |
