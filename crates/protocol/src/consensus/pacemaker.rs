@@ -8,6 +8,8 @@ use std::time::Duration;
 use proofs::pool::LEADERS;
 use proofs::{Header, Height, PeerKey, Time};
 
+use super::late_votes::LateVotes;
+use super::uploads::Uploads;
 use crate::runtime::{Now, Tick, ms};
 use crate::wire::StepTimes;
 
@@ -96,6 +98,8 @@ pub struct Pacemaker {
     pub voting: Lately,
     /// Peers whose link broke, or who did not propose, and that have not been heard from since.
     pub silent: BTreeSet<PeerKey>,
+    pub uploads: Uploads,
+    pub late_votes: LateVotes,
 }
 
 /// How long one step has taken in the last few rounds.
@@ -144,6 +148,8 @@ impl Default for Pacemaker {
             spreading: guess(),
             voting: guess(),
             silent: BTreeSet::new(),
+            uploads: Uploads::default(),
+            late_votes: LateVotes::default(),
         }
     }
 }
@@ -320,8 +326,7 @@ impl Pacemaker {
     /// lie costs much more than another. `has_shreds` says that some of the payload has come.
     pub fn end_trial_at(&self, round: Timing, progress: Progress, has_shreds: bool) -> Tick {
         let usual = self.skip_at(round, progress);
-        // After so many timeouts every leader is on trial, and the network is the likelier cause.
-        if !round.is_busy || self.timeouts > LEADERS as u32 {
+        if !round.is_busy || self.are_all_failing() {
             return usual;
         }
         let deadline = (self.fetch_at(round.due) + self.timeout()).max(round.due + 2 * self.period);
@@ -332,6 +337,21 @@ impl Pacemaker {
             Progress::Decided { at, .. } => deadline.max(at + 2 * self.voting.usual),
             Progress::Unproposed(_) | Progress::Working(_) => usual,
         })
+    }
+
+    /// After so many timeouts every leader is on trial, and the network is the likelier cause.
+    pub fn are_all_failing(&self) -> bool {
+        self.timeouts > LEADERS as u32
+    }
+
+    /// Puts off the `usual` vote to skip, for a payload that takes `upload_bytes` to spread, or for late votes.
+    pub fn put_off(&self, usual: Tick, progress: Progress, upload_bytes: usize, has_voted: bool) -> Tick {
+        // The other seats may be the last to be sent the payload, so one that has it waits too.
+        let usual = usual + self.uploads.time_for(upload_bytes);
+        match progress {
+            Progress::Decided { at, .. } if has_voted => usual.max(at + self.late_votes.patience()),
+            _ => usual,
+        }
     }
 
     /// When a member that has said nothing in a round first asks whether the round is over.

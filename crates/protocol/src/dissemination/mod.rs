@@ -157,6 +157,11 @@ impl Payloads {
         self.assemblies.get(&round).map_or(Supply::Short, |assembly| assembly.supply.clone())
     }
 
+    /// How much is uploaded to spread that payload.
+    pub fn upload_bytes(&self, round: Round) -> usize {
+        self.assemblies.get(&round).map_or(0, |assembly| assembly.upload_bytes)
+    }
+
     /// The payloads that we have rebuilt, of `rounds`.
     pub fn ready(&self, rounds: Range<Round>) -> impl Iterator<Item = &Payload> {
         self.assemblies.range(rounds).filter_map(|(_, assembly)| match &assembly.supply {
@@ -183,7 +188,7 @@ impl Payloads {
     /// Asks for the shreds that the present round still lacks, once they are overdue.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
         if let Some(assembly) = self.assemblies.get_mut(&schedule.round()) {
-            assembly.fetch(cx, pacemaker);
+            assembly.fetch(cx, pacemaker, schedule.is_trial);
         }
     }
 }
