@@ -40,8 +40,8 @@ use crate::{Error, Inbox, Transport};
 impl Client {
     /// Starts on the current Tokio runtime. Peers are dialled when they are first needed.
     pub fn connect(config: Config) -> Result<Self, Error> {
-        let federation = config.genesis.id();
-        Self::start(config, None, |inbox, reader| Network::start(federation, inbox, reader))
+        let (federation, contacts) = (config.genesis.id(), config.contacts.clone());
+        Self::start(config, None, |inbox, reader| Network::start(federation, contacts, inbox, reader))
     }
 
     /// Like [`Self::connect`], with what `wrap` makes of the real network, so that sending can be watched or slowed.
@@ -49,8 +49,10 @@ impl Client {
         config: Config,
         wrap: impl FnOnce(Arc<dyn Transport>) -> T,
     ) -> Result<Self, Error> {
-        let federation = config.genesis.id();
-        Self::start(config, None, |inbox, reader| Arc::new(wrap(Network::start(federation, inbox, reader))))
+        let (federation, contacts) = (config.genesis.id(), config.contacts.clone());
+        Self::start(config, None, |inbox, reader| {
+            Arc::new(wrap(Network::start(federation, contacts, inbox, reader)))
+        })
     }
 
     /// A second client like this one, with links of its own and no header file, that reads as `reader`.

@@ -78,9 +78,15 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn start(federation: FederationId, inbox: Inbox, reader: Arc<Reader>) -> Arc<Self> {
+    pub fn start(
+        federation: FederationId,
+        contacts: Vec<Contact>,
+        inbox: Inbox,
+        reader: Arc<Reader>,
+    ) -> Arc<Self> {
         // One key is one process, and a signing key may be in use in several.
         let config = links::Config {
+            contacts,
             rest: LINK_REST,
             ..links::Config::new(SecretKey::from_seed(links::entropy()), federation)
         };

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use proofs::{Address, FederationId, SecretKey};
+use proofs::{Address, Contact, FederationId, SecretKey};
 
 use crate::{Listener, STRANGER_MESSAGE_BYTES_MAX};
 
@@ -14,6 +14,8 @@ pub struct Config {
     pub listener: Option<Listener>,
     /// What others are told to dial. If that names relays, it waits for calls there.
     pub address: Option<Address>,
+    /// Where the operator says that some peers are. Each is dialled there whenever the address book's address fails.
+    pub contacts: Vec<Contact>,
     /// Whether its listener also relays for peers behind NAT, who must name it by that address.
     pub relay: bool,
     /// How many keys outside the address book may be connected, if the limit on files allows. One more displaces the
@@ -34,6 +36,7 @@ impl Config {
             federation,
             listener: None,
             address: None,
+            contacts: Vec::new(),
             relay: false,
             strangers_max: 4096,
             introduced_bytes_max: STRANGER_MESSAGE_BYTES_MAX,

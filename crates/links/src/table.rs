@@ -154,6 +154,9 @@ pub struct Table {
     book: HashMap<PeerKey, Address>,
     /// The keys in the book at whose address another key has answered: when it last did, and how long that stands.
     misaddressed: HashMap<PeerKey, (Instant, Duration)>,
+    /// The operator's contacts, each with whether it is the address to dial next. Only a block can correct the book,
+    /// and the log may need these very peers to make one.
+    named: HashMap<PeerKey, (Address, bool)>,
     brokers: HashMap<PeerKey, BrokerId>,
     /// By broker, or by key in the book where that is not known.
     owners: HashMap<Result<BrokerId, PeerKey>, Arc<Owner>>,
@@ -187,6 +190,7 @@ impl Table {
             own,
             book: HashMap::new(),
             misaddressed: HashMap::new(),
+            named: config.contacts.iter().map(|it| (it.key, (it.address.clone(), false))).collect(),
             brokers: HashMap::new(),
             owners: HashMap::new(),
             introduced: VecDeque::new(),
@@ -306,6 +310,7 @@ impl Table {
     /// Whether another key answered at `key`'s address so lately that a call is not worth making.
     pub fn is_misaddressed(&self, key: &PeerKey) -> bool {
         self.misaddressed.get(key).is_some_and(|(answered, rest)| answered.elapsed() < *rest)
+            && self.address_of(key).as_ref() == self.book.get(key)
     }
 
     pub fn note_wrong_answer(&mut self, key: PeerKey, address: &Address) {
@@ -332,7 +337,8 @@ impl Table {
 
     pub fn address_of(&self, key: &PeerKey) -> Option<Address> {
         let introduced = || Some(&self.introduced.iter().find(|contact| contact.key == *key)?.address);
-        self.book.get(key).or_else(introduced).cloned()
+        let named = self.named.get(key).and_then(|(address, is_next)| is_next.then_some(address));
+        named.or_else(|| self.book.get(key)).or_else(introduced).cloned()
     }
 
     pub fn is_up(&self, key: &PeerKey) -> bool {
@@ -422,6 +428,7 @@ impl Table {
     }
 
     pub fn dial_failed(&mut self, key: &PeerKey, fault: Fault) {
+        self.named.entry(*key).and_modify(|(_, is_next)| *is_next = !*is_next);
         if !self.is_up(key) {
             self.tell(Event::Down(*key, fault));
         }

@@ -121,6 +121,7 @@ impl Roles {
         let links = links::Config {
             listener,
             address: config.options.address.clone(),
+            contacts: config.options.contacts.clone(),
             relay: config.relay,
             sent_bytes_per_s: config.sent_bytes_per_s,
             // A peer that walks the archive knows its archivists only by hearsay.

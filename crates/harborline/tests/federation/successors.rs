@@ -134,7 +134,6 @@ fn a_namespace_keeps_its_steward_through_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the peers still dial their old addresses")]
 fn a_stalled_log_resumes_once_peers_that_have_all_moved_name_each_other() {
     let mut federation = Federation::start("--peers 2 --shards 1");
     federation.stop(Signal::TERM);
