@@ -608,7 +608,6 @@ fn a_drafter_lists_the_holders_that_it_knows_though_no_salvage_proves_them() {
 }
 
 #[test]
-#[should_panic(expected = "the same salvages make two drafts")]
 fn survivors_that_all_leapt_in_an_unarchived_epoch_draft_the_same_genesis() {
     let [ann, bob] = drafts_of_two_that_skipped(&UNARCHIVED);
     assert_eq!(ann.id(), bob.id(), "the same salvages make two drafts");

@@ -62,7 +62,4 @@ The added headers bring no more shares into a salvage, and a pool that a drafter
 **Wrong guesses.** To list only the last pool would leave out the holders of the epoch before. To believe any salvage's rosters would let a liar choose who is listed.
 We also thought that the proof needed a new format of salvage, but its list of headers can carry it.
 
-## What is left
-
-If every survivor leapt over part of an unarchived epoch, no salvage proves its pool, and a drafter that saw that pool still differs from one that did not. `accept` refuses the mixed copies, so nothing is lost.
-The expected failure is `survivors_that_all_leapt_in_an_unarchived_epoch_draft_the_same_genesis`. To leave the pool out of both drafts was tried, and was worse, as told above.
+Drafts still differed if [no salvage proved a pool](pool-that-no-salvage-proves.md).

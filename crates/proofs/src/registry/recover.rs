@@ -48,13 +48,13 @@ impl Registry {
     }
 
     /// Files every epoch of `predecessor`'s log in new vaults, which have no archivists yet. `old` is the registry that
-    /// its last block left, and the `seated` may have pieces of the epochs that were not yet safe.
-    pub fn inherit_archive(
+    /// its last block left, and the `seated`, likeliest first, may have pieces of the epochs that were not yet safe.
+    pub fn inherit_archive<'a>(
         &mut self,
         old: &Self,
         Settings { shards, epoch_blocks, .. }: Settings,
         predecessor: &Predecessor,
-        seated: &BTreeSet<PeerId>,
+        seated: impl IntoIterator<Item = &'a PeerId> + Copy,
     ) {
         let (epochs, nothing) = (PreRecoveryEpochs::new(Some(predecessor), epoch_blocks), Vault::default());
         let earlier: u32 = old.rows.vaults.iter().map(|(_, vault)| vault.former.count).sum();
@@ -75,7 +75,7 @@ impl Registry {
             // If the list has no room for all, those who hold most come first.
             let sources = sources.iter().filter_map(|number| old.vault(*number));
             let likeliest = (sources.clone().flat_map(Vault::peers))
-                .chain(seated.iter().copied().filter(|_| !is_all_safe))
+                .chain(seated.into_iter().copied().filter(|_| !is_all_safe))
                 .chain(sources.flat_map(|vault| vault.elders.iter().copied()));
             let mut met = BTreeSet::new();
             let listed: Elders =

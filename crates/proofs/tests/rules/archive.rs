@@ -642,7 +642,7 @@ fn a_recovery_lists_a_vaults_holders_though_others_would_fill_the_list_of_elders
     let before =
         Predecessor { id, last, last_blocks, table, beginnings, earlier, signers: old.clone().into() };
     let mut new = old.clone();
-    new.inherit_archive(old, archive.settings, &before, &old.peers().map(|(id, _)| id).collect());
+    new.inherit_archive(old, archive.settings, &before, &old.peers().map(|(id, _)| id).collect::<Vec<_>>());
     let elders = &new.vault(VAULT).unwrap().elders;
     assert!(elders.len() < old.peers().count());
     assert!(holders.iter().all(|id| elders.contains(id)), "a holder will not be asked");

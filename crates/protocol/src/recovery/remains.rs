@@ -1,5 +1,6 @@
 //! The end of a stopped log, pieced together from salvages of which only one's own is trusted.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use proofs::committee::Committee;
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
-use proofs::registry::{Beginning, Bundle, Dropped, Handed, LAST_BLOCKS_MAX, Predecessor, Refusal};
+use proofs::registry::{Beginning, Bundle, Dropped, Handed, LAST_BLOCKS_MAX, Predecessor, Refusal, Registry};
 use proofs::seats::{ONE_HONEST, SEATS};
 use proofs::settings::Settings;
 use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Shard};
@@ -79,8 +80,8 @@ pub struct Remains {
     /// Those of them whose last block has another table of brokers. They may be unable to count the successor's signatures.
     pub outdated: BTreeSet<PeerKey>,
     inventories: Vec<(PeerKey, Inventory)>,
-    /// The members of the pools whose epochs the archive does not have yet.
-    seated: BTreeSet<PeerId>,
+    /// Who may have had seats in the epochs that the archive does not have yet, likeliest first.
+    seated: Vec<PeerId>,
 }
 
 struct Heap<'a> {
@@ -169,15 +170,10 @@ impl Remains {
             let share = body.map(|body| Coded::new(body).share((0..PIECES_NEEDED).collect()));
             last_blocks.extend(leaf.map(|leaf| (leaf.clone(), share.unwrap_or_default())));
         }
-        let pools = heap.pools_from(kept.registry.archive().archived.next());
         let outdated = salvages.iter().filter(|it| it.tip.header.brokers != certified.header().brokers);
         Ok(Self {
             outdated: outdated.map(|it| it.peer).collect(),
-            seated: pools
-                .iter()
-                .flat_map(|pool| pool.members())
-                .filter_map(|(_, member)| member.peer)
-                .collect(),
+            seated: heap.seated(&kept.registry),
             abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
             seats_heard: rounds.iter().map(|seats| seats.values().sum()).min().unwrap_or(0),
             trusted: [own.peer].into(),
@@ -333,20 +329,41 @@ impl Heap<'_> {
         self.pools.get(&self.genesis.federation().settings.epoch_of(block.height.next()))
     }
 
-    /// The pools from epoch `first` on that the salvages prove from the tip, which are the same for every drafter. One that
-    /// only the drafter can prove counts too: drafts that differ are refused, but holders that are left out go unnoticed.
-    fn pools_from(&self, first: Epoch) -> Vec<Arc<Pool>> {
-        let (tip, federation) = (self.tip(), self.genesis.federation());
-        let open = federation.settings.epoch_of(tip.height.next());
-        let rosters = || self.salvages.iter().flat_map(|salvage| &salvage.rosters);
-        let past = BTreeSet::from_iter(rosters().map(|it| it.epoch).filter(|it| (first..open).contains(it)));
+    /// Who may have had seats in the epochs that `registry` has not archived, likeliest first. That follows from the
+    /// salvages alone, and so is the same for every drafter. If they do not prove some pool from the tip, every voter
+    /// may have been in it, and their word on it only sets the order.
+    fn seated(&self, registry: &Registry) -> Vec<PeerId> {
+        let (first, federation) = (registry.archive().archived.next(), self.genesis.federation());
+        let open = federation.settings.epoch_of(self.tip().height.next());
+        let rosters =
+            || self.salvages.iter().flat_map(|it| it.rosters.iter().map(|roster| (it.peer, roster)));
+        let past =
+            BTreeSet::from_iter(rosters().map(|(_, it)| it.epoch).chain([self.genesis.pool().epoch()]));
         let prove = |epoch: Epoch| {
+            if epoch == self.genesis.pool().epoch() {
+                return Some(self.genesis.pool().clone());
+            }
             let naming = self.ancestor(federation.settings.closing(epoch.previous()))?;
-            let mut named = rosters().filter(|roster| roster.epoch == epoch);
-            named.find_map(|roster| Pool::verify(federation, roster.clone(), &naming).ok())
+            let mut named = rosters().filter(|(_, roster)| roster.epoch == epoch);
+            named.find_map(|(_, roster)| Pool::verify(federation, roster.clone(), &naming).ok())
         };
-        let known = self.pools.range(first..).map(|(_, pool)| pool.clone());
-        known.chain(past.into_iter().filter_map(prove)).collect()
+        let proved =
+            Vec::from_iter(past.into_iter().filter(|it| (first..open).contains(it)).filter_map(prove));
+        let pools = proved.iter().chain(self.pools.range(open..).map(|(_, pool)| pool));
+        let sure = BTreeSet::from_iter(pools.flat_map(|pool| pool.members()).filter_map(|(_, it)| it.peer));
+        let mut others = Vec::new();
+        if (proved.len() as u32) < open.since(first) {
+            let mut namers = BTreeMap::<PeerId, BTreeSet<PeerKey>>::new();
+            for (namer, roster) in rosters().filter(|(_, roster)| roster.epoch >= first) {
+                let members = roster.members.iter().filter_map(|member| member.peer);
+                members.for_each(|member| _ = namers.entry(member).or_default().insert(namer));
+            }
+            let voters =
+                registry.peers().filter(|(id, peer)| peer.voter.is_some() || namers.contains_key(id));
+            others.extend(voters.map(|(id, _)| id).filter(|id| !sure.contains(id)));
+            others.sort_by_key(|id| Reverse(namers.get(id).map(BTreeSet::len)));
+        }
+        sure.into_iter().chain(others).collect()
     }
 
     /// The header at `height`, if the salvages have those that lead to it from the tip.

@@ -400,7 +400,12 @@ impl Story<'_> {
             earlier: List::first_of(before.lineage()),
             signers: Arc::new(old.only_brokers()),
         };
-        registry.inherit_archive(old, settings, &predecessor, &old.peers().map(|(id, _)| id).collect());
+        registry.inherit_archive(
+            old,
+            settings,
+            &predecessor,
+            &old.peers().map(|(id, _)| id).collect::<Vec<_>>(),
+        );
         let founding = Founding {
             settings: Settings { origin: leaf.header.height.next(), ..settings },
             registry: Arc::new(registry),
