@@ -96,5 +96,5 @@ All of this ran in the simulation's `large_pools` scripts, once proxies, forward
 What held: with a collector that forges every certificate, an auditor finds true votes for each block, the epoch is archived, and a member that was down catches up.
 By reading: a batch's weights cover every signature, key and digest; each signature is checked alone for the subgroup and infinity; a segment's first link is hashed whole; and a salvage's reader checks a later header's votes.
 
-Not tried: the loss of all honest batchers after such a forgery. An epoch's votes are fetched whole from one peer, so that epoch might never be archived, and would then never be pruned.
+If all honest batchers are lost after such a forgery, archivists [piece the epoch's votes together](../bugs/archive/certificates-from-one-peer.md).
 `cargo build --workspace` and `cargo test` compile the memo into the program, though nothing there turns it on. A plain `cargo build` leaves it out.

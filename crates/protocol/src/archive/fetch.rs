@@ -15,6 +15,7 @@ use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 
 use super::canvass::{Canvass, PACE};
+use super::certificates::{Certificates, Checked};
 use super::gather::Gathering;
 use super::pre_recovery::{Leaves, Part, Trail, survivors};
 use super::serve::contents;
@@ -96,6 +97,9 @@ struct Cataloguing {
     /// Those that have not answered. A query is good for one answer, however late.
     awaited: BTreeSet<PeerKey>,
     checks: usize,
+    /// Whether this peer's own disk is the next place to look.
+    may_have_it: bool,
+    certificates: Certificates,
 }
 
 pub fn ask(cx: &mut Context<impl Host>, peers: Vec<Contact>, id: AskId, query: Query) {
@@ -206,13 +210,15 @@ impl Fetcher {
             misses: 0,
             awaited: BTreeSet::new(),
             checks: 0,
+            may_have_it: true,
+            certificates: Certificates::default(),
         };
         let fetch = wanted((&mut self.catalogs, &mut self.serial), bundle, cx.now.tick, new);
         let own = &mut fetch.state;
         if own.catalog.is_none() && own.checks == 0 && cx.is_time(fetch.ask_at) {
             fetch.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
             let query = Query::Manifest(bundle);
-            if own.misses == 0 {
+            if std::mem::take(&mut own.may_have_it) {
                 let stored = cx.chain.stored.clone();
                 own.checks += 1;
                 cx.out.work(Urgency::Archive, move || {
@@ -220,6 +226,12 @@ impl Fetcher {
                 });
             } else {
                 if own.sources.is_empty() {
+                    if let Bundle::Epoch(epoch) = bundle
+                        && own.misses >= QUICK_MISSES_MAX
+                        && !view.is_safe(bundle)
+                    {
+                        own.certificates.seek(cx, epoch);
+                    }
                     let archivists = view.archivists(bundle, cx.random() as usize);
                     // The likeliest may all be new or lying, and the last honest holder absent or revoked.
                     let anyone = [(); 2].map(|()| cx.pick(&archivists).cloned()).into_iter().flatten();
@@ -403,6 +415,9 @@ impl Fetcher {
             }
         } else if let Some((&bundle, fetch)) = self.catalogs.iter_mut().find(|(_, fetch)| fetch.id == id) {
             let (own, federation) = (&mut fetch.state, cx.federation());
+            if let (Bundle::Epoch(epoch), Answer::Headers(headers)) = (bundle, &answer) {
+                return own.certificates.receive(cx, epoch, from, headers.to_vec());
+            }
             let is_awaited = own.awaited.remove(&from);
             match answer {
                 _ if !is_awaited => {}
@@ -420,6 +435,12 @@ impl Fetcher {
                 _ if own.misses < QUICK_MISSES_MAX => fetch.ask_at = cx.now.tick,
                 _ => {}
             }
+        }
+    }
+
+    pub fn certified(&mut self, cx: &mut Context<impl Host>, bundle: Bundle, checked: Checked) {
+        if let Some(Fetch { state, id, .. }) = self.catalogs.get_mut(&bundle) {
+            state.may_have_it |= state.certificates.done(cx, *id, checked);
         }
     }
 
@@ -473,6 +494,7 @@ pub(super) fn lately(cx: &Context<impl Host>) -> Height {
 mod tests {
     use std::io;
     use std::process::Command;
+    use std::sync::Mutex;
 
     use fixtures::{Log, secret};
     use proofs::BlockId;
@@ -487,12 +509,13 @@ mod tests {
     use super::super::partial_repair::tests::OnePage;
     use super::*;
     use crate::Node;
-    use crate::runtime::Chain;
+    use crate::node::Finished;
     use crate::runtime::Effects;
     use crate::runtime::Me;
     use crate::runtime::Now;
-    use crate::storage::BlockStore;
+    use crate::runtime::{self, Chain};
     use crate::storage::archive::{Disk, Page, Pieces, Volume};
+    use crate::storage::{BlockStore, BlockStoreItem};
     use crate::wire::archive::Parcel;
 
     /// A column with 2^`forks` long branches, in which two bytes make one node.
@@ -713,6 +736,80 @@ mod tests {
         };
         let reply = |to, query| super::super::answer(holders.get(&to)?, query);
         assert!(closed.is_got(seeks, reply), "the blocks cannot be rebuilt");
+    }
+
+    /// A block store that has only headers.
+    struct Headers(Mutex<BTreeMap<Height, CertifiedHeader>>, OnePage);
+
+    impl BlockStore for Headers {
+        fn tip(&self) -> Height {
+            Height(self.0.lock().unwrap().len() as u64)
+        }
+
+        fn certified(&self, height: Height) -> Option<CertifiedHeader> {
+            self.0.lock().unwrap().get(&height).cloned()
+        }
+
+        fn roster(&self, _: Epoch) -> Option<Roster> {
+            None
+        }
+
+        fn share(&self, _: BlockId) -> Option<(Leaf, Share)> {
+            None
+        }
+
+        fn archive(&self) -> &dyn Disk {
+            &self.1
+        }
+    }
+
+    /// The archivist was sent false votes for four blocks, and each member has the true ones for one of those.
+    #[test]
+    fn an_epoch_is_archived_though_no_one_peer_has_all_of_its_certificates() {
+        let Closed { log, view, .. } = Closed::new();
+        let unchecked = |height| {
+            let mut claim = log.sealed(height);
+            claim.votes.signature = log.sealed(height.max(5)).votes.signature;
+            (Height(height), CertifiedHeader::trust_leaf(claim))
+        };
+        let disk = Arc::new(Headers(Mutex::new((1..=8).map(unchecked).collect()), OnePage::default()));
+        let holder_of = |height: Height| secret(&format!("b{}.0", height.0 - 1)).peer_key();
+        let (genesis, secret) = (log.genesis.clone(), secret("archivist"));
+        let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
+        let (out, (voting, serving, favours, options)) =
+            (&mut Effects::<Node>::default(), Default::default());
+        let chain = &mut Chain::start(Tick::default(), key, stored, Height(0), out);
+        let me = &mut Me { key, secret, voting, entropy: Hash::ZERO, serving, favours, genesis, options };
+        let mut fetcher = Fetcher::default();
+        let catalog = (0..3000).map(|nth| Tick(ms(100 * nth))).find_map(|tick| {
+            let effects = Vec::from_iter(out.drain());
+            let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
+            for effect in effects {
+                match effect {
+                    Effect::Send(peers, Message::Ask { id, query, .. }) => {
+                        let answer = match query {
+                            wire::Query::Headers { from } if holder_of(from) == peers[0] => {
+                                Answer::Headers(List::first_of([log.sealed(from.0)]))
+                            }
+                            _ => Answer::Cannot(Cannot::NotHeld),
+                        };
+                        fetcher.receive(cx, peers[0], id, answer)
+                    }
+                    Effect::Disk(runtime::Disk::Persist(BlockStoreItem::Header(sealed))) => {
+                        let header = CertifiedHeader::trust(*sealed);
+                        disk.0.lock().unwrap().insert(header.height, header);
+                    }
+                    Effect::Work(job) => match job.run().0 {
+                        Finished::Archive(Done::Catalogued(of, found)) => fetcher.catalogued(tick, of, found),
+                        Finished::Archive(Done::Certified(of, checked)) => fetcher.certified(cx, of, checked),
+                        _ => unreachable!("a fetcher has no other jobs"),
+                    },
+                    _ => {}
+                }
+            }
+            fetcher.catalog(cx, &view, FIRST)
+        });
+        assert_eq!(catalog.expect("the epoch is never archived").check_votes(|_| false), Ok(()));
     }
 
     /// The reader is cut off for ten seconds, in which the holders are replaced.
