@@ -27,7 +27,8 @@ still needs a route from genesis. One of those, `landmarks_lead_from_genesis_in_
 and fails if routes are cut to one hop. Lifetime 277 passes, with the same story.
 
 **What is left.** The walk to such a gap grows with the log, where newcomers are promised logarithmic proofs. That is a [known issue](../../docs/known-issues.md), and
-`landmarks_lead_from_genesis_though_a_broker_slept_while_two_of_four_replaced_their_keys` keeps the old demand as an expected failure. No cure has been tried.
+`landmarks_lead_from_genesis_though_a_broker_slept_while_two_of_four_replaced_their_keys` keeps the old demand as an expected failure. No cure has been built.
+A [leap on the pool's votes](../bugs/membership/votes-outlast-their-voters.md) needs no witness, but is tried only for a checkpoint that a route has shown. A route would need the root key's signature on each new witness, which the registry does not keep.
 
 **What it costs.** Nothing in the system, where a newcomer with only genesis walks to such a gap, as before. In a sweep of lifetimes, signatures that a fault of the code kept out of the log
 just while half of the stake changed its keys would show only in that count.

@@ -223,6 +223,19 @@ impl Catalog {
         Ok(Walked { opening, pool: pool.clone(), closing, tie })
     }
 
+    /// Walks this epoch for a verifier that trusts only the `earlier` pool, if that pool's quorum voted in it.
+    pub fn leap_from(&self, earlier: &Arc<Pool>) -> Result<Walked, BadProof> {
+        let (Manifest::Epoch { opening, .. }, Some(pool)) = (&self.contents, &self.pool) else {
+            return Err(BadProof("the contents are not an epoch's"));
+        };
+        self.walk_from(&earlier.leap_to((**opening).clone(), pool, self.headers())?)
+    }
+
+    /// Whether the votes for an epoch's last block are true, going by the epoch's own roster.
+    pub fn has_closing_votes(&self) -> bool {
+        self.headers().last().zip(self.pool()).is_some_and(|(closing, pool)| closing.verify(pool).is_ok())
+    }
+
     /// Checks the votes of an epoch's headers, but for those that the caller `has_checked` before.
     pub fn check_votes(&self, has_checked: impl Fn(&SealedHeader) -> bool) -> Result<(), BadProof> {
         let Some(pool) = &self.pool else { return Ok(()) };

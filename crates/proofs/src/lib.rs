@@ -27,6 +27,7 @@ mod header;
 pub mod identity;
 mod key;
 pub mod lanes;
+mod leap;
 pub mod legacy;
 pub mod log;
 #[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]

@@ -18,6 +18,8 @@ use crate::{BadProof, CertifiedHeader, Epoch, Genesis, Height, Key, Leaf, Sealed
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Provenance {
     pub checkpoint: Option<Box<(Route, Leaf)>>,
+    /// Each roster is the one that the header before names. A header of a later epoch than its roster's is a
+    /// [leap](Pool::leap_to), and the entry after it serves only to show that roster's votes for its child.
     pub epochs: List<(Roster, SealedHeader), 4096>,
     pub leaf: Leaf,
     pub tie: ConsistencyProof,
@@ -155,11 +157,19 @@ impl Provenance {
             self.checkpoint.map(|found| found.0.verify(genesis, &trusted, found.1)).transpose()?;
         trusted = checkpoint.clone().unwrap_or(trusted);
         Outdated::unless_known(trusted.protocol, trusted.protocol_since).map_err(Outdated::refusal)?;
-        let first = trusted.epoch.next();
-        for (roster, sealed) in self.epochs {
+        let (first, mut epochs) = (trusted.epoch.next(), self.epochs.into_iter());
+        while let Some((roster, sealed)) = epochs.next() {
             let is_closing = trusted.height == federation.settings.closing(trusted.epoch);
             BadProof::unless(is_closing, "an epoch does not start where the last one closed")?;
-            trusted = sealed.verify(&Pool::verify(federation, roster, &trusted)?)?;
+            let pool = Pool::verify(federation, roster, &trusted)?;
+            trusted = if sealed.leaf.header.epoch > pool.epoch()
+                && let Some((later, child)) = epochs.next()
+            {
+                let later = Pool::named_by(federation, later, &sealed.leaf.header)?;
+                pool.leap_to(sealed.leaf, &later, [child])?
+            } else {
+                sealed.verify(&pool)?
+            };
         }
         Ok(Vouched {
             header: Earlier { leaf: self.leaf, tie: self.tie }.verify(&trusted)?,

@@ -4,7 +4,8 @@
 //! *seconded*: holders of a quorum of the seats in the verifier's own pool each show a tip that extends it. Those could
 //! as well have certified any header, so a checkpoint sync is no easier to forge than a walk. Only a yes counts, and
 //! liars gain nothing by making others slow or busy.
-//! A verifier that gets too few walks, through the archive if it must, so to refuse a checkpoint sync costs only time.
+//! Where too few of them answer, [their votes](Pool::leap_to) in the checkpoint's epoch second it as well.
+//! A verifier that gets neither walks, through the archive if it must, so to refuse a checkpoint sync costs only time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,15 @@ use crate::wire::Advance;
 /// How long those who are asked get to answer.
 pub const PATIENCE: Duration = Duration::from_millis(1500);
 
+/// How many epochs past a lost one a verifier looks for its own pool's votes, in turn.
+pub const GAPS: [u32; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
+
+/// The pool whose word counts with a verifier at `tip`. `pool` gives the pools that it has, of which only the tip's own
+/// or the next will do: the members of an older one may have been retired. Without either it must first walk an epoch.
+pub fn own_pool(tip: &CertifiedHeader, pool: impl Fn(Epoch) -> Option<Arc<Pool>>) -> Option<Arc<Pool>> {
+    pool(tip.epoch.next()).or_else(|| pool(tip.epoch))
+}
+
 pub struct Seconding {
     checkpoint: BlockId,
     /// Each with the seats that its word counts for.
@@ -27,15 +37,14 @@ pub struct Seconding {
 }
 
 impl Seconding {
-    /// For a verifier that is at `tip`. `pool` gives the pools that it has, of which only the tip's own or the next
-    /// will do: the members of an older one may have been retired. Without either it must first walk an epoch.
+    /// For a verifier that is at `tip`, by its [`own_pool`].
     pub fn by_pool(
         checkpoint: BlockId,
         tip: &CertifiedHeader,
         pool: impl Fn(Epoch) -> Option<Arc<Pool>>,
     ) -> Self {
         let mut awaited = BTreeMap::new();
-        if let Some(pool) = pool(tip.epoch.next()).or_else(|| pool(tip.epoch)) {
+        if let Some(pool) = own_pool(tip, pool) {
             for (member, seats) in pool.committee(Round(1)).seats_by_member() {
                 awaited.insert(pool.key(member), (pool.member(member).contact.clone(), seats.count()));
             }

@@ -13,17 +13,17 @@ turns a refusal into a leap, and whoever can have a leap seconded could as well 
 that others contradict, which they allowed too. `sim`: `all_of_its_contacts_cannot_lead_an_empty_disk_to_a_forged_log_while_the_honest_are_slow`.
 
 **What it costs.** Nothing on a booking's path. Once a third of its last pool has gone, a verifier walks: over half a megabyte for each epoch, by arithmetic, which is
-over 200 MB for each day of a busy log. It cannot pass an epoch that the archive has lost. `a_newcomer_with_only_genesis_skips_epochs_though_half_of_the_first_pool_is_silent`
-is expected to fail. An invited newcomer starts from its pin, and a gateway or a command asks its own peer, as before. For a peer with neither, or one that has slept
+over 200 MB for each day of a busy log. It could not pass an epoch that the archive had lost, until [votes came to count too](votes-outlast-their-voters.md).
+An invited newcomer starts from its pin, and a gateway or a command asks its own peer, as before. For a peer with neither, or one that has slept
 for long, `apply --trust-contact` pins what a peer of the operator's own says.
 
 Two of the simulation's tests showed that cost, and never ended: `a_vault_that_has_lost_some_epochs_...` and `an_archive_of_500_epochs_...`. Their clients began from genesis after the founders had gone, and leapt on
 their contacts' word. They now have a peer of their own, as a command has. That hid a real loss, so their first forms are kept, with a bound on the tries.
-`a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience` passes [now](slow-walk.md), and `a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost` is expected to fail.
+`a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience` passes [now](slow-walk.md), and `a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost` does too.
 
 A command whose own peer was down, or had no address, walked from its pin, gave up after a minute, and began there again the next time. So in an old federation it could never `revoke` a stolen laptop, nor `apply`.
 Commands now begin with `Client::catch_up`, which goes on for as long as it passes epochs: `a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_patience`. That costs one more question, and such a command is slow each time.
-Peers and gateways already kept their progress. A lost epoch leaves nothing but landmarks and someone's word, which is the hole that this rule closes.
+Peers and gateways already kept their progress.
 
 Seed 501 of `harborline-sim --lifetime` fails by this cost, with "no new client catches up, though the log goes on". Its epochs have two blocks, and two founders with 64% of the stake are gone by about height 2,060.
 So a client with only genesis, and no peer of its own, must walk over 1,000 epochs before a pool that it knows can second a leap. It is shown a landmark at once, and is rightly refused a second for it.
@@ -35,10 +35,3 @@ Seed 884 is alike, with one founder of 47% gone and slower links: the client tha
 
 **What was tried against it.** `no_true_tip_seconds_a_block_of_another_branch` parts two logs at each of nine heights, and shows every true tip, with every proof that it has, for every block of the other.
 Only the blocks that they share are seconded. The script in which all the contacts lie passed on 20 other seeds. By reading, each member counts once, a peer does not count its own seats, the pool after a leap is the one that the seconded header names, and both clients and peers still need the tie to their own tip.
-
-## The walk failed a test of the archive
-
-`an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe` passed with the fix of the mender, and failed once the fixes to the client and the archive had joined that and changed its run. Its last newcomer did not serve within 900 s.
-The mender was suspected, wrongly: it had not begun. Three newcomers in turn had no pin, and each walked from genesis at about 80 epochs a minute, while the log made 55. Given 480 s more, the last caught up, and every other check passed.
-
-The test keeps its seed, workload and limits, and is expected to fail at that wait until the walk is fixed. Giving every newcomer a pin made it pass, and was undone, since that eased the test.

@@ -11,7 +11,7 @@ With no answer it refuses, unless it is given `--trust-witnesses`. No format cha
 **Tests.** `protocol`: `a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused`. `harborline`: `a_receipt_that_rests_on_a_landmark_passes_only_if_the_log_has_its_block`.
 
 **What it costs.** A receipt is larger by a roster for each epoch, and takes longer to make. **Most of a federation's life is past those limits:** by arithmetic 14 hours of a busy log, and an hour and a half with
-the largest rosters. Its receipts then need the network or the flag, and `a_receipt_verifies_with_no_network_however_late_its_block` is expected to fail.
+the largest rosters. Its receipts then need the network or the flag, unless they can [leap](votes-outlast-their-voters.md).
 
 **Weighed and dropped.** Votes of the pool that a landmark names add nothing, since a forged one names the forgers. A later certificate could be weighed by the seats that its signers had in an older pool, but among thousands of
 peers two pools have few members in common, and a roster has no proofs of possession for the rest. To have each pool sign later roots for as long as its members live would give short files, and is a new part of the protocol.

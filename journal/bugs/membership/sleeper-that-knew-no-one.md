@@ -13,13 +13,11 @@ The sleeper asks that stranger the way, as it would any other, and believes noth
 
 **What it costs.** At most one small message for each block in the whole federation, and a dial that may fail. A peer's turn comes every 64 blocks or, once more peers than that have been enrolled, once in as many blocks.
 
-**What is left.** No one can call a sleeper that has also moved, and no one calls a peer that was never present. If such a peer knows no one who is left, its operator must name new `contacts`.
-`a_sleeper_that_has_moved_catches_up_though_every_peer_that_it_knows_has_gone` and `a_peer_that_was_never_present_is_found_among_strangers` are expected to fail.
-`a_sleeper_that_kept_its_address_is_found_among_strangers` is the same story with neither.
+**A peer that was never present** was not called at first, as a reading of this journal pointed out. It now is, once its entry is 256 blocks old: `a_peer_that_was_never_present_is_found_among_strangers`, which was expected to fail.
+That arm of `called_at` had been tried and undone, since a test of the archive then timed out. The calls were wrongly suspected: [the walk was too slow](peers-walked-one-epoch-at-a-time.md) with or without them.
 
-**Tried, and undone.** To call a peer that was never present, once its entry is 256 blocks old, is one more arm in `called_at`, and the second test then passes. But `an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe` then failed.
-Its last newcomer, which was now called during its [walk through every epoch](leap-on-silence.md), was still walking after the 900 s that it has. It was not stuck, and the calls may only have changed the seed's story, but we did not show that.
-By reading, the walk would be quicker if it did not ask a silent archivist again for each epoch.
+**What is left.** A sleeper that has also moved knows no address that anyone has, and no one knows its own. No message can pass either way, so no rule can help, short of a directory outside the federation. Its operator must name new `contacts`.
+`a_sleeper_that_has_moved_catches_up_though_every_peer_that_it_knows_has_gone` is expected to fail, and `a_sleeper_that_kept_its_address_is_found_among_strangers` is the same story without the move.
 
 **Wrong guess.** That the archive had lost the epoch after block 60. The peer never reached anyone who could be asked for it.
 

@@ -12,7 +12,7 @@ The walk goes on while the pool is asked. No message has changed, nor has the ru
 **Tests.** `sim`: `a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience`, which was expected to fail.
 `a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_patience` now has 60 ms of patience, since its walk no longer outlasts 500.
 
-**What it costs.** A client that walks asks one peer up to 20 questions at once. Only 512 members and headers may be on their way, so large epochs still come one at a time, and a long enough walk still outlasts any one call. A peer's own walk is as it was.
+**What it costs.** A client that walks asks one peer up to 20 questions at once. Only 512 members and headers may be on their way, so large epochs still come one at a time, and a long enough walk still outlasts any one call. A peer's own walk was [mended later](peers-walked-one-epoch-at-a-time.md).
 
 **Wrong first try.** Asking ahead before a peer had shown that it held the next header fetched ten rosters for nothing, when the client could have leapt.
 

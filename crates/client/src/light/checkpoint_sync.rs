@@ -52,7 +52,7 @@ impl Core {
         let Some(checkpoint) = found.filter(|checkpoint| checkpoint.height > self.height()) else {
             return Ok(());
         };
-        if !Box::pin(self.is_seconded(&checkpoint, &tip)).await {
+        if !Box::pin(self.is_seconded(referred.as_deref().unwrap_or(from), &checkpoint, &tip)).await {
             return Ok(());
         }
 
@@ -85,11 +85,22 @@ impl Core {
         Ok(())
     }
 
-    async fn is_seconded(&self, checkpoint: &CertifiedHeader, tip: &CertifiedHeader) -> bool {
+    /// `member` says who has the checkpoint's epoch, if its votes are needed.
+    async fn is_seconded(
+        &self,
+        member: &Remote,
+        checkpoint: &CertifiedHeader,
+        tip: &CertifiedHeader,
+    ) -> bool {
         let by_own = Seconding::by_own_peer(checkpoint.id(), self.config.own_peer.as_ref());
         let by_pool =
             Seconding::by_pool(checkpoint.id(), tip, |epoch| self.trust.read().pool(epoch).cloned());
-        self.carries(by_own, checkpoint.height).await || self.carries(by_pool, checkpoint.height).await
+        self.carries(by_own, checkpoint.height).await
+            || self.carries(by_pool, checkpoint.height).await
+            || self
+                .leap_into(member, checkpoint.epoch)
+                .await
+                .is_ok_and(|it| it.closing.id() == checkpoint.id())
     }
 
     async fn carries(&self, mut seconding: Seconding, checkpoint: Height) -> bool {

@@ -218,13 +218,13 @@ impl Core {
         height: Height,
         advance: Option<Box<Advance>>,
     ) -> Result<CertifiedHeader, Trouble> {
-        if let Some(known) = self.known(height, advance.as_deref()) {
+        if let Some(known) = self.relied_on(height, advance.as_deref()) {
             return Ok(known);
         }
         // This happens once a block, and boxing it keeps every other answer's future small.
         FutureExt::boxed(async {
             let _turn = from.catching_up.lock().await;
-            if let Some(known) = self.known(height, advance.as_deref()) {
+            if let Some(known) = self.relied_on(height, advance.as_deref()) {
                 return Ok(known);
             }
             let advance = match advance {
@@ -232,7 +232,9 @@ impl Core {
                 None => self.fetch_header(from, height).await?,
             };
             let pool = self.walk_to(from, self.settings().epoch_of(height)).await?;
-            self.adopt(from, *advance, &pool).await
+            let header = self.adopt(from, *advance, &pool).await?;
+            self.trust.read().rely();
+            Ok(header)
         })
         .await
     }
@@ -246,12 +248,16 @@ impl Core {
         height: Height,
         advance: Option<Box<Advance>>,
     ) -> Result<(CertifiedHeader, T), Trouble> {
-        if let Some(known) = self.known(height, advance.as_deref()) {
+        if let Some(known) = self.relied_on(height, advance.as_deref()) {
             return Ok((known, answer));
         }
         let answer = self.rooms.answers.keep(from.key, size, answer);
         let header = self.certify(from, height, advance).await?;
         Ok((header, answer.take().ok_or(Trouble::Cannot(Cannot::Busy))?))
+    }
+
+    fn relied_on(&self, height: Height, claim: Option<&Advance>) -> Option<CertifiedHeader> {
+        self.known(height, claim).inspect(|_| self.trust.read().rely())
     }
 
     fn known(&self, height: Height, claim: Option<&Advance>) -> Option<CertifiedHeader> {
@@ -359,11 +365,11 @@ impl Core {
             }
             let tip = self.tip();
             if (is_pruned || tip.epoch == Epoch(0)) && tip.height >= look_from && self.may_sync_to(epoch) {
-                self.checkpoint_sync(from).await?;
+                self.checkpoint_sync(from).boxed().await?;
                 look_from = self.height().plus(settings.checkpoint_blocks());
                 is_pruned &= self.height() == tip.height;
             } else if std::mem::take(&mut is_pruned) {
-                Box::pin(self.walk_the_archive(from, epoch)).await?;
+                self.walk_the_archive(from, epoch).boxed().await?;
             } else {
                 match self.walk_towards(from, epoch).await {
                     Err(NOT_HELD) if self.open_epoch() < epoch => is_pruned = true,

@@ -8,6 +8,7 @@ pub mod follow;
 pub mod host;
 pub mod place;
 pub mod pre_recovery;
+mod provenance;
 pub mod registry;
 pub mod report;
 pub mod tip;

@@ -13,6 +13,7 @@ use crate::wait::until;
 impl Core {
     /// Gives `header` back once a restart could no longer take this client below it.
     pub async fn report(&self, header: CertifiedHeader) -> Result<CertifiedHeader, Error> {
+        self.trust.read().rely();
         if let Some(Stored { path, tried, changed, .. }) = &self.stored {
             let is_tried = || Some(tried.lock().clone()).filter(|(height, _)| *height >= header.height);
             let written = timeout(self.config.patience, until(changed, is_tried)).await;

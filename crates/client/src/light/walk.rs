@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, join, stream};
 use parking_lot::Mutex;
-use proofs::bundle::Catalog;
+use proofs::bundle::{Catalog, Walked};
 use proofs::registry::Bundle;
 use proofs::{BadProof, Epoch, Shard};
 use protocol::archive::View;
+use protocol::seconding;
 use protocol::wire::{Answer, Query};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
@@ -26,12 +27,8 @@ use crate::wait::STEP_TIME_MAX;
 
 /// How long archivists that a member has named get, to send an epoch's headers.
 const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
-/// How many members and headers may be on their way at once, unless one epoch has more.
-const ROWS_AHEAD_MAX: usize = 512;
 /// Each epoch takes two queries, and a peer works on only so many for strangers.
 const PERSISTED_AHEAD_MAX: usize = 10;
-/// Each epoch takes one query, and those are spread over the archivists.
-const ARCHIVED_AHEAD_MAX: usize = 32;
 
 impl Core {
     /// Moves the tip from a closing header towards the start of `until`, by the headers and rosters that `from` has.
@@ -56,7 +53,7 @@ impl Core {
             (epoch, join!(header, roster))
         };
         let ahead =
-            (ROWS_AHEAD_MAX / self.newest_pool().members().len().max(1)).clamp(1, PERSISTED_AHEAD_MAX);
+            (View::ROWS_AHEAD_MAX / self.newest_pool().members().len().max(1)).clamp(1, PERSISTED_AHEAD_MAX);
         let mut fetched = stream::iter(self.unpassed(until)).map(fetch).buffered(ahead);
         while let Some((epoch, (header, roster))) =
             timeout(STEP_TIME_MAX, fetched.next()).await.map_err(|_| Trouble::Silent)?
@@ -77,16 +74,48 @@ impl Core {
     pub async fn walk_the_archive(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
         let (tip, open) = (self.tip(), self.open_epoch());
         let is_stuck = || self.open_epoch() == open && open < until;
-        _ = self.walk_the_vaults(from, until).await;
+        self.walk_or_leap(from, until).await;
         // Only members know who the archivists are.
         if is_stuck() {
             for member in self.checkpoint_of(from, &tip).await?.1 {
                 if is_stuck() && member.key != from.key {
-                    _ = self.walk_the_vaults(&self.meet_stranger(member), until).await;
+                    self.walk_or_leap(&self.meet_stranger(member), until).await;
                 }
             }
         }
         if is_stuck() { Err(NOT_HELD) } else { Ok(()) }
+    }
+
+    /// Nothing is left to tie the two sides of a lost epoch, so only a client that has given no answer leaps over one.
+    async fn walk_or_leap(&self, member: &Remote, until: Epoch) {
+        let open = self.open_epoch();
+        _ = self.walk_the_vaults(member, until).await;
+        for epoch in seconding::GAPS.map(|gap| open.plus(gap)) {
+            if self.open_epoch() > open || epoch >= until || !self.trust.read().is_new() {
+                return;
+            }
+            match Box::pin(self.leap_into(member, epoch)).await {
+                Ok(Walked { pool, closing, .. }) => {
+                    if self.trust.write().begin_again_at(&closing) {
+                        self.keep_pool(pool);
+                        self.tip_moved.notify_waiters();
+                    }
+                }
+                Err(NOT_HELD | Trouble::Lied(_)) => {}
+                Err(_) => return,
+            }
+        }
+    }
+
+    /// The ends of `epoch`, if a quorum of this client's own pool voted in it. They are not tied to the tip.
+    pub async fn leap_into(&self, member: &Remote, epoch: Epoch) -> Result<Walked, Trouble> {
+        let pool = seconding::own_pool(&self.tip(), |epoch| self.trust.read().pool(epoch).cloned());
+        let (pool, view) = (pool.ok_or(NOT_HELD)?, self.vault_by(member, epoch).await?);
+        let leap = |catalog: Catalog| {
+            BadProof::unless(catalog.has_closing_votes(), "its votes are false")?;
+            Ok(catalog.leap_from(&pool))
+        };
+        Ok(self.archived(&view, epoch, leap).await??)
     }
 
     /// The larger the epochs, the sooner this leaves off, for the caller to try a checkpoint or the block stores again.
@@ -100,8 +129,7 @@ impl Core {
             let check = |catalog: Catalog| sealed(&catalog, settings.closing(epoch)).map(|_| catalog);
             Ok::<_, Trouble>((epoch, self.archived(view, epoch, check).await?))
         };
-        let rows = self.newest_pool().members().len() + settings.epoch_blocks as usize;
-        let ahead = (ROWS_AHEAD_MAX / rows).clamp(1, ARCHIVED_AHEAD_MAX);
+        let ahead = View::manifests_at_once(&self.newest_pool());
         let mut fetched = stream::iter(self.unpassed(until).take(ahead * ahead)).map(fetch).buffered(ahead);
         while let Some((epoch, catalog)) = fetched.next().await.transpose()? {
             let tip = self.tip();

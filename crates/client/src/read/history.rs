@@ -1,35 +1,23 @@
 //! The past: old blocks, all that was ever written to a key, and proofs that can be kept.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::body::Body;
-use proofs::checkpoint::Route;
-use proofs::codec::{List, encoded_len};
 use proofs::log::{ConsistencyProof, InclusionProof, Subtree};
-use proofs::provenance::{Earlier, Premise, Provenance, ReceiptFile};
+use proofs::provenance::{Earlier, Premise, ReceiptFile};
 use proofs::read::{HistoryProof, ProvenHistory};
 use proofs::row::Row;
 use proofs::transaction::TransactionId;
-use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Leaf, Time};
+use proofs::{CertifiedHeader, Hash, Height, Key, Time};
+use protocol::wire::keeper;
 use protocol::wire::keeper::At;
-use protocol::wire::{Answer, Cannot, Query, keeper};
 use tokio::time::Instant;
 
 use crate::ask::Pace;
 use crate::read::ShardRead;
-use crate::rpc::remote::Remote;
 use crate::wait::persist;
 use crate::{Client, Error, Trouble};
 
 const BLOCKS_AT_ONCE: usize = 4;
-/// The most that is spent on showing every epoch since genesis. Each may have to be fetched from the archive.
-const EPOCHS_MAX: usize = 256;
-const ROSTERS_BYTES_MAX: usize = 4 << 20;
-const EPOCHS_TIME_MAX: Duration = Duration::from_secs(10);
-/// A federation may have no checkpoint, and no one can prove that.
-const CHECKPOINT_TIME_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub struct Written {
@@ -145,57 +133,6 @@ impl Client {
 
     async fn earlier(&self, block: &CertifiedHeader, last: &CertifiedHeader) -> Result<Earlier, Error> {
         Ok(Earlier { leaf: block.leaf().clone(), tie: self.prove(block, last).await?.1 })
-    }
-
-    /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
-    /// its own. Where those are too many or cannot be had, it begins at a checkpoint, and so does not prove it alone.
-    pub async fn provenance(&self, block: &CertifiedHeader) -> Result<Provenance, Error> {
-        let first = CertifiedHeader::genesis(self.genesis());
-        let epochs_max = EPOCHS_MAX.min(ROSTERS_BYTES_MAX / encoded_len(self.genesis().pool().roster()));
-        let deadline = self.core.deadline().min(Instant::now() + EPOCHS_TIME_MAX);
-        // A recovery's genesis vouches for every block before it.
-        if block.height < first.height {
-            return self.provenance_from((first, None), block, usize::MAX, self.core.deadline()).await;
-        }
-        if block.epoch.0 as usize <= epochs_max
-            && let Ok(whole) =
-                self.provenance_from((first.clone(), None), block, ROSTERS_BYTES_MAX, deadline).await
-        {
-            return Ok(whole);
-        }
-        let (core, deadline, first) = (&self.core, self.core.deadline(), &first);
-        let ask = |from: Arc<Remote>| async move {
-            let answer = core.ask(&from, Query::Checkpoint { from: first.height }).await?.answer;
-            let Answer::Checkpoint { route, .. } = answer else { return Err(Trouble::OFF_THE_POINT) };
-            let found = route.ok_or(Trouble::Cannot(Cannot::NotHeld))?;
-            Ok((found.0.verify(self.genesis(), first, found.1.clone())?, Some(found)))
-        };
-        let found =
-            core.ask_members(Pace::Prompt, deadline.min(Instant::now() + CHECKPOINT_TIME_MAX), ask).await;
-        self.provenance_from(found.unwrap_or((first.clone(), None)), block, usize::MAX, deadline).await
-    }
-
-    async fn provenance_from(
-        &self,
-        (mut last, checkpoint): (CertifiedHeader, Option<Box<(Route, Leaf)>>),
-        block: &CertifiedHeader,
-        mut roster_bytes_left: usize,
-        deadline: Instant,
-    ) -> Result<Provenance, Error> {
-        let (core, mut epochs) = (&self.core, Vec::new());
-        while last.height < block.height {
-            let epoch: Epoch = last.epoch.next();
-            last = core.header(block.height.min(core.settings().closing(epoch)), deadline).await?;
-            last = core.with_votes(last, deadline).await?;
-            let roster = core.pool(epoch, deadline).await?.roster().clone();
-            // The pool may have grown a thousandfold since genesis.
-            roster_bytes_left = roster_bytes_left.checked_sub(encoded_len(&roster)).ok_or(Error::NotHeld)?;
-            epochs.push((roster, last.sealed().clone()));
-        }
-
-        let (_, tie) = self.prove(block, &last).await?;
-        let epochs = List::new(epochs).map_err(|_| Error::NotHeld)?;
-        Ok(Provenance { checkpoint, epochs, leaf: block.leaf().clone(), tie })
     }
 
     /// Proves that the log which ends with `last` has `block` in it, and extends the log which ends with `block`.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
@@ -19,6 +20,8 @@ pub struct Trust {
     /// Their epochs, in the order that they were fetched.
     fetched: VecDeque<Epoch>,
     genesis: CertifiedHeader,
+    /// It began with only genesis, and no answer rests on any header that it has passed since.
+    is_new: AtomicBool,
 }
 
 /// How a leaf stands to the log.
@@ -34,6 +37,7 @@ pub enum Tie {
 impl Trust {
     pub fn new(genesis: &Genesis, stored: Option<CertifiedHeader>) -> Self {
         let first = CertifiedHeader::genesis(genesis);
+        let is_new = stored.is_none().into();
         let tip = stored.unwrap_or_else(|| first.clone());
         let pools = [(genesis.pool().epoch(), genesis.pool().clone())].into();
         Self {
@@ -41,6 +45,7 @@ impl Trust {
             pools,
             fetched: [genesis.pool().epoch()].into(),
             genesis: first,
+            is_new,
         }
     }
 
@@ -106,6 +111,24 @@ impl Trust {
         is_new
     }
 
+    pub fn is_new(&self) -> bool {
+        self.is_new.load(Relaxed)
+    }
+
+    /// An answer rests on the log as it is now, so every later header must be tied to it.
+    pub fn rely(&self) {
+        self.is_new.store(false, Relaxed);
+    }
+
+    /// Starts the log afresh at a later `header`, if nothing rests on it yet.
+    pub fn begin_again_at(&mut self, header: &CertifiedHeader) -> bool {
+        let may_begin = self.is_new() && header.height > self.tip().height;
+        if may_begin {
+            self.headers = [(header.height, header.clone())].into();
+        }
+        may_begin
+    }
+
     /// Keeps `header` if its tie holds.
     pub fn adopt(&mut self, header: &CertifiedHeader, proof: Option<&(Height, ConsistencyProof)>) -> Tie {
         let tie = self.tie(header.leaf(), proof);
@@ -143,6 +166,19 @@ mod tests {
     fn proof(log: &[CertifiedHeader], ours: u64, theirs: u64) -> (Height, ConsistencyProof) {
         let find = |subtree: proofs::log::Subtree| log[subtree.end as usize - 1].leaf().subtree(subtree);
         (Height(ours), ConsistencyProof::prove(ours.min(theirs) + 1, ours.max(theirs) + 1, find).unwrap())
+    }
+
+    #[test]
+    fn only_a_log_on_which_nothing_rests_begins_again() {
+        let genesis = fixtures::found(&[(1, 1)], fixtures::settings());
+        let [ours, theirs] = [1, 2].map(|time| branch(&CertifiedHeader::genesis(&genesis), time));
+        assert!(!Trust::new(&genesis, Some(ours[2].clone())).begin_again_at(&theirs[5]));
+        let mut trust = Trust::new(&genesis, None);
+        assert_eq!(trust.adopt(&ours[1], None), Tie::Holds);
+        assert!(trust.begin_again_at(&theirs[5]) && trust.header(Height(1)).is_none());
+        assert!(!trust.begin_again_at(&ours[4]));
+        trust.rely();
+        assert!(!trust.begin_again_at(&ours[9]));
     }
 
     #[test]

@@ -64,7 +64,6 @@ async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "rosters")]
 async fn a_newcomer_with_only_genesis_skips_epochs_though_half_of_the_first_pool_is_silent() {
     let federation = Federation::with_epochs_of(12).await;
     federation.reach(Height(8 * 12)).await;
@@ -223,9 +222,32 @@ async fn a_client_that_began_at_a_pin_shows_that_blocks_votes_in_its_receipts_an
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it rests on a landmark")]
 async fn a_receipt_verifies_with_no_network_however_late_its_block() {
     let federation = Federation::with_epochs_of(2).await;
+    federation.reach(Height(2 * 258)).await;
+    let (client, _) = federation.client();
+    let provenance = client.provenance(&client.latest().await.unwrap()).await.unwrap();
+    provenance.verify(&federation.genesis, Witnesses::Doubted).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_receipt_shows_only_the_epochs_around_a_change_of_voters() {
+    let federation = Federation::with_epochs_of(2).await;
+    federation.reach(Height(2 * 40)).await;
+    federation.add_peer().await;
+    federation.reach(Height(2 * 258)).await;
+    let (client, _) = federation.client();
+    let latest = client.latest().await.unwrap();
+    assert_eq!(client.pool(latest.epoch).await.unwrap().members().len(), 5);
+    let provenance = client.provenance(&latest).await.unwrap();
+    assert!(provenance.epochs.len() < 20, "it shows {} epochs", provenance.epochs.len());
+    assert_eq!(provenance.verify(&federation.genesis, Witnesses::Doubted).unwrap().header.id(), latest.id());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it rests on a landmark")]
+async fn a_late_receipt_of_an_earlier_protocol_version_verifies_with_no_network() {
+    let federation = Federation::on_version_1_with_epochs_of(2).await;
     federation.reach(Height(2 * 258)).await;
     let (client, _) = federation.client();
     let provenance = client.provenance(&client.latest().await.unwrap()).await.unwrap();

@@ -112,7 +112,11 @@ impl Registry {
     pub fn called_at(&self, height: Height) -> Option<(usize, &Entry)> {
         let id = PeerId((height.0 % u64::from(self.rows.peers.len().max(CALL_GAP_BLOCKS))) as u32);
         let entry = self.entry(id)?;
-        let (Presence::Gone(since) | Presence::Leaving(since)) = entry.presence else { return None };
+        let since = match entry.presence {
+            Presence::Gone(since) | Presence::Leaving(since) => since,
+            Presence::Never => entry.changed,
+            Presence::Present(_) => return None,
+        };
         (height.since(since) >= CALL_AFTER_BLOCKS).then_some((seat(id).into(), entry))
     }
 }

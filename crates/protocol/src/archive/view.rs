@@ -5,6 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use proofs::bundle::{Catalog, Manifest};
 use proofs::pieces::PIECES_NEEDED;
+use proofs::pool::Pool;
 use proofs::registry::{Assignment, AssignmentId, Bundle, Registry, Topic, Vault};
 use proofs::seats::{SEATS, Seats};
 use proofs::{Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
@@ -38,6 +39,11 @@ pub struct Forerunner {
 }
 
 impl View {
+    /// How many members and headers may be on their way to a verifier that walks, unless one epoch has more.
+    pub const ROWS_AHEAD_MAX: usize = 512;
+    /// Each manifest takes one query, and those are spread over the archivists.
+    const MANIFESTS_AHEAD_MAX: usize = 32;
+
     /// `registry` must show the vault's archivists.
     pub fn of(registry: &Registry, height: Height, number: Shard, shards: Shards) -> Option<Self> {
         let vault = registry.vault(number)?.clone();
@@ -61,18 +67,15 @@ impl View {
         Self { vault, contacts: BTreeMap::new(), survivors, ..*self }
     }
 
-    /// The digest of `epoch` and its archivists, by a member's answer about [`Self::topic`]. A verifier that is far
-    /// behind cannot check that, so it must check what they send against a header of its own.
-    pub fn claimed(
-        epoch: Epoch,
-        shards: Shards,
-        answer: Answer,
-        start: usize,
-    ) -> Option<(Hash, Vec<Contact>)> {
-        Self::unproved(epoch, shards, answer)?.whereabouts(epoch, start)
+    /// How many epochs' manifests a verifier asks for at once, if they are like that of `pool`'s epoch. Where epochs are
+    /// small and quick, one that waited for each in turn would hardly gain on the log.
+    pub fn manifests_at_once(pool: &Pool) -> usize {
+        let rows = pool.members().len() + pool.federation().settings.epoch_blocks as usize;
+        (Self::ROWS_AHEAD_MAX / rows).clamp(1, Self::MANIFESTS_AHEAD_MAX)
     }
 
-    /// The whole of the vault that has `epoch`, on the same terms.
+    /// The vault that has `epoch`, by a member's answer about [`Self::topic`]. A verifier that is far behind cannot
+    /// check that, so it must check what the archivists send against a header of its own.
     pub fn unproved(epoch: Epoch, shards: Shards, answer: Answer) -> Option<Self> {
         let Answer::Registry(height, registry_proof) = answer else { return None };
         Self::of(&registry_proof.into_registry(), height, Bundle::Epoch(epoch).vault(shards), shards)

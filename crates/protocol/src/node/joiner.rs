@@ -3,7 +3,8 @@
 //! A peer *walks*: it fetches each epoch's roster and last header, and moves the chain there, so an interrupted join
 //! resumes. Where the block stores have dropped those, or it has only genesis, it *skips ahead* to a checkpoint that is
 //! [seconded](crate::seconding). Failing that, it walks on through the *archive*. Wherever it lands must be proved
-//! to extend the log that it has.
+//! to extend the log that it has. Only a newcomer may leap over an epoch that the archive has lost, since nothing is
+//! left to prove that with.
 //!
 //! Guides are asked for the large answers one at a time, and a liar or a silent one costs one turn. Members drawn
 //! by lot are always among them, so whoever began the journey cannot hold it up.
@@ -12,17 +13,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::bundle::Catalog;
+use proofs::bundle::{Catalog, Walked};
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
-use proofs::registry::Bundle;
-use proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerKey};
+use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerKey};
 
+use super::manifests::{Manifests, Sought};
 use super::{Context, Done, Finished};
 use crate::archive::View;
 use crate::runtime::{Effect, QUIET_MAX, Tick, Urgency, ms};
 use crate::seconding::{self, Seconding};
-use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query, archive};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query};
 
 pub const JOIN_ASK: AskId = AskId(4);
 pub const SECOND_ASK: AskId = AskId(5);
@@ -30,10 +31,7 @@ pub const SECOND_ASK: AskId = AskId(5);
 const GUIDES_ASKED: usize = 6;
 const GUIDES_MAX: usize = 16;
 const MEMBERS_DRAWN: usize = 3;
-const ARCHIVISTS_ASKED: usize = 4;
-const PATIENCE: Duration = ms(1000);
-/// For each thousand blocks of an epoch's contents, which are several times a roster's size.
-const MANIFEST_TIMEOUT: Duration = ms(4000);
+pub const PATIENCE: Duration = ms(1000);
 /// How long the others are waited for, once one has shown a checkpoint.
 const STRAGGLER_WAIT: Duration = ms(100);
 /// A walk through the archive looks for a checkpoint only this often. Else one silent guide would hold up each step.
@@ -54,6 +52,8 @@ pub struct Joiner {
     refusals: u32,
     rest_until: Tick,
     doubt_at: Tick,
+    /// It started with only genesis and has not caught up since, so nothing rests on the headers that it has passed.
+    is_new: bool,
 }
 
 struct Journey {
@@ -62,6 +62,8 @@ struct Journey {
     /// The furthest header that is trusted.
     anchor: CertifiedHeader,
     way: Way,
+    /// The way by which the chain last moved, which is the first to turn to.
+    fruitful: Way,
     /// The ways that have been tried since the chain last moved.
     tried: Vec<Way>,
     /// Whether a guide has said that it lacks what was asked for, and not only that it is behind.
@@ -71,6 +73,8 @@ struct Journey {
     until: Tick,
     misses: usize,
     landing: Option<Landing>,
+    manifests: Manifests,
+    may_leap: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +82,8 @@ enum Way {
     Walk,
     CheckpointSync,
     Archive,
+    /// Over an epoch that no one has.
+    Leap,
 }
 
 enum Stage {
@@ -93,11 +99,21 @@ enum Stage {
     Header(Arc<Pool>, Height),
     /// A header that the landing's tie needs.
     Leaf(Height),
-    /// Who has the epoch of the block at this height.
-    Archivists(Height),
-    /// That epoch's manifest, from the last of these archivists.
-    Manifest(Height, Hash, Vec<PeerKey>),
+    Manifest(Purpose),
     Arrived,
+}
+
+/// What an epoch's manifest is wanted for.
+#[derive(Clone)]
+enum Purpose {
+    /// To walk the epoch after the anchor.
+    Walk,
+    /// For a header that the landing's tie needs.
+    Leaf(Height),
+    /// For this pool's votes in the checkpoint's epoch.
+    Seconding(Arc<Pool>, CertifiedHeader),
+    /// For this pool's votes in an epoch that is the first of these gaps past the lost one.
+    Leap(Arc<Pool>, &'static [u32]),
 }
 
 /// A certified header that is not yet shown to extend the chain, and the leaves gathered to show that.
@@ -123,6 +139,7 @@ impl Joiner {
             cx.out.push(Effect::Learn(contact.clone()));
         }
         let tip = cx.chain.tip().height;
+        self.is_new = trusted(cx).epoch == Epoch(0);
         if let Some(first) = cx.chain.contacts.first().copied()
             && (tip == cx.federation().settings.origin || tip < cx.chain.floor)
         {
@@ -163,6 +180,7 @@ impl Joiner {
             guides: VecDeque::new(),
             anchor,
             way,
+            fruitful: Way::Walk,
             tried: Vec::new(),
             is_pruned: false,
             checkpoint_sync_at: cx.now.tick,
@@ -170,6 +188,8 @@ impl Joiner {
             until: cx.now.tick,
             misses: 0,
             landing: None,
+            manifests: Manifests::default(),
+            may_leap: self.is_new,
         };
         guides.into_iter().for_each(|guide| _ = journey.meet(cx, guide));
         journey.take(cx, way);
@@ -186,6 +206,12 @@ impl Joiner {
     ) {
         if let Some(journey) = &mut self.journey {
             journey.receive(cx, from, advance, answer);
+        }
+    }
+
+    pub fn handle_archived(&mut self, cx: &Context, from: PeerKey, id: AskId, answer: Answer) {
+        if let Some(journey) = &mut self.journey {
+            journey.manifests.receive(cx, from, id, answer);
         }
     }
 
@@ -211,12 +237,14 @@ impl Joiner {
     }
 
     pub fn link_down(&mut self, cx: &mut Context, peer: PeerKey) {
+        self.journey.iter_mut().for_each(|journey| journey.manifests.link_down(cx.now.tick, peer));
         self.handle_tip(peer, None);
         self.receive(cx, peer, None, Answer::Cannot(Cannot::Busy));
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
         let is_growing = cx.chain.is_growing(cx.now.tick);
+        self.is_new &= !is_current(cx);
         let Some(journey) = &mut self.journey else {
             // Old headers that are handed over one at a time would otherwise pass for the log's own pace.
             if is_growing && !is_current(cx) && cx.now.tick >= self.doubt_at {
@@ -247,16 +275,22 @@ impl Journey {
 
     /// Begins a step, from the furthest header that is trusted.
     fn take(&mut self, cx: &mut Context, way: Way) {
+        if self.way == Way::CheckpointSync {
+            self.checkpoint_sync_at = cx.now.tick + CHECKPOINTS_REST;
+        }
         (self.anchor, self.way, self.misses, self.landing) = (trusted(cx), way, 0, None);
         self.tried.push(way);
         match way {
             Way::Walk => self.walk_on(cx),
-            Way::Archive => self.enter(cx, Stage::Archivists(self.anchor.height.next())),
+            Way::Archive => self.seek_manifest(cx, Purpose::Walk),
+            Way::Leap => match self.own_pool(cx) {
+                Some(pool) => self.seek_manifest(cx, Purpose::Leap(pool, &seconding::GAPS)),
+                None => self.give_way(cx),
+            },
             Way::CheckpointSync => {
                 self.stage =
                     Stage::Checkpoints { asked: Vec::new(), awaited: Vec::new(), checking: 0, best: None };
-                (self.until, self.checkpoint_sync_at) =
-                    (cx.now.tick + PATIENCE, cx.now.tick + CHECKPOINTS_REST);
+                self.until = cx.now.tick + PATIENCE;
                 self.advance(cx);
             }
         }
@@ -265,7 +299,8 @@ impl Journey {
     /// Turns to a way that has not been tried or, if none can help, back to following header by header.
     fn give_way(&mut self, cx: &mut Context) {
         let is_open = |way: &Way| !self.tried.contains(way) && (*way == Way::Walk || self.is_pruned);
-        match [Way::Walk, Way::CheckpointSync, Way::Archive].into_iter().find(is_open) {
+        let ways = [self.fruitful, Way::Walk, Way::CheckpointSync, Way::Archive].into_iter();
+        match ways.chain(self.may_leap.then_some(Way::Leap)).find(is_open) {
             Some(way) => self.take(cx, way),
             None => self.stage = Stage::Arrived,
         }
@@ -297,14 +332,99 @@ impl Journey {
                     self.anchor = checkpoint.clone();
                     return self.walk_on(cx);
                 }
-                // The guide that showed it is first.
-                self.next_guide();
-                self.give_way(cx)
+                let checkpoint = checkpoint.clone();
+                self.until = cx.now.tick + 2 * Manifests::patience(cx.federation().settings);
+                match self.own_pool(cx) {
+                    Some(pool) => self.seek_manifest(cx, Purpose::Seconding(pool, checkpoint)),
+                    None => self.forsake_guide(cx),
+                }
+            }
+            Stage::Manifest(purpose) => {
+                let purpose = purpose.clone();
+                if self.use_manifest(cx, purpose).is_none() {
+                    self.forsake_guide(cx);
+                }
             }
             Stage::Seconding(..) | Stage::Arrived => {}
             _ if is_late => self.miss(cx),
             _ => {}
         }
+    }
+
+    /// The guide that led this way is first.
+    fn forsake_guide(&mut self, cx: &mut Context) {
+        self.next_guide();
+        self.give_way(cx)
+    }
+
+    fn own_pool(&self, cx: &Context) -> Option<Arc<Pool>> {
+        seconding::own_pool(&self.anchor, |epoch| cx.chain.pool(epoch).cloned())
+    }
+
+    /// The manifest may be here already, but the other roles see each landing before the next.
+    fn seek_manifest(&mut self, cx: &mut Context, purpose: Purpose) {
+        self.stage = Stage::Manifest(purpose);
+        cx.wake_by(cx.now.tick + ms(1));
+    }
+
+    /// Goes on if the manifest has come. Returns nothing if it cannot be had, or is of no use.
+    fn use_manifest(&mut self, cx: &mut Context, purpose: Purpose) -> Option<()> {
+        let (settings, Self { manifests, guides, anchor, .. }) = (cx.federation().settings, &mut *self);
+        let open = settings.epoch_of(anchor.height.next());
+        // The digest does not cover votes, so an archivist that spoils them is passed over.
+        let leap = |catalog: Catalog, pool| catalog.has_closing_votes().then(|| catalog.leap_from(pool).ok());
+        match &purpose {
+            Purpose::Walk => {
+                let epochs = (open, View::manifests_at_once(cx.chain.latest_pool()));
+                let base = trusted(cx);
+                match manifests.seek(cx, guides, epochs, |catalog| catalog.walk_from(&base).ok()) {
+                    Sought::Found(Walked { opening, pool, closing, .. }) => {
+                        self.anchor = opening;
+                        self.move_to(cx, pool, closing);
+                    }
+                    Sought::Pending => {}
+                    Sought::Missing | Sought::Unfiled => return None,
+                }
+            }
+            &Purpose::Leaf(height) => {
+                let is_it = |leaf: &Leaf| leaf.header.height == height && leaf.is_well_formed();
+                let find = |catalog: Catalog| catalog.headers().map(|sealed| sealed.leaf).find(is_it);
+                match manifests.seek(cx, guides, (settings.epoch_of(height), 1), find) {
+                    Sought::Found(leaf) => {
+                        self.landing.as_mut()?.leaves.push(leaf);
+                        self.land(cx, None)?;
+                    }
+                    Sought::Pending => {}
+                    Sought::Missing | Sought::Unfiled => return None,
+                }
+            }
+            Purpose::Seconding(pool, checkpoint) => {
+                match manifests.seek(cx, guides, (checkpoint.epoch, 1), |catalog| leap(catalog, pool)) {
+                    Sought::Found(walked) => {
+                        self.anchor = walked?.closing;
+                        self.walk_on(cx);
+                    }
+                    // Guides that name silent archivists must not hold up a walk.
+                    Sought::Pending if !cx.is_time(self.until) => {}
+                    _ => return None,
+                }
+            }
+            Purpose::Leap(pool, gaps) => {
+                let (gap, wider) = gaps.split_first()?;
+                match manifests.seek(cx, guides, (open.plus(*gap), 1), |catalog| leap(catalog, pool)) {
+                    Sought::Found(Some(Walked { opening, pool, closing, .. })) => {
+                        self.anchor = opening;
+                        self.move_to(cx, pool, closing);
+                    }
+                    Sought::Pending => {}
+                    Sought::Found(None) | Sought::Missing => {
+                        self.seek_manifest(cx, Purpose::Leap(pool.clone(), wider))
+                    }
+                    Sought::Unfiled => return None,
+                }
+            }
+        }
+        Some(())
     }
 
     fn seek_seconds(&mut self, cx: &mut Context, checkpoint: CertifiedHeader) {
@@ -328,27 +448,17 @@ impl Journey {
         }
     }
 
-    /// The peer whose turn it is.
+    /// The guide whose turn it is.
     fn asked(&self) -> Option<PeerKey> {
-        let archivist =
-            if let Stage::Manifest(.., archivists) = &self.stage { archivists.last() } else { None };
-        archivist.or(self.guides.front()).copied()
+        self.guides.front().copied()
     }
 
     fn enter(&mut self, cx: &mut Context, stage: Stage) {
-        let settings = cx.federation().settings;
-        let (query, patience) = match stage {
-            Stage::Header(_, height) | Stage::Leaf(height) => (Query::Header(height), PATIENCE),
-            Stage::Archivists(height) => {
-                (Query::Registry(View::topic(settings.epoch_of(height), settings.shards)), PATIENCE)
-            }
-            Stage::Manifest(height, ..) => {
-                let contents = archive::Query::Manifest(Bundle::Epoch(settings.epoch_of(height)));
-                (Query::Archive(contents), MANIFEST_TIMEOUT * settings.epoch_blocks.div_ceil(1000) as u32)
-            }
-            _ => (Query::Roster(self.anchor.epoch.next()), PATIENCE),
+        let query = match stage {
+            Stage::Header(_, height) | Stage::Leaf(height) => Query::Header(height),
+            _ => Query::Roster(self.anchor.epoch.next()),
         };
-        (self.stage, self.until) = (stage, cx.wake_by(cx.now.tick + patience));
+        (self.stage, self.until) = (stage, cx.wake_by(cx.now.tick + PATIENCE));
         cx.out.send_all(self.asked(), Message::Ask { id: JOIN_ASK, known: trusted(cx).height, query });
     }
 
@@ -371,7 +481,7 @@ impl Journey {
                     }
                 }
             }
-            (Stage::Checkpoints { .. } | Stage::Seconding(..) | Stage::Arrived, _)
+            (Stage::Checkpoints { .. } | Stage::Seconding(..) | Stage::Manifest(_) | Stage::Arrived, _)
             | (_, Answer::Checkpoint { .. }) => {}
             _ if !is_its_turn => {}
             (_, answer) => {
@@ -415,37 +525,9 @@ impl Journey {
                 self.landing.as_mut()?.leaves.push(leaf);
                 self.land(cx, None)?;
             }
-            (&Stage::Archivists(height), answer) => {
-                let epoch = settings.epoch_of(height);
-                let (digest, mut archivists) =
-                    View::claimed(epoch, settings.shards, answer, cx.random() as usize)?;
-                archivists.retain(|archivist| archivist.key != cx.me.key);
-                archivists.truncate(ARCHIVISTS_ASKED);
-                let keys = Vec::from_iter(archivists.iter().rev().map(|archivist| archivist.key));
-                archivists.into_iter().for_each(|archivist| cx.out.push(Effect::Introduce(archivist)));
-                self.enter(cx, Stage::Manifest(height, digest, keys));
-            }
-            (&Stage::Manifest(height, digest, _), Answer::Manifest(contents)) => {
-                let catalog =
-                    contents.check(federation, Bundle::Epoch(settings.epoch_of(height)), digest).ok()?;
-                self.use_archived(cx, &catalog, height)?;
-            }
             _ => return None,
         }
         Some(())
-    }
-
-    /// Takes the leaf at `height` for the landing's tie or, if there is no landing, walks the whole epoch.
-    fn use_archived(&mut self, cx: &mut Context, catalog: &Catalog, height: Height) -> Option<()> {
-        if let Some(landing) = &mut self.landing {
-            let is_it = |leaf: &Leaf| leaf.header.height == height && leaf.is_well_formed();
-            landing.leaves.push(catalog.headers().map(|sealed| sealed.leaf).find(is_it)?);
-            return self.land(cx, None);
-        }
-        let walked = catalog.walk_from(&trusted(cx)).ok()?;
-        self.anchor = walked.opening;
-        self.landing = Some(Landing { pool: walked.pool, header: walked.closing, leaves: Vec::new() });
-        self.land(cx, Some(walked.tie))
     }
 
     /// Moves the chain to the landing if that is shown to extend it, or else asks for what could show that.
@@ -465,30 +547,28 @@ impl Journey {
                 }
             }
         }
-        let is_closing = header.height == cx.federation().settings.closing(header.epoch);
-        cx.chain.checkpoint_sync(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
-        (self.tried, self.is_pruned) = (Vec::new(), self.way == Way::Archive);
-        match self.way {
-            _ if !is_closing => self.stage = Stage::Arrived,
-            Way::Archive if cx.now.tick < self.checkpoint_sync_at => self.take(cx, Way::Archive),
-            _ => self.take(cx, Way::Walk),
-        }
+        self.move_to(cx, pool, header);
         Some(())
     }
 
-    /// Turns to the next archivist or guide or, once all have failed, to another way.
+    /// `pool` certified `header`, and is the one that the anchor names.
+    fn move_to(&mut self, cx: &mut Context, pool: Arc<Pool>, header: CertifiedHeader) {
+        let is_closing = header.height == cx.federation().settings.closing(header.epoch);
+        cx.chain.checkpoint_sync(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
+        (self.tried, self.is_pruned) = (Vec::new(), matches!(self.way, Way::Archive | Way::Leap));
+        self.fruitful = if self.is_pruned { Way::Archive } else { Way::Walk };
+        match self.fruitful {
+            _ if !is_closing => self.stage = Stage::Arrived,
+            Way::Archive if cx.now.tick >= self.checkpoint_sync_at => self.take(cx, Way::CheckpointSync),
+            way => self.take(cx, way),
+        }
+    }
+
+    /// Turns to the next guide or, once all have failed, to another way.
     fn miss(&mut self, cx: &mut Context) {
         let stage = match std::mem::replace(&mut self.stage, Stage::Arrived) {
             // A tie has turned out false, and it is not known whose leaf spoiled it.
-            Stage::Leaf(_) | Stage::Manifest(..) if self.way != Way::Archive && self.landing.is_none() => {
-                self.next_guide();
-                return self.give_way(cx);
-            }
-            Stage::Manifest(height, digest, mut archivists) if archivists.len() > 1 => {
-                archivists.pop();
-                return self.enter(cx, Stage::Manifest(height, digest, archivists));
-            }
-            Stage::Manifest(height, ..) => Stage::Archivists(height),
+            Stage::Leaf(_) if self.landing.is_none() => return self.forsake_guide(cx),
             Stage::Header(pool, _) => {
                 Stage::Header(pool.clone(), cx.federation().settings.closing(pool.epoch()))
             }
@@ -498,10 +578,7 @@ impl Journey {
         self.next_guide();
         match stage {
             _ if self.misses < self.guides.len() => self.enter(cx, stage),
-            Stage::Leaf(height) => {
-                self.misses = 0;
-                self.enter(cx, Stage::Archivists(height))
-            }
+            Stage::Leaf(height) => self.seek_manifest(cx, Purpose::Leaf(height)),
             _ => self.give_way(cx),
         }
     }

@@ -8,6 +8,7 @@ mod answer;
 mod forward;
 mod herald;
 mod joiner;
+mod manifests;
 mod mend;
 mod place;
 mod pruner;
@@ -29,6 +30,7 @@ use self::admission::Admission;
 use self::forward::{Forwarder, KeeperDialer};
 use self::herald::Herald;
 use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
+use self::manifests::Manifests;
 use self::mend::{MEND_ASK, Mender};
 use self::place::{PLACE_ASK, Place};
 use self::pruner::Pruner;
@@ -449,6 +451,7 @@ impl Roles {
         match (id, answer) {
             (_, answer) if id.is_of_root() => self.seat.prover.handle_answer(cx, (from, id), advance, answer),
             (_, answer) if Archivist::asked(id) => self.archivist.receive(cx, from, id, answer),
+            (_, answer) if Manifests::asked(id) => self.joiner.handle_archived(cx, from, id, answer),
             (JOIN_ASK, answer) => self.joiner.receive(cx, from, advance, answer),
             (SECOND_ASK, _) => self.joiner.handle_tip(from, advance.as_deref()),
             (SKIPPED_ASK, _) => _ = advance.map(|advance| cx.chain.handle_skipped(*advance, cx.out)),

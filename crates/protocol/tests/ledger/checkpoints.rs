@@ -4,11 +4,12 @@ use fixtures::{Log, card, found, secret, settings, voting};
 use harborline_protocol::seconding::Seconding;
 use harborline_protocol::wire::Advance;
 use proofs::bundle::Manifest;
+use proofs::certificate::{Statement, VoteKind};
 use proofs::checkpoint::Route;
 use proofs::codec::{List, decode, encode};
 use proofs::genesis::Founding;
 use proofs::log::ConsistencyProof;
-use proofs::pool::Roster;
+use proofs::pool::{MemberId, Pool, Roster};
 use proofs::provenance::{Provenance, Witnesses};
 use proofs::registry::{Action, BrokerOp, Bundle, GovernanceOp, Refusal, Topic, Voter, cosigned_digest};
 use proofs::settings::Settings;
@@ -385,4 +386,58 @@ fn the_largest_contents_of_a_long_epoch_fit_what_a_peer_takes_from_an_archivist(
     let contents = Manifest::of_epoch(log.genesis.leaf(), roster, std::iter::repeat_n(block, 20_000));
     let bytes_max = Manifest::epoch_bytes_max(Settings { epoch_blocks: 20_000, ..settings() });
     assert!(proofs::codec::encoded_len(&contents) < bytes_max);
+}
+
+/// Whether the first pool's members who hold `seats` in the third epoch can lead a newcomer there, with a roster that
+/// `forge` may change. They sign whatever comes of that.
+fn leaps(seats: std::ops::Range<usize>, forge: impl Fn(&mut Roster)) -> Result<Height, BadProof> {
+    let mut log = Log::default();
+    log.idle(17);
+    let (mut roster, mut opening, mut first) =
+        (log.pool(17).roster().clone(), log.sealed(16), log.sealed(17));
+    forge(&mut roster);
+    opening.leaf.header.next_pool = Some(roster.digest());
+    let later = Pool::verify(log.genesis.federation(), roster, &CertifiedHeader::trust(opening.clone()))?;
+    first.leaf.before = opening.leaf.after();
+    let statement = Statement { vote_kind: VoteKind::Certify(first.leaf.id()), ..first.votes.statement };
+    first.votes = fixtures::votes(&later, statement, seats);
+    let leaf = opening.leaf.clone();
+    let epochs = List::first_of([(log.pool(1).roster().clone(), opening), (later.roster().clone(), first)]);
+    let claim = Provenance { checkpoint: None, epochs, leaf, tie: Default::default() };
+    Ok(claim.verify(&log.genesis, Witnesses::Doubted)?.header.height)
+}
+
+#[test]
+fn a_leap_takes_a_quorum_of_the_verifiers_own_seats_whatever_the_later_roster_says() {
+    const TOO_FEW: BadProof = BadProof("too few seats of the last known pool voted in that epoch");
+    let seat_only = |count: u16| {
+        move |roster: &mut Roster| roster.crews = List::first_of((0..200).map(|seat| MemberId(seat % count)))
+    };
+    assert_eq!(leaps(0..200, |_| {}), Ok(Height(16)));
+    assert_eq!(leaps(0..200, seat_only(3)), Ok(Height(16)));
+    assert_eq!(leaps(0..200, seat_only(2)), Err(TOO_FEW));
+    // Its key could have been made to cancel the three others.
+    let seat_a_stranger = |roster: &mut Roster| {
+        let mut members = roster.members.to_vec();
+        (members[0].name, members[0].voting) = ("stranger".parse().unwrap(), voting("stranger").key());
+        roster.members = List::first_of(members);
+    };
+    assert_eq!(leaps(0..200, seat_a_stranger), Err(TOO_FEW));
+}
+
+#[test]
+fn true_votes_lead_to_no_opening_but_their_own() {
+    let mut log = Log::default();
+    log.idle(24);
+    let leap =
+        |opening, first| log.pool(1).leap_to(opening, log.pool(17), (first..=24).map(|at| log.sealed(at)));
+    let opening = log.sealed(16).leaf;
+    assert_eq!(leap(opening.clone(), 17).unwrap().id(), opening.id());
+    let mut forged = opening.clone();
+    forged.header.table = Hash::ZERO;
+    assert!(leap(forged, 17).is_err() && leap(opening.clone(), 18).is_err());
+    assert!(leap(log.sealed(15).leaf, 16).is_err());
+    let mut unsigned = log.sealed(17);
+    unsigned.votes.signature = log.sealed(18).votes.signature;
+    assert!(log.pool(1).leap_to(opening, log.pool(17), [unsigned]).is_err());
 }

@@ -686,11 +686,10 @@ fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
     pass(Plan { has_own_peers: true, ..with_lost_epochs() });
 }
 
-/// No one can walk through a lost epoch, and the founders who could second a checkpoint sync have gone.
+/// No one can walk through a lost epoch, and the founders have gone. Only their votes in later epochs are left.
 #[test]
 fn a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost() {
-    let miss = "no new client catches up";
-    may_fail(pass_until(with_lost_epochs(), miss).is_some(), miss);
+    pass(with_lost_epochs());
 }
 
 #[test]
@@ -742,8 +741,7 @@ fn assert_few_epochs_were_unsafe(report: Report) {
 /// meanwhile.
 #[test]
 fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
-    let miss = "in vain for a newcomer to serve";
-    may_fail(pass_until(hand_on_500_epochs(true), miss).map(assert_few_epochs_were_unsafe).is_some(), miss);
+    assert_few_epochs_were_unsafe(pass(hand_on_500_epochs(true)));
 }
 
 /// Each order is given by a new client, which has ten seconds.

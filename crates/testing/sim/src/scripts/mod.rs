@@ -7,6 +7,7 @@ mod false_folds;
 mod gaps;
 mod hogs;
 mod large_pools;
+mod lost_epochs;
 mod lost_journals;
 mod lost_volumes;
 mod markers;

@@ -62,7 +62,6 @@ fn a_sleeper_that_kept_its_address_is_found_among_strangers() {
 }
 
 #[test]
-#[should_panic(expected = "the sleeper is never heard of")]
 fn a_peer_that_was_never_present_is_found_among_strangers() {
     wake_among_strangers(false, false);
 }
