@@ -11,10 +11,9 @@ use proofs::pool::Pool;
 use proofs::registry::Bundle;
 use proofs::{CertifiedHeader, Epoch, Height, PeerKey, SealedHeader};
 
-use super::fetch::learn;
 use super::{Done, Host};
 use crate::Stored;
-use crate::runtime::{Context, Disk, Urgency};
+use crate::runtime::{Context, Disk, Effect, Urgency};
 use crate::wire::{AskId, Message, Query};
 
 /// So many headers are sought in one round, each of so many members.
@@ -108,7 +107,7 @@ impl Certificates {
             let member = pool.member(pool.by_stake(cx.random() as u16 as usize)).contact.clone();
             if self.awaited.insert((member.key, from)) {
                 let (key, known) = (member.key, cx.chain.tip().height);
-                learn(cx, [member]);
+                cx.out.push(Effect::Introduce(member));
                 cx.out.send(key, Message::Ask { id, known, query: Query::Headers { from } });
             }
         }

@@ -31,7 +31,7 @@ pub const SECOND_ASK: AskId = AskId(5);
 const GUIDES_ASKED: usize = 6;
 const GUIDES_MAX: usize = 16;
 const MEMBERS_DRAWN: usize = 3;
-pub const PATIENCE: Duration = ms(1000);
+const PATIENCE: Duration = ms(1000);
 /// How long the others are waited for, once one has shown a checkpoint.
 const STRAGGLER_WAIT: Duration = ms(100);
 /// A walk through the archive looks for a checkpoint only this often. Else one silent guide would hold up each step.

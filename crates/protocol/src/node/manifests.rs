@@ -12,7 +12,6 @@ use proofs::settings::Settings;
 use proofs::{Contact, Epoch, Hash, PeerKey, Shard};
 
 use super::Context;
-use super::joiner::PATIENCE;
 use crate::archive::View;
 use crate::runtime::{Effect, Tick, ms};
 use crate::wire::{Answer, AskId, Message, Query, archive};
@@ -21,6 +20,7 @@ use crate::wire::{Answer, AskId, Message, Query, archive};
 const FIRST_ASK: u64 = 1 << 58;
 /// Of those that one guide names for one epoch.
 const ARCHIVISTS_ASKED: usize = 4;
+const GUIDE_TIMEOUT: Duration = ms(1000);
 /// For each thousand blocks of an epoch's contents, which are several times a roster's size.
 const MANIFEST_TIMEOUT: Duration = ms(4000);
 const FAILURES_KEPT: usize = 256;
@@ -179,7 +179,7 @@ impl Manifests {
             let unasked = guides.iter().filter(|guide| !fetch.guides_asked.contains(guide));
             if let Some(&guide) = unasked.min_by_key(|guide| failures.rank(guide)) {
                 fetch.guides_asked.push(guide);
-                fetch.ask(cx, guide, Query::Registry(View::topic(epoch, settings.shards)), PATIENCE);
+                fetch.ask(cx, guide, Query::Registry(View::topic(epoch, settings.shards)), GUIDE_TIMEOUT);
             }
         }
     }
