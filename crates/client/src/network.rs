@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use links::{Event, Fault, Lane, Links};
-use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
+use proofs::{Contact, PeerKey, SecretKey, Time, codec};
 use protocol::wire::Message;
 
 use crate::Trouble;
@@ -79,22 +79,22 @@ pub struct Network {
 
 impl Network {
     pub fn start(
-        federation: FederationId,
-        limit: Option<links::Limit>,
+        crate::Config { genesis, contacts, upload, .. }: &crate::Config,
         inbox: Inbox,
         reader: Arc<Reader>,
     ) -> Arc<Self> {
         // One key is one process, and a signing key may be in use in several.
         let config = links::Config {
+            contacts: contacts.clone(),
             rest: LINK_REST,
-            limit,
-            ..links::Config::new(SecretKey::from_seed(links::entropy()), federation)
+            limit: upload.clone(),
+            ..links::Config::new(SecretKey::from_seed(links::entropy()), genesis.id())
         };
         let links = Links::start(config, move |event| {
             inbox.take(event);
             std::future::ready(())
         });
-        reader.attach(links.clone(), federation);
+        reader.attach(links.clone(), genesis.id());
         Arc::new(Self { links })
     }
 }

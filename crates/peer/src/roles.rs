@@ -121,6 +121,7 @@ impl Roles {
         let links = links::Config {
             listener,
             address: config.options.address.clone(),
+            contacts: config.options.contacts.clone(),
             relay: config.relay,
             limit: config.upload.clone(),
             drops_repeats: true,
