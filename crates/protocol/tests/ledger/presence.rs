@@ -154,6 +154,8 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
             "in turn {turn}"
         );
     }
+    // A spare keeper that had to wait for the archive goes at its shard's next turn, which takes up to 32 blocks.
+    live(&mut log, 32, |_| true);
     let registry = &log.tip.registry;
     for shard in settings.shards.all() {
         assert_eq!(
