@@ -67,8 +67,8 @@ fn steps_with_no_key_leave_no_row_out_though_a_facility_is_made_and_the_gateway_
     assert_eq!(step(0), 2);
     owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
     acme.kill();
-    let running = acme.restart();
-    running.line_with("serving");
+    let _running = acme.restart();
+    acme.wait_until_serving();
     assert_eq!([1, 0, 1].map(step), [1, 1, 2]);
 }
 
