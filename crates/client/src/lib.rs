@@ -73,10 +73,9 @@ pub use txn::condition::{Condition, Conditional, Version};
 pub use txn::idempotency::{
     Evidence, changed_anything, is_marker, leaves, marker_key, stored_result, unnamed_result,
 };
-pub use txn::marker::{MarkerPlace, Namer};
+pub use txn::marker::{HiddenMarkers, MarkerPlace, Namer};
 pub use txn::marker_index::MarkerIndex;
 pub use txn::offer::Choice;
-pub use txn::plain_markers::HiddenMarkers;
 pub use txn::request::{Broker, Done, Request};
 pub use txn::request_key::RequestKey;
 pub use txn::snapshot::Snapshot;

@@ -273,8 +273,9 @@ impl Request<'_> {
         let holder = (!self.is_literal).then_some(self.broker);
         let mut successors = None;
         if let Some((holder, won)) = holder.zip(replaces.as_ref()) {
-            let found =
-                Box::pin(Successors::of(holder, won)).await.map_err(|error| error.under_key(self.key))?;
+            let found = Box::pin(Successors::of(holder, &won.keys, &won.value))
+                .await
+                .map_err(|error| error.under_key(self.key))?;
             keys.push(successors.insert(found).place(&won.keys)?);
         }
         let successors = successors.as_ref();

@@ -21,6 +21,7 @@ use proofs::row::Row;
 use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
 use crate::txn::marker::{MarkerPlace, Refusal};
+use crate::txn::marker_index::marker_number;
 use crate::txn::plain_markers::{is_reservation, reserve};
 use crate::{At, Broker, Client, Done, Error, FirstUse, MarkerIndex, Request, RequestKey, Tx};
 
@@ -360,11 +361,6 @@ pub fn leaves(writes: &[Row], key: &Key, value: Option<&Value>) -> bool {
 /// Whether `key` lies where some broker's request keys leave their markers.
 pub fn is_marker(key: &Key) -> bool {
     Key::is_marker(key.as_str().as_bytes())
-}
-
-/// What the marker of the request key `name` is named by.
-pub(crate) fn marker_number(name: &str) -> u128 {
-    u128::from_be_bytes(*Hash::of("request key", name).0.first_chunk().expect("a hash is longer"))
 }
 
 /// Where the marker of `broker`'s request key `name` lies.

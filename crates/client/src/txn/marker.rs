@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use proofs::transaction::BadTransaction;
 use proofs::{Hash, Height, Key};
 
-use crate::{Error, Tx};
+use crate::{Error, RequestKey, Tx};
 
 /// A place where a request key's marker may lie, for a layer that hides request keys from other brokers.
 pub struct MarkerPlace {
@@ -17,6 +17,14 @@ pub struct MarkerPlace {
 /// Gives at least one place. A new marker goes in the first, and the transaction must read whatever keeps one from being
 /// begun in any of the others.
 pub type Namer<'a> = &'a (dyn Fn(Tx) -> BoxFuture<'a, Result<Vec<MarkerPlace>, Error>> + Sync);
+
+/// A layer whose markers are named by a secret, as freight's are. It cannot look for a plain request's marker, since the keeper
+/// could then test guesses at the key. So plain requests look for that layer's marker, and take its place.
+pub trait HiddenMarkers: Send + Sync {
+    /// Where a new marker of `key` would go, and then wherever an earlier one may lie. There is no place if this program has not
+    /// been given the secret.
+    fn places<'a>(&'a self, tx: &'a Tx, key: &'a RequestKey<'a>) -> BoxFuture<'a, Result<Vec<Key>, Error>>;
+}
 
 /// An error that is an answer to the request, and no trouble of one call's. A marker stores this, so the order is fixed.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -4,10 +4,9 @@ use std::collections::HashSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::read::ListProof;
-use proofs::{Folder, Height, Key};
+use proofs::{Folder, Hash, Height, Key};
 use tokio::sync::OnceCell;
 
-use crate::txn::idempotency::marker_number;
 use crate::{At, Client, Error};
 
 const FOLDERS_AT_ONCE: usize = 16;
@@ -19,6 +18,11 @@ impl Default for MarkerIndex {
     fn default() -> Self {
         Self((0..=u8::MAX).map(|_| OnceCell::new()).collect())
     }
+}
+
+/// What the marker of the request key `name` is named by.
+pub(crate) fn marker_number(name: &str) -> u128 {
+    u128::from_be_bytes(*Hash::of("request key", name).0.first_chunk().expect("a hash is longer"))
 }
 
 /// The digits of a marker's folder and name. Freight's names are shorter, and the folder must be the first byte.

@@ -2,25 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::try_join_all;
 use proofs::read::ProvenRow;
 use proofs::row::Row;
 use proofs::{Key, Protocol, Value};
 
-use crate::{At, Broker, Error, MarkerIndex, RequestKey, Tx};
+use crate::{At, Broker, Error, HiddenMarkers, MarkerIndex, RequestKey, Tx};
 
 /// What a plain request leaves where the hiding layer would put the marker of its key.
 const RESERVED: &[u8] = b"a plain request";
 /// To list the broker's markers once is taken to be cheaper than to read more histories for each request.
 const HISTORIES_MAX: usize = 32;
-
-/// A layer whose markers are named by a secret, as freight's are. It cannot look for a plain request's marker, since the keeper
-/// could then test guesses at the key. So plain requests look for that layer's marker, and take its place.
-pub trait HiddenMarkers: Send + Sync {
-    /// Where a new marker of `key` would go, and then wherever an earlier one may lie. There is no place if this program has not
-    /// been given the secret.
-    fn places<'a>(&'a self, tx: &'a Tx, key: &'a RequestKey<'a>) -> BoxFuture<'a, Result<Vec<Key>, Error>>;
-}
 
 /// Keeps the hiding layer from using the key that has these `places`, which `tx` has found unused.
 pub(crate) fn reserve(tx: &Tx, places: &[Key]) {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use proofs::row::Row;
 use proofs::{Hash, Height, Key, Value};
 
-use crate::{Broker, Error, Tx, Won, marker_key};
+use crate::{Broker, Error, Tx, marker_key};
 
 /// How many moves of one booking are followed.
 const MOVES_MAX: usize = 16;
@@ -14,45 +14,46 @@ const MOVES_MAX: usize = 16;
 /// The notes on one broker's moves of a booking.
 pub(crate) struct Successors<'a> {
     broker: String,
-    won: &'a Won,
+    keys: &'a [Key],
+    value: &'a Value,
 }
 
 impl<'a> Successors<'a> {
-    pub async fn of(holder: &Broker, won: &'a Won) -> Result<Self, Error> {
-        Ok(Self { broker: holder.client.broker_name(holder.id().await?).await?.to_string(), won })
+    pub async fn of(holder: &Broker, keys: &'a [Key], value: &'a Value) -> Result<Self, Error> {
+        Ok(Self { broker: holder.client.broker_name(holder.id().await?).await?.to_string(), keys, value })
     }
 
     /// Notes lie among the markers, where no token may write.
     pub fn place(&self, keys: &[Key]) -> Result<Key, Error> {
-        let booking = Hash::of("moved booking", &(BTreeSet::from_iter(keys), &self.won.value));
+        let booking = Hash::of("moved booking", &(BTreeSet::from_iter(keys), self.value));
         marker_key(&self.broker, &booking.to_string())
     }
 
     /// Notes that the booking has `keys` if `choice` commits.
     pub fn note(&self, tx: &Tx, choice: usize, keys: &[Key]) -> Result<(), Error> {
-        let (kept, added): (Vec<_>, Vec<_>) = keys.iter().partition(|key| self.won.keys.contains(key));
+        let (kept, added): (Vec<_>, Vec<_>) = keys.iter().partition(|key| self.keys.contains(key));
         if !kept.is_empty() {
             let fitting = added.into_iter().chain(kept).take(Value::BYTES_MAX / (Key::BYTES_MAX + 1));
             let lines = Vec::from_iter(fitting.map(Key::as_str)).join("\n");
-            tx.write_with(choice, self.place(&self.won.keys)?, Some(Value::new(lines)?));
+            tx.write_with(choice, self.place(self.keys)?, Some(Value::new(lines)?));
         }
         Ok(())
     }
 
     /// Whether the booking, all of whose keys the broker still has, is now only a part of a longer one.
     pub async fn have_outgrown(&self, tx: &Tx) -> Result<bool, Error> {
-        let Some(own) = self.won.keys.first().and_then(|key| tx.row(key)) else { return Ok(false) };
+        let Some(own) = self.keys.first().and_then(|key| tx.row(key)) else { return Ok(false) };
         // An import counts as one transaction.
         let saved_at = |row: &Row| Some(row.position).filter(|position| position.height > Height(0));
         let is_beside = |row: &Row| {
             (saved_at(row), row.writer.broker, &row.value) == (saved_at(&own), own.writer.broker, &own.value)
         };
-        let (mut place, mut seen) = (self.place(&self.won.keys)?, BTreeSet::new());
+        let (mut place, mut seen) = (self.place(self.keys)?, BTreeSet::new());
         while seen.len() < MOVES_MAX && seen.insert(place.clone()) {
             let Some(note) = tx.get(&place).await? else { break };
             let keys = Vec::from_iter(note.to_string().lines().flat_map(Key::new));
             let rows = tx.rows(&keys).await?;
-            if rows.iter().flatten().any(|row| !self.won.keys.contains(&row.key) && is_beside(row)) {
+            if rows.iter().flatten().any(|row| !self.keys.contains(&row.key) && is_beside(row)) {
                 return Ok(true);
             }
             place = self.place(&keys)?;
