@@ -141,6 +141,11 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [`stop` let a needed voter go because it was slow to answer](bugs/membership/slow-peer-was-let-go.md)
 - [Only `peer` heeded `may-roll-back`](bugs/consensus/may-roll-back-unheeded.md)
 - [A needed voter was replaced by a peer that never ran](bugs/membership/replaced-by-a-peer-that-never-ran.md)
+- [Seats asked five times a second for a certificate that no one had](bugs/consensus/certificates-without-backoff.md)
+- [One large write held up every booking on office uplinks](bugs/consensus/large-write-on-office-uplinks.md)
+- [Voters that had all moved never found each other](bugs/membership/moved-while-stalled.md)
+- [A new peer walked hardly faster than the log grew](bugs/membership/peers-walked-one-epoch-at-a-time.md)
+- [No one could skip an epoch once their pool had fallen silent](bugs/membership/votes-outlast-their-voters.md)
 
 **Catching up**
 
@@ -203,6 +208,11 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A sound copy that was set aside was overlooked](bugs/storage/set-aside-copy-was-overlooked.md)
 - [Pauses kept an epoch out of the archive](bugs/archive/every-voter-skipped-blocks.md)
 - [A running peer never missed its files of blocks or rows](bugs/storage/files-lost-under-a-running-peer.md)
+- [An epoch was never archived unless one peer had all of its certificates](bugs/archive/certificates-from-one-peer.md)
+- [The only holder of an old epoch was crowded out by holders of newer ones](bugs/archive/crowded-out-by-newer-epochs.md)
+- [The archive's snapshots starved the rounds on office uplinks](bugs/archive/snapshots-starved-rounds.md)
+- [A wiped peer that was out of room said `mending` for good](bugs/archive/wiped-and-out-of-room.md)
+- [A wiped keeper on a slow link threw away nearly all that it was sent](bugs/storage/keeper-on-a-slow-link.md)
 
 **Recovery and restore**
 
@@ -232,6 +242,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A new root key forgot what the old one had signed](bugs/recovery/moved-root-key-forgot.md)
 - [Two releases draft different recoveries](bugs/recovery/releases-draft-differently.md)
 - [A closed log with `echo` and `Echo` could not be restored](bugs/recovery/twins-could-not-be-restored.md)
+- [Two drafts differed when no salvage proved a pool](bugs/recovery/pool-that-no-salvage-proves.md)
 
 **Requests and their answers**
 
@@ -282,6 +293,17 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two dispatchers booked one load, and neither was told](bugs/gateway/two-doors-at-one-moment.md)
 - [Going back revived a removed webhook](bugs/gateway/webhook-after-going-back.md)
 - [A stranding was posted again under a new webhook-id](bugs/gateway/webhook-ids-of-unsaved-changes.md)
+- [A repeat took its fallback after a restore](bugs/client/fallback-after-a-restore.md)
+- [A second move split a lengthened booking](bugs/client/lengthened-booking-split.md)
+- [A rival's tombstones ended a listing in a transaction](bugs/client/long-listing-in-a-transaction.md)
+- [One request key saved requests of different kinds](bugs/client/one-key-for-several-kinds.md)
+- [A plain write under a padded key took effect twice](bugs/client/padded-plain-keys.md)
+- [TypeScript refused the request key `é`, and Python's `evict_all` had no ending](bugs/client/typescript-keys-and-python-evictions.md)
+- [A lagging gateway answered a plain booking otherwise](bugs/client/withdrawn-choices-unchecked.md)
+- [Tokens reached those who should not have them](bugs/gateway/tokens-that-reached-others.md)
+- [A peer's gateway did not keep to `upload_kb_per_s`](bugs/gateway/upload-limit-left-out-the-gateway.md)
+- [One webhook id for two changes, and two for one](bugs/gateway/webhook-ids.md)
+- [Webhooks out of turn, and small wrong answers of the gateway](bugs/gateway/webhooks-and-small-answers.md)
 
 **Freight and the console**
 
@@ -359,6 +381,18 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One broker's gateways of two releases corrected each other's notes](bugs/freight/releases-corrected-each-other.md)
 - [After ten changes of time zone, every edit saved a false stranding](bugs/freight/rename-stranded.md)
 - [Two releases give one revision two versions](bugs/freight/two-versions-of-one-revision.md)
+- [A dry run of one booking was false, and a row above a header was dropped](bugs/freight/dry-run-and-rows-above.md)
+- [No bulk eviction counted beside an inherited booking](bugs/freight/expelled-firm-kept-its-doors.md)
+- [After a restore, a repeat gave a later revision as its first answer](bugs/freight/first-answer-after-a-restore.md)
+- [An owner's lane names blinded its visitors](bugs/freight/lane-names-without-end.md)
+- [`DC4` and `DC 4` were both made in a race](bugs/freight/names-that-raced.md)
+- [A row's null refused a whole batch](bugs/freight/null-minutes.md)
+- [A rival starved a booking with one pallet](bugs/freight/one-pallet-starved-a-booking.md)
+- [Steady bookings kept an owner from editing its plan](bugs/freight/owner-starved-by-bookings.md)
+- [A firm booking took a second door beside its own hold](bugs/freight/second-door-beside-a-hold.md)
+- [A keyless batch's steps left rows out](bugs/freight/steps-left-rows-out.md)
+- [A refused flag ended as "unknown"](bugs/freight/unknown-for-a-refused-flag.md)
+- [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 
 **Keys and tokens**
 
@@ -384,6 +418,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Revocations and changes of keys that did not hold](bugs/keys/revocations-that-did-not-hold.md)
 - [Anyone could make a backup that `restore` took](bugs/keys/anyones-backup.md)
 - [A closed log gave a new peer no keys](bugs/keys/closed-log-gave-no-keys.md)
+- [A `grant` beside a `rekey` left the old root key enrolled](bugs/keys/old-root-left-enrolled.md)
+- [By default, a load could be sealed to a stolen key or an expelled owner](bugs/keys/sealed-under-a-lease.md)
 
 **Floods and bounds**
 

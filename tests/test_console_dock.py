@@ -328,3 +328,22 @@ def test_the_scope_dispatch_is_offered_none_of_an_owners_writes(federation, visi
     go(page, "Trailers")
     expect(page.locator("#view")).to_contain_text("trailer")
     expect(button(page, "Offer a trailer")).to_have_count(0)
+
+
+def test_a_gate_that_is_read_again_keeps_the_keyboard(federation, visit, facility):
+    federation.book("b1", facility, at("08:00"), "G-1")
+    federation.run("token", "create", "gate-2", "--scope", "gate", "--broker", "b3")
+    gate = visit(federation.run("console", "--broker", "b3", "--as", "gate-2", "--facility", facility))
+    expect(gate.locator("#view")).to_contain_text("Scan or type")
+    gate.keyboard.type("G-1\n")
+    button(gate, "Arrived").focus()
+    for _ in range(3):
+        gate.wait_for_event("response", lambda response: "load=" in response.url)
+    expect(button(gate, "Arrived")).to_be_focused()
+
+
+def test_a_time_that_the_clocks_skip_is_given_no_offset(desk):
+    script = "async (local) => (await import('/console/time.js')).inZone(local, 'America/Chicago')"
+    page = desk("b0")
+    zoned = [page.evaluate(script, f"2032-03-14T0{hour}:00") for hour in [1, 2, 3]]
+    assert zoned == ["2032-03-14T01:00:00-06:00", "2032-03-14T02:00", "2032-03-14T03:00:00-05:00"]

@@ -22,7 +22,7 @@ A turn is asked for by reading a key that no one can write, is kept as marks in 
 `Conflict` would have been false, and final for a caller that named its own read height. A turn belongs to the signer, so that one broker's gateways take turns too. The rest after it is the broker's, so that more keys buy no more turns.
 
 **Tests.** `crates/protocol/tests/ledger/turns.rs`, `a_rival_that_keeps_deleting_the_first_choice_does_not_starve_an_offer`, `a_rival_that_keeps_rewriting_six_choices_does_not_starve_an_offer` and
-`test_a_near_gateway_does_not_shut_a_far_one_out_of_a_counter`.
+`outside/run far-counter`.
 
 **Cost.** Quick writers wait for a slow one's round trip. For 20 blocks after any turn, each write costs a seat one more hash and look-up, which was not timed.
 A liar can hold up writes to a key that it may write for 20 blocks in every 60, and leaves no row.

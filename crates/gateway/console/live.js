@@ -41,7 +41,7 @@ export function follow(signal, { read, draw, refused, stream, everyMs = WATCHED_
       try {
         const data = await read(AbortSignal.any([signal, late]));
         if (performance.now() - began < READ_MS) limitMs = READ_MS;
-        const shown = JSON.stringify(data, (key, value) => (key === "height" ? 0 : value));
+        const shown = JSON.stringify(data, (key, value) => (key === "height" || key === "block_time" ? 0 : value));
         if (signal.aborted) break;
         if (drawn !== shown) draw(data);
         [height, drawn] = [data.height ?? wanted, shown];

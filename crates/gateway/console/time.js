@@ -46,11 +46,12 @@ export function exactClock(start) {
 
 export const when = (time) => `${exactClock(time)} on ${dayInWords(dayOf(time))}`;
 
-/** Gives a time that a field holds, such as `2027-01-04T08:00`, the offset that it has in `timeZone`. */
+/** Gives a time that a field holds, such as `2027-01-04T08:00`, the offset that it has in `timeZone`. One that the clocks skip gets none, so the gateway refuses it. */
 export function inZone(local, timeZone) {
   const format = new Intl.DateTimeFormat("en", { timeZone, timeZoneName: "longOffset" });
   const withOffsetAt = (time) => `${local}:00${format.format(Date.parse(time)).split("GMT")[1] || "+00:00"}`;
-  return withOffsetAt(withOffsetAt(`${local}Z`));
+  const time = withOffsetAt(withOffsetAt(`${local}Z`));
+  return withOffsetAt(time) === time ? time : local;
 }
 
 /** An appointment's door and time. */

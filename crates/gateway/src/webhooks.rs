@@ -47,6 +47,7 @@ const QUIET_MAX: Duration = Duration::from_secs(60);
 
 /// What to make a webhook of.
 #[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewWebhook {
     #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
     pub name: String,

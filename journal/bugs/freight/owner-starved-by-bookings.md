@@ -17,7 +17,7 @@ The request keeps all of its guards, so a pause that fails or lapses costs time,
 - A notice in the plan, which clients obey. It changes the plan's `version` though the edit may be refused, and binds no modified client.
 - A guard against takes of certain lanes and minutes. Seats index takes by page, and new hours bear on every page.
 
-**Tests.** `busy` in the client's federation tests, where a rival overtakes each of the owner's transactions. `test_steady_bookings_do_not_keep_an_owner_from_closing_a_door` runs on real peers.
+**Tests.** `busy` in the client's federation tests, where a rival overtakes each of the owner's transactions. `outside/run busy-facility` runs on real peers.
 
 **Cost.** Bookings, confirmations and cancellations at that resource wait through a pause, so a hold in its last seconds may lapse. If the owner's gateway dies, the wait is up to 8 s.
 Seats hash and look up one more mark for each take, and for each visitor's amendment. That was not timed. A closure reads the facility's pages once more after it commits.

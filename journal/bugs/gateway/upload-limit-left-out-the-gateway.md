@@ -10,4 +10,4 @@
 
 **The cost.** A sheet that is booked through a limited peer now takes as long as the limit demands.
 
-**Test.** `links`: `keys_that_share_a_limit_are_held_to_it_except_towards_each_other`. On real peers, `test_a_gateway_keeps_to_its_peers_upload_limit`.
+**Test.** `links`: `keys_that_share_a_limit_are_held_to_it_except_towards_each_other`. On real peers, `outside/run upload-limit`.

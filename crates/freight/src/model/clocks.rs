@@ -96,7 +96,11 @@ impl EarlierClocks {
 
     /// How the `present` clocks have moved an appointment at `start`, which its holder last `changed` then.
     pub fn shift(&self, present: &Schedule, start: Minute, changed: Time) -> Option<String> {
-        let declared = self.declared.iter().find(|clocks| changed.0 <= clocks.until);
+        let declared = self
+            .declared
+            .iter()
+            .find(|clocks| changed.0 <= clocks.until)
+            .filter(|clocks| clocks.after < Some(changed.0));
         if self.lacks(changed) {
             let id = &present.id;
             return Some(format!(

@@ -33,6 +33,7 @@ const PREFIX: &str = "hlt_";
 
 /// What to make a token of.
 #[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewToken {
     /// Whom or what the token is for.
     #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]

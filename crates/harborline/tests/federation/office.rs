@@ -173,3 +173,20 @@ fn without_a_quorum_the_log_says_so_health_fails_and_the_metrics_show_it() {
         (health().0 == 200 && logs("moving again") > recoveries).then_some(())
     });
 }
+
+#[test]
+fn a_new_port_keeps_the_certificate_and_a_misspelt_field_makes_no_webhook_or_token() {
+    let federation = Federation::start("--peers 1");
+    let after = |port: u16| {
+        federation.out(&format!("https 127.0.0.1 --listen 127.0.0.1:{port}"));
+        std::fs::read(federation.path("p0/https.crt")).unwrap()
+    };
+    assert!(after(7443) == after(7444));
+    let peer = &federation.peers[0];
+    peer.expect(
+        400,
+        "POST /v1/webhooks",
+        json!({"name": "w", "url": "http://127.0.0.1:1/", "facility_id": "F"}),
+    );
+    peer.expect(400, "POST /v1/tokens", json!({"name": "t", "scope": "read", "facility": "F"}));
+}

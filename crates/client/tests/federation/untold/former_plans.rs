@@ -149,3 +149,16 @@ async fn once_the_first_of_many_time_zones_is_back_only_another_strands_an_appoi
     let refused = edit(zone("Asia/Tokyo"), Stranding::Refuse).await;
     assert!(matches!(refused, Err(freight::Error::Strands(_))), "{refused:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_appointment_is_not_judged_by_the_oldest_clocks_that_a_plan_still_lists() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    for zone in ["Asia/Tokyo", "Europe/Berlin"].repeat(4).into_iter().chain(["UTC"]) {
+        let changes = PlanChanges { time_zone: Some(zone.into()), ..Default::default() };
+        dock.desks[0]
+            .change_facility("F", &changes, Default::default(), Stranding::Allow, None)
+            .await
+            .unwrap();
+    }
+    assert_eq!(dock.new_desk(1).await.appointment(&id).await.unwrap().stranded, None);
+}

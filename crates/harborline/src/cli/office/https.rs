@@ -15,7 +15,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 /// Apple's systems refuse a certificate that lasts over 825 days.
 const LIFE_DAYS: u32 = 820;
 
-/// Let other machines and phones reach a peer's gateway, over TLS. It takes effect when the peer next starts
+/// Let other machines and phones reach a peer's gateway, over TLS. A new certificate takes effect at once, and the rest when the
+/// peer next starts
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:\n  harborline https dispatch.acme.example --dir ~/peer\n  \
     harborline https dispatch.acme.example --certificate fullchain.pem --key privkey.pem --dir ~/peer")]
@@ -26,7 +27,7 @@ pub struct Args {
     /// Where to listen
     #[arg(long, default_value = "0.0.0.0:7443")]
     listen: SocketAddr,
-    /// A certificate for that name, with its chain, in PEM [default: a new self-signed one]
+    /// A certificate for that name, with its chain, in PEM [default: a new self-signed one, unless only --listen changes]
     #[arg(long, value_name = "FILE", requires = "key")]
     certificate: Option<PathBuf>,
     /// That certificate's private key, in PEM
@@ -49,7 +50,10 @@ pub fn run(args: Args) -> Result<()> {
     };
     let (certificate, key) = match args.certificate.zip(args.key) {
         Some((certificate, key)) => (std::path::absolute(certificate)?, std::path::absolute(key)?),
-        None => self_sign(&home, &host)?,
+        None => match home::read_optional_toml::<Https>(&file) {
+            Ok(Some(old)) if old.host == host && old.listen != args.listen => (old.certificate, old.key),
+            _ => self_sign(&home, &host)?,
+        },
     };
     let https = Https { listen: args.listen, host, certificate, key };
     Certificate::open(&home, &https).context("nothing changed")?;
