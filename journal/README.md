@@ -23,7 +23,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [window](decisions/window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [budgets](decisions/budgets.md) | Charging brokers for space, and trimming what no one pays for |
 | [claims](decisions/claims.md) | Reservations that seats decide without rows |
-| [one-trip](decisions/one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking |
+| [one-trip](decisions/one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking. It is [no longer the default](bugs/keys/sealed-under-a-lease.md) |
+| [turns](decisions/turns.md) | A writer that keeps losing a key gets a turn at it |
 | [shared-freshness](decisions/shared-freshness.md) | One root of nonces in each header, in place of a transaction for each proof |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
@@ -92,6 +93,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [even-payloads](decisions/even-payloads.md) | Why one long round brought about the next, and how long a payload stays open |
 | [new-members-and-memory](measurements/new-members-and-memory.md) | Indexing a snapshot in one pass, a seat with cold caches, and what a member holds |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
+| [second-switch](decisions/second-switch.md) | Protocol version 3, and rows that count by the version that wrote them |
 | [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
 | [windows-and-packages](decisions/windows-and-packages.md) | What Windows needed beyond compiling, what Wine can show, and what the packages cost CI |

@@ -13,7 +13,8 @@ export function fetchAt(socketPath: string): WriteOptions["fetch"] {
       headers[name] = value;
     });
     const signal = init?.signal ?? request.signal;
-    const call = send(request.url, { socketPath, method: request.method, headers, signal }).end(body);
+    const { pathname, search } = new URL(request.url);
+    const call = send({ socketPath, path: pathname + search, method: request.method, headers, signal }).end(body);
     // An error after the answer's head reaches the reader of its body.
     call.on("error", () => {});
     const [answer] = (await once(call, "response")) as [IncomingMessage];

@@ -31,7 +31,7 @@ test("writes and streams go to the socket, and the port gets nothing even while 
 
   const body = { facility: "é", start: "2100-01-04T08:00:00Z", minutes: 60, load: "L" };
   assert.equal((await client.POST("/v1/appointments", { body })).data?.message, JSON.stringify(body));
-  const stream = client.follow("/v1/appointment-changes");
+  const stream = connect({ url: "https://dispatch.example", token: "t", socket }).follow("/v1/appointment-changes");
   assert.equal((await stream.next()).value?.event, "changes");
   await stream.return();
   gateway.close().closeAllConnections();

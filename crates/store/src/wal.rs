@@ -312,8 +312,8 @@ mod tests {
             |version, id| disk.write(NAME, 0, &seal(b"label", codec::encode(&(MAGIC, version, [id; 32]))));
         relabel(VERSION, 1u8).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::OtherFederation)));
-        relabel(VERSION + 2, 0).unwrap();
-        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(5))));
+        relabel(VERSION + 3, 0).unwrap();
+        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(6))));
         relabel(VERSION - 1, 0).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::TooOld(2))));
         relabel(VERSION, 0).unwrap();

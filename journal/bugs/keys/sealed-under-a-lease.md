@@ -21,3 +21,6 @@ A program remembers its own broker's choice, so that it proves before it reads. 
 **Tests.** `by_default_a_machine_that_was_frozen_through_a_rekey_sends_nothing_under_the_old_key` and `every_booking_proves_freshness_unless_both_brokers_allow_leases`. The tests of leases now allow them first.
 
 **The cost.** A second trip through the log for each booking, and for each other freight request with a request key. [The measurements](../../measurements/fixes-after-protocol-2.md) have the figures. In a stall, a repeat is `unknown` at once, where a lease answered it for a minute more.
+
+**Wrong guesses.** A separate test of the fix found two. The guard against a racing twin was sent only by an attempt that was not fresh, which was taken to mean the first. So two keyless bookings of one load got two doors.
+It is now sent until an attempt has lost: `two_keyless_bookings_of_one_load_that_race_and_differ_only_in_a_window_get_one_door`. And a dry run's rows each proved again beside their shared proof, so 1,000 rows never answered.

@@ -222,7 +222,7 @@ impl<'a> Request<'a> {
         let _permit = core.admit_write(self.broker.key).await?;
         let waited = arrived.elapsed();
         // A request does not spend its own patience while it waits for this proof.
-        if self.must_be_fresh {
+        if self.must_be_fresh && !self.is_fresh {
             self.prove_fresh(core.deadline()).await?;
         }
         if self.needs_lease && !self.broker.client.keep_lease() {
@@ -248,6 +248,9 @@ impl<'a> Request<'a> {
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
             if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();
+            }
+            if losses > 0 {
+                tx.note_loss();
             }
             if self.is_fresh {
                 tx.note_fresh();

@@ -277,8 +277,10 @@ impl Freight {
             };
             Box::pin(self.check_not_booked_by_version_1(ask, &survey.views, &is_alike, load)).await?;
         }
-        // An identical appointment may have been booked, or moved here, since the read.
-        let may_have_twin = ask.looks_for_twins() && !tx.is_fresh();
+        // An identical appointment may have been booked, or moved here, since the read. The guard against that goes once a
+        // fresh read has followed a loss, or the broker's other bookings could starve this one.
+        let is_racing = order.source == Source::Alone && !tx.has_lost();
+        let may_have_twin = ask.looks_for_twins() && (is_racing || !tx.is_fresh());
         let placing = self.place(tx, survey, (id, order), planned, may_have_twin).await?;
         other_doors.check(&placing)?;
         tx.claim(placing.claims.clone());

@@ -18,7 +18,9 @@ pub fn split_names(list: &str) -> Vec<String> {
         let after_quote =
             part.trim().strip_prefix('"').inspect(|_| opened = is_unpaired.then_some(names.len()));
         names.push(part.into());
-        if let Some(first) = opened.take_if(|_| after_quote.unwrap_or(part.trim()).ends_with('"')) {
+        let last_quotes =
+            after_quote.unwrap_or(part.trim()).chars().rev().take_while(|each| *each == '"').count();
+        if let Some(first) = opened.take_if(|_| last_quotes % 2 == 1) {
             let whole = names.split_off(first).join(",");
             let name = unquoted(&whole).filter(|name| name.contains(','));
             names.push(name.map(|name| format!("\"{}\"", name.replace("\"\"", "\""))).unwrap_or(whole));

@@ -69,6 +69,7 @@ fn a_quoted_word_and_a_later_inch_mark_do_not_join_doors() {
     let doors = |text: &str| stored("doors", json!(split_names(text)));
     let names = ["\"A\" side", "Ramp", "Gate 53\""];
     assert_eq!(doors(&names.join(",")), json!(names).to_string());
+    assert_eq!(doors(r#""Dock 48"", left",2"#), json!(["Dock 48\", left", "2"]).to_string());
     assert_eq!(doors(r#""""A"" side, left",2"#), json!(["\"A\" side, left", "2"]).to_string());
 }
 

@@ -84,8 +84,7 @@ impl Freight {
             reads.push(async move { self.zones_ever(name).await.map(|zones| (label, zones)) }.boxed());
         }
         let zones: BTreeMap<_, _> = stream::iter(reads).buffer_unordered(AT_ONCE).try_collect().await?;
-        let (key, mut looks) =
-            (key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at }), Vec::new());
+        let (proved, mut looks) = (&tokio::sync::OnceCell::new(), Vec::new());
         for (at, row) in rows {
             let new =
                 present.get(*at).and_then(|it| it.typed.as_ref().ok()).filter(|it| it.misread.is_some());
@@ -93,7 +92,9 @@ impl Freight {
                 for week in (0..weeks).filter(|week| new.is_none_or(|new| new.order(*week, zone).is_err())) {
                     let look = async move {
                         let Ok(order) = row.order(week, zone) else { return Ok(None) };
-                        self.was_saved(order, key).boxed().await.map(|was_saved| was_saved.then_some(*at))
+                        let freight = proved.get_or_try_init(|| self.proved().boxed()).await?;
+                        let key = key.map(|key| BatchKey { freight, key, weeks, gives_up_at });
+                        freight.was_saved(order, key).boxed().await.map(|was_saved| was_saved.then_some(*at))
                     };
                     looks.push(look.boxed());
                 }

@@ -301,3 +301,23 @@ fn a_dry_run_of_one_booking_says_what_that_booking_would_do() {
     book("--request-key k");
     assert!(book("--dry-run --request-key k").contains(",already,"));
 }
+
+#[test]
+fn two_keyless_bookings_of_one_load_that_race_and_differ_only_in_a_window_get_one_door() {
+    let federation = Federation::start("--peers 2");
+    let [owner, acme] = &federation.peers[..] else { unreachable!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
+    for load in ["L1", "L2", "L3"] {
+        let book = |latest| {
+            acme.appoint(super::with(
+                wish("F", "08:00", 60, load),
+                json!({"latest_start": super::at(latest)}),
+            ))
+        };
+        let (one, other) = std::thread::scope(|scope| {
+            let other = scope.spawn(|| book("10:00"));
+            (book("09:00"), other.join().unwrap())
+        });
+        assert_eq!(one, other);
+    }
+}
