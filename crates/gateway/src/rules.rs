@@ -48,6 +48,8 @@ pub fn add_to(document: &mut Value) {
         ("Booking/properties/also", json!({"propertyNames": key})),
         ("Held/properties/keys", json!({"items": key})),
         ("Move/properties/any_of", choices),
+        ("Move/properties/from", json!({"properties": {"keys": {"minItems": 1}}})),
+        ("Booking/properties/replaces", json!({"properties": {"keys": {"minItems": 1}}})),
         ("AppointmentRequest/properties/facility", NAME.clone()),
         ("AppointmentRequest/properties/door", NAME.clone()),
         ("AppointmentRequest/properties/start", schema::time()),

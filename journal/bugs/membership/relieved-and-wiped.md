@@ -53,4 +53,10 @@ One fix was tried. The peer added each height in turn to what it lacks, and comp
 and the search grows with the number of heights to the power of the blocks gained. So it would have cured the test and not the fault, and was not kept.
 The other cures were not built. To keep the reported list on disk needs a new kind of page, and does nothing for a wiped peer. To let a revoked key amend its report would let a thief write to the log.
 
-A wiped peer that was out of room [has an entry of its own](../archive/wiped-and-out-of-room.md).
+A wiped peer takes bundles that it never reported while it refills those that it did. If it was out of room, some of those no longer fit. It then says `mending`, truly, until it has a larger `archive_megabytes`, as its warnings say.
+`a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` is expected to fail. It has 1% more room than it had used. With 10% more it is mended.
+
+It cannot set that room aside, since the log does not say how large a bundle is. Two rules were tried, in one vault. Each passes that test, and neither was kept.
+
+- All else waits for what has been reported. But then new epochs wait for the whole refill on every wiped peer, full or not, and for good if one reported bundle is lost.
+- Only the backlog waits. That leaves new epochs and other vaults free to take the room, so it only makes the fault rarer, and one lost bundle would hold up the rest of the backlog.

@@ -56,7 +56,7 @@ pub struct BatchRequest {
     /// Say what would happen now, and change nothing.
     #[serde(deserialize_with = "or_default")]
     pub dry_run: bool,
-    /// For a dry run of one appointment: foresee a single booking, under this call's request key, and not a row.
+    /// A dry run then foresees each as a single booking under this call's request key, and not as a row.
     #[serde(deserialize_with = "or_default", skip_serializing_if = "std::ops::Not::not")]
     pub alone: bool,
     /// Make only this many of the bookings, so that a caller can show progress.
@@ -212,10 +212,6 @@ impl Freight {
     /// even if that has been moved or edited. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
     /// each row keeps its first result, a refusal included, and other rows are refused.
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
-        require!(
-            !batch.alone || batch.dry_run && batch.appointments.len() == 1 && batch.weeks.is_none(),
-            "alone is only for a dry run of one appointment"
-        );
         let (own_key, request_key) =
             (request_key.filter(|_| batch.alone), request_key.filter(|_| !batch.dry_run));
         key_of_part(request_key, 0)?;

@@ -110,9 +110,6 @@ pub(crate) struct Tools {
     free_at: [Tick; 2],
     /// How many more extra bundles may be begun.
     room: usize,
-    /// The disk has a limit, and lacks bundles that this peer has reported. The log does not say how large those are,
-    /// so no other bundle is begun until they have been.
-    is_saving_room: bool,
 }
 
 /// Whether a large pool is in the first sixteenth of a busy epoch. The block that files the last epoch calls 200 archivists,
@@ -167,8 +164,6 @@ struct Standing {
     is_listed: bool,
     /// Its disk has not been seen, since this peer started or last suspected a loss, to have all that the log says that it holds.
     is_in_doubt: bool,
-    /// Some bundle that it has reported is yet to be given room on its disk.
-    needs_room: bool,
     rest_until: Tick,
     held: Holdings,
 }
@@ -315,8 +310,7 @@ impl Archivist {
             self.vaults
                 .extend(stored.map(|vault| (vault, Standing { is_listed: true, ..Standing::default() })));
             for duty in &entry.duties {
-                let bare = || Standing { needs_room: true, ..Standing::default() };
-                self.vaults.entry(duty.vault).or_insert_with(bare).is_in_doubt = true;
+                self.vaults.entry(duty.vault).or_default().is_in_doubt = true;
             }
         }
         let mut calls: BTreeMap<_, _> =
@@ -330,7 +324,7 @@ impl Archivist {
         }
     }
 
-    /// Returns whether more can be begun, since a task has ended or the disk's room need no longer be saved.
+    /// Returns whether one has ended, which makes room for another.
     fn run_vault_tasks(
         &mut self,
         cx: &mut Context<impl Host>,
@@ -352,7 +346,6 @@ impl Archivist {
             })
             .collect();
         waiting.sort_unstable();
-        let is_crowded = waiting.len() + self.vault_tasks.len() > BACKLOGS_MAX;
         for (is_put_off, _, called, vault) in
             waiting.into_iter().take(VAULT_TASKS_MAX - self.vault_tasks.len())
         {
@@ -364,11 +357,6 @@ impl Archivist {
         let extra = EXTRA_MAX.min(EXTRA_BLOCKS_MAX / cx.federation().settings.epoch_blocks) as usize;
         self.tools.room =
             extra.saturating_sub(self.vault_tasks.values().map(|vault_task| vault_task.tasks.extra()).sum());
-        let is_limited = cx.me.options.archive_bytes_max.is_some();
-        let is_saving_room = |vaults: &BTreeMap<_, Standing>| {
-            is_limited && vaults.values().any(|standing| standing.needs_room)
-        };
-        self.tools.is_saving_room = is_saving_room(&self.vaults);
         let count = self.vault_tasks.len();
         self.vault_tasks.retain(|vault, vault_task| {
             let Some(standing) = self.vaults.get_mut(vault) else { return false };
@@ -379,19 +367,11 @@ impl Archivist {
             {
                 standing.is_in_doubt = !is_kept;
             }
-            let (disk, held) = (cx.chain.stored.block_store.archive(), &standing.held);
-            standing.needs_room = is_limited
-                && standing.is_in_doubt
-                && left != Left::Nothing
-                && vault_task.needs_room(disk, own.id, held).unwrap_or(standing.needs_room);
-            // A task that can only wait for other vaults' bundles must not keep their tasks from running.
-            let is_held_up = self.tools.is_saving_room && is_crowded && !standing.needs_room;
-            let patience = if is_held_up { STUCK / 20 } else { STUCK };
             match left {
                 _ if vault_task.is_working() => return true,
                 Left::Nothing => (standing.called, standing.answered) = (None, Some(vault_task.called)),
                 Left::Backlog if !vault_task.has_turn => standing.put_off = Some(vault_task.called),
-                _ if cx.is_time(vault_task.progressed + patience * pace::slowness(&cx.me.options)) => {
+                _ if cx.is_time(vault_task.progressed + STUCK * pace::slowness(&cx.me.options)) => {
                     standing.rest_until = cx.now.tick + STUCK / 4
                 }
                 _ => return true,
@@ -399,6 +379,6 @@ impl Archivist {
             false
         });
         self.vaults.retain(|_, standing| standing.is_listed || standing.called.is_some());
-        self.vault_tasks.len() < count || self.tools.is_saving_room && !is_saving_room(&self.vaults)
+        self.vault_tasks.len() < count
     }
 }

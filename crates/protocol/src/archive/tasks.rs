@@ -18,7 +18,7 @@ use super::partial_repair::{PartialRepair, missing};
 use super::view::View;
 use super::{Done, Host, STUCK, Tools};
 use crate::runtime::{Context, Tick, Urgency, ms};
-use crate::storage::archive::{Disk, Volume};
+use crate::storage::archive::Volume;
 
 /// A bundle may be lost for good, or withheld. So after this long in vain, it gives way to others in its queue.
 const TURN: Duration = ms(10_000);
@@ -167,20 +167,6 @@ impl Queue {
 impl Holdings {
     fn turns_wasted(&self, bundle: Bundle) -> u128 {
         self.wasted.get(&bundle).map_or(0, |wasted| wasted.as_millis() / TURN.as_millis())
-    }
-
-    /// Whether the disk has no volume for some bundle that this peer has reported, and that may yet be had.
-    pub fn needs_room(&self, disk: &dyn Disk, view: &View, me: PeerId) -> bool {
-        let (vault, begun) = (&view.vault, BTreeSet::from_iter(disk.volumes(view.number, None)));
-        view.answered_by(me).any(|assignment| {
-            let orders = assignment.epochs.stretches(0..vault.epochs(), true).into_iter().flatten();
-            let epochs = orders.map(|order| vault.epoch(view.number, order, view.shards));
-            let snapshots = vault.snapshots().map(|(since, _)| Bundle::Snapshot(view.number, since));
-            epochs.chain(snapshots.filter(|bundle| view.holds(assignment, *bundle))).any(|bundle| {
-                !begun.contains(&Volume { vault: view.number, bundle, assignment: assignment.since })
-                    && self.turns_wasted(bundle) == 0
-            })
-        })
     }
 
     pub fn has_missed(&self, bundle: Bundle) -> bool {
@@ -389,7 +375,6 @@ impl Tasks {
                 view.answered_by(me)
                     .any(|assignment| view.holds(assignment, bundle) && !held.has(view, assignment, bundle))
             };
-            wants.retain(|bundle| !tools.is_saving_room || queue == Queue::Claimed || is_claimed(*bundle));
             wants.sort_by_cached_key(|bundle| (held.turns_wasted(*bundle), !is_claimed(*bundle)));
             wants.truncate(room);
             tools.room = tools.room.min(room - wants.len());

@@ -289,11 +289,6 @@ impl VaultTask {
             .collect()
     }
 
-    /// Whether some bundle that this peer has reported is yet to be given room, once the vault's record has been read.
-    pub fn needs_room(&self, disk: &dyn Disk, me: PeerId, held: &Holdings) -> Option<bool> {
-        Some(held.needs_room(disk, self.view.as_ref()?, me))
-    }
-
     /// Whether the disk has been seen to hold all that the log says, once that has been read. A report from a lost
     /// disk can be saved until a window after `fresh`, so until then it must hold all that one could have been of.
     pub fn has_kept_its_word(

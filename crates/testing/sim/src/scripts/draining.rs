@@ -121,6 +121,7 @@ fn a_full_disk_that_has_lost_nothing_is_mended_though_it_has_no_room_for_a_secon
 
 /// It ran out of room long ago, so there are as many epochs that it has yet to take as it has reported.
 #[test]
+#[should_panic(expected = "it has no room left for what it reported")]
 fn a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported() {
     let mut plan = calm(4).with_rows(30);
     (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (4, u8::MAX);
