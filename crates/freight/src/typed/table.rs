@@ -104,8 +104,9 @@ impl Table {
         if !is_one_row(&header) {
             return Err("a quoted name of a column goes on into a row. Remove the stray quote".into());
         }
-        let quoted_row_in =
-            |line| row_of(&Vec::from_iter(records(line, separator).next()?.ok()?.iter().map(str::trim)));
+        let quoted_row_in = |line| {
+            row_of(&Vec::from_iter(self::records(line, separator).next()?.ok()?.iter().map(str::trim)))
+        };
         if let Some(above) =
             lines(title).position(|(_, line)| row_in(line).or_else(|| quoted_row_in(line)).is_some())
         {
