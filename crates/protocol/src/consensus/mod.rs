@@ -8,6 +8,6 @@ mod schedule;
 mod uploads;
 
 pub(crate) use self::late_votes::PROBE_ROUNDS;
-pub use self::uploads::slow_upload_time;
+pub use self::uploads::{Upload, slow_upload_time};
 pub use pacemaker::{BLOCK_GAP, CLOCK_SKEW_MAX, Filling, Pacemaker, Progress, SEALING_ROUNDS_MAX, Timing};
 pub use schedule::{LEADER_WARNING_ROUNDS, ROUNDS_AHEAD, Schedule};

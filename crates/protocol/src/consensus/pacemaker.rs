@@ -9,7 +9,7 @@ use proofs::pool::LEADERS;
 use proofs::{Header, Height, PeerKey, Time};
 
 use super::late_votes::LateVotes;
-use super::uploads::Uploads;
+use super::uploads::{Upload, Uploads};
 use crate::runtime::{Now, Tick, ms};
 use crate::wire::StepTimes;
 
@@ -344,10 +344,10 @@ impl Pacemaker {
         self.timeouts > LEADERS as u32
     }
 
-    /// Puts off the `usual` vote to skip, for a payload that takes `upload_bytes` to spread, or for late votes.
-    pub fn put_off(&self, usual: Tick, progress: Progress, upload_bytes: usize, has_voted: bool) -> Tick {
+    /// Puts off the `usual` vote to skip, for a slow `upload` or for late votes.
+    pub fn put_off(&self, usual: Tick, progress: Progress, upload: Upload, has_voted: bool) -> Tick {
         // The other seats may be the last to be sent the payload, so one that has it waits too.
-        let usual = usual + self.uploads.time_for(upload_bytes);
+        let usual = usual + self.uploads.time_for(upload);
         match progress {
             Progress::Decided { at, .. } if has_voted => usual.max(at + self.late_votes.patience()),
             _ => usual,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use proofs::committee::Committee;
@@ -241,10 +242,10 @@ impl Assembly {
     }
 
     /// Asks the leader for the shreds that we lack, once they are overdue.
-    pub fn fetch(&mut self, cx: &mut Context<impl Host>, pacemaker: &Pacemaker, is_trial: bool) {
+    pub fn fetch(&mut self, cx: &mut Context<impl Host>, pacemaker: &Pacemaker, upload_time: Duration) {
         let (Supply::Short, Some(proposed_at)) = (&self.supply, self.proposed_at) else { return };
         // While shreds trickle in over slow links, to ask for the rest would have them sent twice.
-        let lull = pacemaker.uploads.time_for(if is_trial { 0 } else { self.upload_bytes }) / 4;
+        let lull = upload_time / 4;
         if cx.is_time(proposed_at.max(self.last_shred_at) + lull)
             && cx.is_time(
                 self.asked_at.map_or(pacemaker.fetch_at(proposed_at), |at| at + pacemaker.resend_gap(1)),

@@ -28,7 +28,7 @@ pub(crate) use self::carrier::{Carrier, SLOW_BYTES_A_SECOND};
 pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
 pub use self::shred::Sealed;
 use self::spread::Spread;
-use crate::consensus::{Pacemaker, Schedule};
+use crate::consensus::{Pacemaker, Schedule, Upload};
 use crate::ledger::Payload;
 use crate::runtime::{Context, RoleHost, Tick};
 use crate::wire::{Forecast, PayloadId, Shred};
@@ -157,9 +157,13 @@ impl Payloads {
         self.assemblies.get(&round).map_or(Supply::Short, |assembly| assembly.supply.clone())
     }
 
-    /// How much is uploaded to spread that payload.
-    pub fn upload_bytes(&self, round: Round) -> usize {
-        self.assemblies.get(&round).map_or(0, |assembly| assembly.upload_bytes)
+    /// Whose the present round's payload is, and how much is uploaded to spread it.
+    pub fn upload(&self, schedule: &Schedule, pacemaker: &Pacemaker) -> Upload {
+        let is_trusted = !schedule.is_trial || pacemaker.are_all_failing();
+        Upload {
+            broker: is_trusted.then(|| schedule.pool().member(schedule.leader()).broker),
+            bytes: self.assemblies.get(&schedule.round()).map_or(0, |assembly| assembly.upload_bytes),
+        }
     }
 
     /// The payloads that we have rebuilt, of `rounds`.
@@ -187,8 +191,9 @@ impl Payloads {
 
     /// Asks for the shreds that the present round still lacks, once they are overdue.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
+        let upload_time = pacemaker.uploads.time_for(self.upload(schedule, pacemaker));
         if let Some(assembly) = self.assemblies.get_mut(&schedule.round()) {
-            assembly.fetch(cx, pacemaker, schedule.is_trial);
+            assembly.fetch(cx, pacemaker, upload_time);
         }
     }
 }

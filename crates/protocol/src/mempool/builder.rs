@@ -287,7 +287,7 @@ impl Builder {
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
         // Until a slow payload has come, we cannot tell whether ours would be another slow copy of its transactions.
         let is_slow = matches!(payloads.supply(present), Supply::Short)
-            && !pacemaker.uploads.time_for(payloads.upload_bytes(present)).is_zero();
+            && !pacemaker.uploads.time_for(payloads.upload(schedule, pacemaker)).is_zero();
         for (ahead, round) in
             (0..=if is_slow { 0 } else { ROUNDS_AHEAD }).map(|ahead| (ahead, present.plus(ahead)))
         {

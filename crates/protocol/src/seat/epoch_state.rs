@@ -20,7 +20,7 @@ use super::route::{self, COLLECTORS};
 use super::speculation::Speculation;
 use super::{Held, Host, timings};
 use crate::agreement::{Agreement, Notarized};
-use crate::consensus::{BLOCK_GAP, PROBE_ROUNDS, Pacemaker, Progress, Schedule};
+use crate::consensus::{BLOCK_GAP, PROBE_ROUNDS, Pacemaker, Progress, Schedule, Upload};
 use crate::dissemination::{Payloads, Supply};
 use crate::fresh::Gathered;
 use crate::mempool::Builder;
@@ -492,18 +492,21 @@ impl EpochState {
     /// Learns from the round that has just ended whether large payloads or late votes need more time.
     fn note_waits(&self, now: Tick, pacemaker: &mut Pacemaker, was_skipped: bool) {
         let (round, took) = (self.schedule.round(), now.since(self.schedule.timing.entered_at));
-        let (proposed, bytes) = (self.proposals.get(&round), self.payloads.upload_bytes(round));
-        if !was_skipped {
-            pacemaker.uploads.came(bytes, took);
-            return pacemaker.late_votes.notarized(took);
+        let (proposed, upload) =
+            (self.proposals.get(&round), self.payloads.upload(&self.schedule, pacemaker));
+        if was_skipped {
+            let is_missed =
+                matches!(self.payloads.supply(round), Supply::Short) || self.turn.own_proposal.is_some();
+            pacemaker.uploads.missed(if is_missed { upload } else { Upload::default() }, took);
+            // A member with no seat cannot tell whether there was a block to wait for.
+            let has_waited =
+                !self.schedule.is_on_duty() || proposed.is_some_and(|it| matches!(it.stage, Stage::Valid(_)));
+            pacemaker.late_votes.skipped(self.agreement.round(), has_waited.then_some(took));
+        } else {
+            pacemaker.uploads.came(upload, took);
+            pacemaker.late_votes.notarized(took);
         }
-        let is_missed =
-            matches!(self.payloads.supply(round), Supply::Short) || self.turn.own_proposal.is_some();
-        pacemaker.uploads.missed(if is_missed { bytes } else { 0 }, took);
-        // A member with no seat cannot tell whether there was a block to wait for.
-        let has_waited =
-            !self.schedule.is_on_duty() || proposed.is_some_and(|it| matches!(it.stage, Stage::Valid(_)));
-        pacemaker.late_votes.skipped(self.agreement.round(), has_waited.then_some(took));
+        pacemaker.uploads.weigh(self.pool.roster().crews.iter().map(|id| self.pool.member(*id).broker));
     }
 
     /// Learns from the round that has just been skipped.
@@ -646,8 +649,8 @@ impl EpochState {
             proposed.split_at.get_or_insert(cx.now.tick);
         }
         let proposed = self.proposals.get(&round);
-        let is_trusted = !self.schedule.is_trial || held.pacemaker.are_all_failing();
-        let upload_bytes = proposed.filter(|_| is_trusted).map_or(0, |_| self.payloads.upload_bytes(round));
+        let upload =
+            proposed.map(|_| self.payloads.upload(&self.schedule, &held.pacemaker)).unwrap_or_default();
         let leader = self.pool.key(self.schedule.leader());
         // A leader whose payload has come is most likely still deciding the parent, and a skip would send that
         // payload round again. It gets as long as one who has proposed and whose payload is missing.
@@ -675,7 +678,7 @@ impl EpochState {
                 true => held.pacemaker.end_trial_at(timing, progress, !self.payloads.has_nothing(round)),
                 false => held.pacemaker.skip_at(timing, progress),
             };
-            held.pacemaker.put_off(usual, progress, upload_bytes, has_voted())
+            held.pacemaker.put_off(usual, progress, upload, has_voted())
         });
         if self.gave_up < round
             && self.agreement.is_voting()

@@ -1,12 +1,17 @@
-//! Honest peers on the links of small offices.
+//! Honest peers on the links of small offices, and liars that pose as such.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::future::join;
-use proofs::PeerKey;
-use proofs::codec::encoded_len;
+use proofs::codec::{List, encoded_len};
+use proofs::pool::LEADERS;
+use proofs::transaction::{Admissible, Basis, Offer, Part, Write};
+use proofs::{PeerKey, Round};
+use protocol::ledger::Payload;
 use protocol::wire::{Answer, keeper};
+use tokio::time::Instant;
 
 use super::*;
 use crate::plan::text;
@@ -83,6 +88,90 @@ fn large_writes_are_saved_beside_bookings_among_four_offices() {
 #[test]
 fn large_writes_are_saved_beside_bookings_among_twelve_offices() {
     book_beside_large_writes(12, 5, 12_000);
+}
+
+/// The last `liars` peers win terms honestly, and then propose 720 KB of their own in each of their rounds. They withhold the
+/// first `withheld` of those payloads, and send each later one 4 s late.
+fn pose_as_slow(sim: &Sim, liars: usize, mut withheld: usize) {
+    let (pool, peers) = (sim.with(|world| world.outside.genesis.pool().clone()), sim.plan.peers.len());
+    let secrets = BTreeMap::from_iter((peers - liars..peers).map(|liar| (liar, sim.plan.secrets(liar).0)));
+    let value = |_| String::from_iter((0..16_000).map(|_| sim.within('!'..='~')));
+    let values = Vec::from_iter((0..45).map(value));
+    // Which liar has led each round, and the rounds whose blocks have been extended.
+    let (mut led, mut parents) = (BTreeMap::<Round, Place>::new(), Vec::new());
+    let mut late: Vec<(Instant, Place, Vec<PeerKey>, Message)> = Vec::new();
+    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        if let Message::Seat(SeatMessage::Proposal(proposal)) = message {
+            parents.push(proposal.parent.0);
+        }
+        let secret = secrets.get(&from)?;
+        let due = late.extract_if(.., |(at, liar, ..)| *liar == from && *at <= Instant::now());
+        let mut sent = Vec::from_iter(due.map(|(.., to, message)| (to, message)));
+        let Message::Seat(SeatMessage::Proposal(proposal)) = message else {
+            return (!sent.is_empty()).then(|| [sent, vec![(to.to_vec(), message.clone())]].concat());
+        };
+        let (round, last) = (proposal.round, proposal.round.minus(LEADERS as u32));
+        let has_term = led.get(&last) == Some(&from) && parents.contains(&last);
+        if !has_term {
+            sent.push((to.to_vec(), message.clone()));
+        }
+        if led.insert(round, from).is_none() && has_term {
+            let write = |(nth, value): (usize, &String)| Write {
+                key: text(format!("@b{from}/documents/{nth}")),
+                value: Some(text(value.clone())),
+                basis: Basis::Unread,
+            };
+            let common =
+                Part { writes: List::first_of(values.iter().enumerate().map(write)), ..Part::default() };
+            let (nonce, read_height) = (u128::from(round.0).to_le_bytes(), proposal.parent.1.height);
+            let ((choices, holders), federation) = (Default::default(), pool.federation().id);
+            let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
+            let transaction = Admissible::clone(&offer.sign(federation, secret).unwrap());
+            let bytes = Payload::encode(federation, &[transaction], Vec::new());
+            let sealed = Sealed::new(&pool.committee(round), secret, bytes);
+            let mut messages = propose(proposal, &sealed)?;
+            sent.extend(messages.next().map(|proposal| (to.to_vec(), proposal)));
+            let at = Instant::now() + Duration::from_secs(4);
+            late.extend(messages.filter(|_| withheld == 0).map(|shred| (at, from, to.to_vec(), shred)));
+            withheld = withheld.saturating_sub(1);
+        }
+        Some(sent)
+    };
+    sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+}
+
+/// The milliseconds of each booking that took over 3 s, in three minutes beside such liars on fast links.
+fn long_waits_beside_posers(peers: usize, liars: usize, withheld: usize) -> Vec<u64> {
+    let (mut plan, mut waits) = (calm(peers), Vec::new());
+    (plan.settings.shards, plan.settings.whole_payloads_kib) = (Shards::new(64).unwrap(), 4096);
+    plan.peers[peers - liars..].iter_mut().for_each(|liar| liar.is_faulty = true);
+    play(plan, async |sim| {
+        reach(sim, 10).await;
+        pose_as_slow(sim, liars, withheld);
+        waits = book_during(sim, seconds(180)).await;
+        let skipped = sim.oracle().skipped_rounds();
+        println!("{skipped} skips and {} bookings, the longest {:?} ms", waits.len(), &waits[..9]);
+        assert!(skipped > 0, "no liar held a term");
+    });
+    waits.retain(|ms| *ms > 3000);
+    waits
+}
+
+#[test]
+fn a_liar_that_names_large_payloads_and_withholds_them_gains_no_time() {
+    assert_eq!(long_waits_beside_posers(4, 1, usize::MAX), [0; 0]);
+}
+
+#[test]
+fn a_liar_that_sends_large_payloads_late_gains_no_time() {
+    assert_eq!(long_waits_beside_posers(4, 1, 1), [0; 0]);
+}
+
+/// The first to be skipped makes the seats wait once for the other.
+#[test]
+fn two_liars_that_vouch_for_each_others_slow_links_are_waited_for_once() {
+    let waits = long_waits_beside_posers(7, 2, 1);
+    assert!(waits.len() <= 1, "{waits:?}");
 }
 
 #[test]
