@@ -18,6 +18,8 @@ pub struct Outbox {
     pub filled: Notify,
     /// What was sent before this has been overtaken: another transaction was sent two of its own trips later, and got through.
     pub overtaken_until: Mutex<Option<Instant>>,
+    /// When the newest of the copies that have brought a receipt was sent.
+    pub confirmed_until: Mutex<Option<Instant>>,
     /// The height that was last doubted, and when that was first and last done.
     pub doubted: Mutex<Option<(Height, Instant, Instant)>>,
 }

@@ -178,10 +178,15 @@ impl Proxies {
         let rank = |slot: &&mut Slot| {
             let (failure, in_hand) =
                 (slot.failure(), slot.remote.transactions.count() * bytes / BYTES_IN_HAND);
+            let excess =
+                slot.remote.grant(Service::Writes).excess(Instant::now(), slot.remote.transactions.count());
+            // One skipped round makes a working proxy seem silent. What is late already goes there, and not to a newcomer.
+            let works = slot.has_answered_lately() && failure < Some(Failure::Broken) && excess == 0;
             (
+                !tried.is_empty() && !works,
                 failure.filter(|failure| *failure >= Failure::Silent),
                 slot.is_suspect(),
-                slot.remote.grant(Service::Writes).excess(Instant::now(), slot.remote.transactions.count()),
+                excess,
                 in_hand + 2 * usize::from(failure.is_some()),
             )
         };
@@ -234,6 +239,11 @@ impl Proxies {
             .iter_mut()
             .filter(|slot| Some(&slot.remote.key) == prompt)
             .for_each(|slot| slot.failure = None);
+    }
+
+    /// Whether `proxy` is still one of ours, and has sent receipts since then.
+    pub fn has_answered_since(&self, proxy: &PeerKey, since: Instant) -> bool {
+        self.0.lock().slots.iter().any(|slot| slot.remote.key == *proxy && slot.answered_at > Some(since))
     }
 
     /// The log has stalled, so silence is no proxy's fault.

@@ -208,7 +208,7 @@ impl Chase<'_> {
         if tip.height.since(overdue.height) >= SWALLOWED_BLOCKS {
             core.proxies.escape(&core.remotes);
         }
-        if stands_still || !core.may_resend(overdue.at) {
+        if stands_still || !core.may_resend(&overdue.to, overdue.at) {
             let wait = (overdue.at.elapsed() / 4).min(BUSY_PAUSE_MAX);
             return self.enter(Stage::Overdue(overdue), wait);
         }

@@ -23,9 +23,19 @@ const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
 
 impl Core {
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So a resend is paid
-    /// for from the retry budget, unless the last copy has been overtaken.
-    pub fn may_resend(&self, sent: Instant) -> bool {
-        self.is_overtaken(sent) || self.retries.lock().spend(Instant::now(), Retry::Transaction)
+    /// for from the retry budget, unless the last copy, which went `to` that proxy, has been overtaken or seems swallowed.
+    pub fn may_resend(&self, to: &Remote, sent: Instant) -> bool {
+        self.is_overtaken(sent)
+            || self.seems_swallowed(to, sent)
+            || self.retries.lock().spend(Instant::now(), Retry::Transaction)
+    }
+
+    /// Whether a later copy of anything has got through, while `proxy` has neither sent a receipt nor told of an overload.
+    fn seems_swallowed(&self, proxy: &Remote, sent: Instant) -> bool {
+        let confirmed_until = *self.outbox.confirmed_until.lock();
+        Some(sent) < confirmed_until
+            && !self.proxies.has_answered_since(&proxy.key, sent)
+            && proxy.grant(Service::Writes).window(Instant::now()).is_none()
     }
 
     pub fn is_overtaken(&self, sent: Instant) -> bool {
@@ -38,6 +48,9 @@ impl Core {
         self.retries.lock().note_success();
         from.grant(Service::Writes).note_success(now);
         self.widen_start();
+        let mut confirmed_until = self.outbox.confirmed_until.lock();
+        *confirmed_until = Some(sent).max(*confirmed_until);
+        drop(confirmed_until);
         // A further copy may be answered at once, for what an earlier one got into the log.
         let trip = if is_only_copy { now - sent } else { self.receipt_time.lock().timeout() };
         let until = &mut *self.outbox.overtaken_until.lock();

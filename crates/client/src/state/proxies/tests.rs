@@ -140,3 +140,16 @@ async fn a_proxy_that_brings_receipts_keeps_the_work_though_it_was_late_with_an_
     proxies.note_answer(&first.key);
     assert_eq!(proxies.pick(1, &[]).unwrap().key, first.key);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_further_copy_goes_to_a_proxy_that_has_brought_receipts_though_it_has_been_late() {
+    let (genesis, remotes) = (found(&[(1, 1); 20]), Remotes::new(Hash::ZERO));
+    let proxies = client(&remotes, genesis.pool(), 0);
+    let [swallower, working, newcomer] = std::array::from_fn(|at| proxies.all()[at].0.key);
+    proxies.note_answer(&working);
+    [swallower, working].iter().for_each(|late| proxies.note_failure(late, Failure::Silent));
+    let pick = |tried: &[PeerKey]| proxies.pick(1, tried).unwrap().key;
+    assert_eq!([pick(&[]), pick(&[swallower])], [newcomer, working]);
+    proxies.note_failure(&working, Failure::Broken);
+    assert_eq!(pick(&[swallower]), newcomer);
+}
