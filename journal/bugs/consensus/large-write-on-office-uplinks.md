@@ -18,7 +18,7 @@ No rule of agreement and no encoding changed.
 
 **The cost.** A round that carries such a write still takes as long as its upload, and bookings wait for it. The first one after 256 blocks without any costs a skipped round as well.
 On real peers the writes took about 6 s, and the slowest booking 3.7 s. In the simulation, whose downlinks are as slow, they took 9 to 17 s, and the slowest booking 9.5 s.
-A lying leader that has a term can use this, and loses its term. While no honest payload is large enough to show that links are fast, and once a round with a large payload has been skipped, the next that names one is given 4 to 6 s among few peers, and at most 20 s.
+At first [a lying leader could use this in every round of its term](posing-as-a-slow-office.md).
 Seats of release 9647447a still give up early, so the fix helps once two-thirds of the seats have it.
 
 **Wrong guesses.** We first had seats forget their patience whenever a large payload came soon after its proposal. But a leader has its own at once, and another may have come during a long round before.
@@ -29,10 +29,4 @@ We did not let every length earn time from the start, since any liar could then 
 `links`: `a_long_message_is_a_repeat_only_until_it_has_been_written`. The simulation's links now drop repeats and have a background lane, as real ones do.
 Folds stay in its bulk lane, as before. In one run that had moved them too, `an_overloaded_client_spares_a_quiet_broker` failed by one booking of 3.2 s, against a limit of 3.
 
-**Not explained.** With this and the other changes for slow links, `as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_withhold_all` missed its limit. That test uses seed 1.
-Each seed skipped as many rounds as before, so it may be the luck of which proxies swallow, but we did not show that.
-
-| p99 in seconds, by seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| before | 4.7 | 4.9 | 3.4 | 2.2 | 2.8 | 4.7 | 4.4 |
-| after | 5.3 | 4.8 | 2.5 | 2.8 | 3.3 | 7.7 | 4.1 |
+With this and the other changes for slow links, a load test beside withholding seats missed its limit. [The cause was in the client](../client/swallowed-copies-waited.md).

@@ -319,6 +319,14 @@ fn as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seat
     assert_within_five_seconds(&all);
 }
 
+/// On this seed, one client's first five proxies all swallow.
+#[test]
+fn a_new_client_whose_proxies_all_swallow_books_within_five_seconds() {
+    let load = Load { literal: true, ..with_66_faulty_seats(Some(withholding()), 1) };
+    let p99 = worst_p99_ms(&measure_with(11, &load));
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
+}
+
 #[test]
 fn as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
     let all = measure(&Load { literal: true, ..with_66_faulty_seats(None, 1) });
