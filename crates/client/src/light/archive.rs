@@ -118,7 +118,7 @@ impl Core {
             let sources = view.sources(catalog, &items, view.is_safe(catalog.bundle()), start);
             let (mut gathering, mut asked) =
                 (Gathering::new(catalog, &items, sources), FuturesUnordered::new());
-            let mut wake = Instant::now() + gathering.patience;
+            let mut wake = Instant::now() + gathering.patience(1);
             while gathering.missing() > 0 {
                 for peer in gathering.to_ask() {
                     let (from, query) = (self.meet_stranger(peer), Query::Archive(gathering.query));
@@ -135,7 +135,7 @@ impl Core {
                         return Err(Error::NotHeld);
                     }
                     None => {
-                        wake = Instant::now() + gathering.patience;
+                        wake = Instant::now() + gathering.patience(1);
                         gathering.lose_patience();
                     }
                 }

@@ -38,6 +38,9 @@ const UNWANTED: Duration = ms(4000);
 /// next.
 const PAUSED_MAX: usize = 16;
 const PAUSE_MAX: Duration = ms(3_600_000);
+/// A longer wait for a silent holder is not worth repeating for each stripe. So many such holders are remembered.
+const LONG_WAIT: Duration = ms(2000);
+const SILENT_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Fetcher {
@@ -47,6 +50,8 @@ pub struct Fetcher {
     stripes: BTreeMap<(Bundle, u32), Fetch<Gathering>>,
     trails: BTreeMap<(Height, Part), Fetch<Following>>,
     leaves: Leaves,
+    /// Holders that have sent no pieces since a long wait for them, the latest first. They are asked last.
+    silent: VecDeque<PeerKey>,
 }
 
 struct Fetch<T> {
@@ -265,7 +270,9 @@ impl Fetcher {
             };
             let mut sources = view.sources(catalog, items, is_filed, start as usize);
             // What this peer has as a seat costs nothing to fetch, and in a small federation is all that it needs.
-            sources.sort_by_key(|(peer, _)| is_filed || peer.key != cx.me.key);
+            sources.sort_by_key(|(peer, _)| {
+                (is_filed || peer.key != cx.me.key, self.silent.contains(&peer.key))
+            });
             Gathering::new(catalog, items, sources)
         };
         let fetch = wanted((&mut self.stripes, &mut self.serial), key, now, new);
@@ -273,7 +280,14 @@ impl Fetcher {
             return Some(fetch.state.items.clone());
         }
         if cx.is_time(fetch.ask_at) {
-            fetch.ask_at = cx.wake_by(now + fetch.state.patience * super::pace::slowness(&cx.me.options));
+            // Our own uplink is the best guess at the holders'.
+            let patience = fetch.state.patience(super::pace::slowness(&cx.me.options));
+            fetch.ask_at = cx.wake_by(now + patience);
+            if patience > LONG_WAIT {
+                self.silent.retain(|peer| !fetch.state.awaited().contains(peer));
+                fetch.state.awaited().iter().for_each(|peer| self.silent.push_front(*peer));
+                self.silent.truncate(SILENT_MAX);
+            }
             // The holders may have changed or moved since the search began.
             if fetch.state.is_in_vain() {
                 fetch.state.turn_to(view.sources(catalog, items, is_filed, 0));
@@ -387,6 +401,9 @@ impl Fetcher {
     }
 
     pub fn receive(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
+        if matches!(answer, Answer::Pieces(_)) {
+            self.silent.retain(|peer| *peer != from);
+        }
         if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
             fetch.state.receive(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
         } else if let Some(Fetch { state, id, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
@@ -736,6 +753,36 @@ mod tests {
         };
         let reply = |to, query| super::super::answer(holders.get(&to)?, query);
         assert!(closed.is_got(seeks, reply), "the blocks cannot be rebuilt");
+    }
+
+    /// When each of 20 searches for one stripe ends, if we may upload `limit` bytes a second and one holder of four is silent.
+    fn ends_beside_a_silent_holder(limit: u64) -> Vec<Tick> {
+        let (closed, mut ends) = (Closed::new(), Vec::new());
+        let holder = |nth: usize| {
+            (secret(&format!("b{nth}.0")).peer_key(), closed.holder(0..0, 50 * nth..50 * (nth + 1)))
+        };
+        let holders = BTreeMap::from([0, 1, 2].map(holder));
+        let seeks = |cx: &mut Context<Node>, fetcher: &mut Fetcher| {
+            cx.me.options.sent_bytes_per_s = limit.try_into().ok();
+            if fetcher.stripe(cx, (&closed.view, &closed.catalog), &(0..8), true).is_some() {
+                fetcher.forget_stripe(FIRST, &(0..8));
+                ends.push(cx.now.tick);
+            }
+            ends.len() == 20
+        };
+        assert!(closed.is_got(seeks, |to, query| super::super::answer(holders.get(&to)?, query)), "{ends:?}");
+        ends
+    }
+
+    #[test]
+    fn under_an_upload_limit_a_silent_holder_costs_one_long_wait_at_most() {
+        let bytes: u64 = Closed::new().catalog.codings(&(0..8)).iter().map(|it| u64::from(it.len)).sum();
+        // The stripe takes a fifth of a second at the first pace, and four seconds at the second.
+        let long_waits = [10 * bytes, bytes / 2].map(|limit| {
+            let ends = [vec![Tick::default()], ends_beside_a_silent_holder(limit)].concat();
+            ends.windows(2).filter(|pair| pair[1].since(pair[0]) > ms(2000)).count()
+        });
+        assert_eq!(long_waits, [0, 1]);
     }
 
     /// A block store that has only headers.

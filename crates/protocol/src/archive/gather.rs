@@ -15,8 +15,7 @@ use crate::wire::archive::Query;
 
 pub struct Gathering {
     pub query: Query,
-    /// How long those who are asked get, before others are asked as well.
-    pub patience: Duration,
+    bytes: u64,
     pub items: Vec<Gathered>,
     /// Those who have given nothing yet, the next to ask first.
     sources: VecDeque<Source>,
@@ -40,13 +39,23 @@ impl Gathering {
         };
         Self {
             query: Query::Pieces { bundle: catalog.bundle(), first: items.start, count: items.len() as u8 },
-            patience: ms(700 + bytes / 2000),
+            bytes,
             items: codings.iter().map(begin).collect(),
             unasked: sources.len(),
             in_vain: 0,
             sources: sources.into(),
             awaited: BTreeSet::new(),
         }
+    }
+
+    /// How long those who are asked get, before others are asked as well. Slow links lengthen only the time for the bytes.
+    pub fn patience(&self, slowness: u32) -> Duration {
+        ms(700 + self.bytes * u64::from(slowness) / 2000)
+    }
+
+    /// Those who have been asked, and have not answered.
+    pub fn awaited(&self) -> &BTreeSet<PeerKey> {
+        &self.awaited
     }
 
     pub fn missing(&self) -> usize {
