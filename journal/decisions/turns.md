@@ -21,6 +21,8 @@ The second rule says in two choices what took a choice for each subset.
 A turn is asked for by reading a key that no one can write, is kept as marks in the window, and makes others' writes `Full`, which clients retry and no request key stores. So no encoding changes.
 `Conflict` would have been false, and final for a caller that named its own read height. A turn belongs to the signer, so that one broker's gateways take turns too. The rest after it is the broker's, so that more keys buy no more turns.
 
+The first rule gave each lost key apart, after three losses, and [made honest use worse](../bugs/consensus/turns-held-up-honest-use.md). A turn is now for all that a transaction writes, and for one try.
+
 **Tests.** `crates/protocol/tests/ledger/turns.rs`, `a_rival_that_keeps_deleting_the_first_choice_does_not_starve_an_offer`, `a_rival_that_keeps_rewriting_six_choices_does_not_starve_an_offer` and
 `outside/run far-counter`.
 

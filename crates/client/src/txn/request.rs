@@ -1,12 +1,13 @@
 //! A broker's request, from admission to its answer. It makes one attempt at a time, and begins another only
 //! once the last is proved not to have committed. So it takes effect at most once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use proofs::codec::List;
 use proofs::outcome::{Denial, Receipt, Verdict};
-use proofs::transaction::{Offer, Read, SignedTransaction};
+use proofs::transaction::{Offer, Part, Read, SignedTransaction};
 use proofs::{Height, Key, PeerKey, Position, Protocol, SecretKey};
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +27,8 @@ const BACKOFF_MIN: Duration = Duration::from_millis(25);
 const BACKOFFS_MAX: u32 = 4;
 /// A turn holds up other brokers, so a request asks for one only once it has lost the same key this often.
 const LOSSES_BEFORE_A_TURN: u32 = 3;
+/// It must also have tried for this long, or for a quarter of its patience. Among equals the lottery is quicker than turns.
+const WAIT_BEFORE_A_TURN: Duration = Duration::from_secs(4);
 /// A request with a key goes back to store the refusal of its transaction this often. Once is enough, unless a held key
 /// keeps changing hands.
 const REFUSALS_MAX: usize = 3;
@@ -88,6 +91,36 @@ struct Staleness {
     spoils_fallbacks: bool,
     /// No proof has been had, so a body that asks for one can send nothing.
     is_unproved: bool,
+}
+
+/// A turn that the block at `height` may have given. It is given back at the keys that are left when this is dropped.
+struct Turn {
+    broker: Broker,
+    keys: BTreeSet<Key>,
+    height: Height,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let Some(runtime) = tokio::runtime::Handle::try_current().ok().filter(|_| !self.keys.is_empty())
+        else {
+            return;
+        };
+        let Broker { client, pen, .. } = self.broker.clone();
+        let reads = Key::new(Read::TURN).into_iter().chain(std::mem::take(&mut self.keys)).map(Read::Key);
+        let common = Part { reads: List::first_of(reads), ..Part::default() };
+        let (nonce, read_height, (choices, holders)) = (client.core.nonce(), self.height, Default::default());
+        let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
+        // No answer waits for this. If it fails, the turn runs out.
+        runtime.spawn(async move {
+            let (core, federation) = (&client.core, client.genesis().id());
+            if let Ok(signed) = pen.sign(federation, &offer).await {
+                let ticket = Ticket::new(federation, signed.id(), read_height);
+                let doubt = PendingTransaction { ticket, absent_through: core.height() };
+                core.see_through(&signed, doubt, true, core.deadline()).await;
+            }
+        });
+    }
 }
 
 impl Client {
@@ -232,6 +265,8 @@ impl<'a> Request<'a> {
         let (mut losses, mut was_late, mut occupied) = (0, false, BTreeMap::new());
         let (mut missed, mut lost, mut wants_turn) = (0, BTreeMap::<_, u32>::new(), false);
         let (mut refused, mut refusals, mut is_first) = (None, 0, true);
+        let (starved_at, mut turn) =
+            (Instant::now() + self.think + WAIT_BEFORE_A_TURN.min(core.config.patience / 4), None);
         loop {
             let (tx, listed) =
                 (Tx::new(core.clone(), self.min_height, deadline, listings.clone()), listings.count());
@@ -270,7 +305,7 @@ impl<'a> Request<'a> {
                 self.prove_fresh(deadline).await?;
                 continue;
             };
-            let error = match self.attempt(&tx, prepared, deadline).await {
+            let error = match self.attempt(&tx, prepared, deadline, &mut turn).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
@@ -296,7 +331,8 @@ impl<'a> Request<'a> {
                 }
                 _ => error.may_pass().then_some(RESPITE),
             };
-            let may_retry = self.retries || error.may_pass();
+            // One that found no room, or another's turn, has not aborted: its reads were good.
+            let may_retry = self.retries || error.may_pass() || matches!(error, Error::Overloaded { .. });
             match pause.filter(|pause| may_retry && Instant::now() + *pause + RESPITE < deadline) {
                 Some(Duration::ZERO) => {}
                 Some(pause) => sleep(pause).await,
@@ -312,7 +348,7 @@ impl<'a> Request<'a> {
             if let Error::Conflict { name, .. } = &error {
                 let count = lost.entry(name.clone()).or_default();
                 *count += 1;
-                wants_turn |= *count >= LOSSES_BEFORE_A_TURN;
+                wants_turn |= *count >= LOSSES_BEFORE_A_TURN && Instant::now() >= starved_at;
             }
             was_late |= matches!(error, Error::TooOld { .. });
         }
@@ -348,6 +384,7 @@ impl<'a> Request<'a> {
         tx: &Tx,
         prepared: Result<Ready<T>, Error>,
         deadline: Instant,
+        turn: &mut Option<Turn>,
     ) -> Result<Done<T>, Error> {
         let core = &self.broker.client.core;
         let (value, offer, signed) = match prepared {
@@ -371,13 +408,22 @@ impl<'a> Request<'a> {
         // Its nonce is new, so it cannot be in any block that is certified already.
         let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
         let doubt = PendingTransaction { ticket, absent_through: core.height() };
+        if let Some(mut turn) = turn.take() {
+            offer.writes(0).for_each(|write| _ = turn.keys.remove(&write.key));
+        }
+        let wants_turn = offer.common.reads.iter().any(|read| read.as_str() == Read::TURN);
         // A caller whose abort is final gets it certified, even if a batcher could see it coming. Only a block gives a turn.
-        let insists = !self.retries || offer.common.reads.iter().any(|read| read.as_str() == Read::TURN);
+        let insists = !self.retries || wants_turn;
         let (fate, answered) =
             core.see_through(&signed, doubt, insists, deadline.max(sent + core.config.patience / 4)).await;
         core.renew_lease(tx.began(), &fate);
         if let Fate::Included(receipt) = &fate {
             self.is_fresh = true;
+            // A caller that makes its own retries keeps its turn for them.
+            if wants_turn && self.retries && matches!(receipt.verdict(), Verdict::Conflict { .. }) {
+                let keys = offer.writes(0).map(|write| write.key.clone()).collect();
+                *turn = Some(Turn { broker: self.broker.clone(), keys, height: receipt.position().height });
+            }
             core.report_receipt(receipt).await;
         }
         if let Some(attempts) = &mut self.attempts {

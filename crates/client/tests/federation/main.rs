@@ -30,6 +30,7 @@ mod rubbish;
 mod spares;
 mod staleness;
 mod tickets;
+mod turns;
 mod twins;
 mod untold;
 mod views;

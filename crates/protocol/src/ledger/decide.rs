@@ -257,9 +257,8 @@ impl State {
             let mut marks = written_fingerprints(&runs, included.len());
             marks.extend(outcomes.iter().map(|outcome| Fingerprint::of_id(&outcome.id.0.0)));
             marks.extend(amended.chain(claims::expulsion(pool.protocol(), removes_a_broker)));
-            let losers =
-                body.transactions.iter().filter(|each| matches!(each.verdict, Verdict::Conflict { .. }));
-            marks.extend(Turns::after(self).give(losers.map(|each| (each.writer, &each.transaction))));
+            let decided = body.transactions.iter().map(|each| (each.writer, &each.transaction, each.verdict));
+            marks.extend(Turns::after(self).marks(decided));
             Changes {
                 fingerprints: Fingerprints::new(marks).with(footprints),
                 outcomes: Outcomes::new(outcomes),

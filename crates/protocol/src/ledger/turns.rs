@@ -1,11 +1,13 @@
 //! Turns at contended keys, from protocol version 3 on.
 //!
 //! A block's lottery is fair only among transactions whose reads are still good. A broker that needs three blocks to read and
-//! write loses every race to one that writes in each. So a transaction may ask for a turn. If it conflicts, no one else may
-//! write the shared keys that it lost until its signer has written them, or [`TURN_BLOCKS`] have passed. Its broker then
-//! gets no turn at such a key for twice as long as it had it. All of this is kept as marks in the window.
+//! write loses every race to one that writes in each. So a transaction may ask for a turn. If it conflicts, it gets one
+//! at all of the keys that it writes, or at none, so no holder waits for another. No one else may write them until its signer
+//! has tried again, or [`TURN_BLOCKS`] have passed. Its broker then gets no turn at such a key for twice as long as it had it.
+//! All of this is kept as marks in the window.
 
 use foldhash::HashSet;
+use proofs::outcome::Verdict;
 use proofs::transaction::{Read, Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Hash, Height, Protocol, Writer};
 
@@ -32,6 +34,15 @@ fn turn_of(writer: Writer) -> Fingerprint {
     Fingerprint::of_id(&Hash::of("turn of a writer", &writer).0)
 }
 
+/// Of a block in which the turn at `key` has ended with no write.
+fn unused(key: &[u8]) -> Fingerprint {
+    Fingerprint::of_id(&Hash::of("unused turn at a key", &key).0)
+}
+
+fn wants_turn(transaction: &Transaction) -> bool {
+    transaction.parts().take(1).flat_map(|common| common.reads()).any(|name| name == Read::TURN.as_bytes())
+}
+
 /// The turns that hold in the block after `parent`.
 #[derive(Clone, Copy)]
 pub struct Turns<'a> {
@@ -49,56 +60,80 @@ impl<'a> Turns<'a> {
         Self { parent, expired, has_any }
     }
 
-    /// Whether another writer has the turn at a key that `choice` would write.
+    /// Whether `choice` would write a key whose turn is another's. One that does not want a turn is not the request that its
+    /// signer has it for, and would spoil that request's reads.
     pub fn hold_up(self, writer: Writer, transaction: &Transaction, choice: u8) -> bool {
-        let is_own = |key, at: Height| {
-            self.last_of(writer.broker, key) == Some(at)
-                && self.parent.window.touched_by(turn_of(writer), at.previous(), at).is_some()
-        };
-        let is_anothers = |key| self.given_at(key).is_some_and(|at| !is_own(key, at));
-        self.has_any && transaction.writes(choice).any(|write| is_anothers(write.key))
+        if !self.has_any {
+            return false;
+        }
+        let is_wanted = wants_turn(transaction);
+        let is_anothers =
+            |key| self.given_at(key).is_some_and(|at| !(is_wanted && self.went_to(writer, key, at)));
+        transaction.writes(choice).any(|write| is_anothers(write.key))
     }
 
-    /// The marks of the turns that a block gives to its `losers`, which are in its order. A loser leaves no more marks than its
-    /// weight allows for: two for a write, and one for a read.
-    pub fn give<'t>(self, losers: impl Iterator<Item = (Writer, &'t Transaction)>) -> Vec<Fingerprint> {
-        let (State { window, registry, .. }, mut given, mut marks) =
-            (self.parent, HashSet::default(), Vec::new());
+    /// The marks of the turns that a block ends and gives, by what it has `decided`, in its order. A transaction leaves no more
+    /// marks than its weight allows for: two for a write, and one for a read.
+    pub fn marks<'t>(
+        self,
+        decided: impl Iterator<Item = (Writer, &'t Transaction, Verdict)>,
+    ) -> Vec<Fingerprint> {
+        let (mut given, mut marks) = (HashSet::<&[u8]>::default(), Vec::new());
         if self.parent.header().protocol < Protocol::V3 {
             return marks;
         }
-        for (writer, transaction) in losers {
-            if !transaction
-                .parts()
-                .take(1)
-                .flat_map(|common| common.reads())
-                .any(|name| name == Read::TURN.as_bytes())
-            {
+        for (writer, transaction, verdict) in decided {
+            let has_lost = matches!(verdict, Verdict::Conflict { .. });
+            let has_tried = !matches!(verdict, Verdict::Denied(_) | Verdict::Overdrawn { .. });
+            if !((has_lost || self.has_any && has_tried) && wants_turn(transaction)) {
                 continue;
             }
-            let before = marks.len();
-            for key in transaction.writes(0).map(|write| write.key) {
-                if registry.sharing(key).is_some()
-                    && window.touched(Fingerprint::of(key), transaction.read_height()).is_some()
-                    && self.given_at(key).is_none()
-                    && self.has_rested(writer.broker, key)
-                    && given.insert(key)
-                {
-                    marks.extend([turn(key, None), turn(key, Some(writer.broker))]);
-                }
+            marks.extend(self.left_unused(writer, transaction, verdict).map(unused));
+            let keys = || transaction.writes(0).map(|write| write.key);
+            let is_lost =
+                |key| self.parent.window.touched(Fingerprint::of(key), transaction.read_height()).is_some();
+            let is_free = |key| {
+                !given.contains(key) && self.given_at(key).is_none() && self.has_rested(writer.broker, key)
+            };
+            if has_lost && keys().any(is_lost) && keys().all(is_free) {
+                given.extend(keys());
+                marks.extend(keys().flat_map(|key| [turn(key, None), turn(key, Some(writer.broker))]));
+                marks.push(turn_of(writer));
             }
-            marks.extend((marks.len() > before).then(|| turn_of(writer)));
         }
         marks.extend((!given.is_empty()).then(any_turn));
         marks
     }
 
+    /// The keys, of the common part and the best choice, that `writer` has read in its turn and has not written.
+    fn left_unused(
+        self,
+        writer: Writer,
+        transaction: &Transaction,
+        verdict: Verdict,
+    ) -> impl Iterator<Item = &[u8]> {
+        let writes = verdict.choice().into_iter().flat_map(|choice| transaction.writes(choice));
+        let written: HashSet<&[u8]> = writes.map(|write| write.key).collect();
+        transaction.parts().take(2).flat_map(|part| part.names()).filter(move |key| {
+            let is_own = |at| at <= transaction.read_height() && self.went_to(writer, key, at);
+            !written.contains(key) && self.given_at(key).is_some_and(is_own)
+        })
+    }
+
     /// The block that gave the turn which now holds at `key`.
     fn given_at(self, key: &[u8]) -> Option<Height> {
-        let window = &self.parent.window;
-        window
-            .touched(turn(key, None), self.expired)
-            .filter(|at| window.touched(Fingerprint::of(key), *at).is_none())
+        let given = self.parent.window.touched(turn(key, None), self.expired);
+        given.filter(|at| !self.has_ended(key, *at, self.parent.id.height))
+    }
+
+    fn went_to(self, writer: Writer, key: &[u8], at: Height) -> bool {
+        self.last_of(writer.broker, key) == Some(at)
+            && self.parent.window.touched_by(turn_of(writer), at.previous(), at).is_some()
+    }
+
+    fn has_ended(self, key: &[u8], given_at: Height, by: Height) -> bool {
+        let is_marked = |mark| self.parent.window.touched_by(mark, given_at, by).is_some();
+        is_marked(Fingerprint::of(key)) || is_marked(unused(key))
     }
 
     fn last_of(self, broker: BrokerId, key: &[u8]) -> Option<Height> {
@@ -108,7 +143,7 @@ impl<'a> Turns<'a> {
     fn has_rested(self, broker: BrokerId, key: &[u8]) -> bool {
         self.last_of(broker, key).is_none_or(|at| {
             let ended_by = Height(at.0 + self.parent.id.height.since(at) / CYCLE);
-            self.parent.window.touched_by(Fingerprint::of(key), at, ended_by).is_some()
+            self.has_ended(key, at, ended_by)
         })
     }
 }

@@ -9,10 +9,19 @@ use crate::COMMITTED;
 
 const WAITS: Option<Verdict> = Some(Verdict::Full);
 
+/// Sends a transaction that wants a turn, and has read at `height`.
+fn wanting(log: &mut Log, broker: u32, steps: &str, height: u64) -> Option<Verdict> {
+    log.submit(log.draft(broker, &format!("{} {steps}", Read::TURN)).read_at(height).sign())
+}
+
+/// The same, with fresh reads.
+fn in_turn(log: &mut Log, broker: u32, steps: &str) -> Option<Verdict> {
+    log.submit(log.sign(broker, &format!("{} {steps}", Read::TURN)))
+}
+
 /// Has `broker` lose `dock/1` by a read at `height`, and ask for a turn.
 fn ask(log: &mut Log, broker: u32, height: u64) {
-    let late = log.draft(broker, &format!("{} dock/1:=late", Read::TURN)).read_at(height).sign();
-    assert!(matches!(log.submit(late), Some(Verdict::Conflict { .. })));
+    assert!(matches!(wanting(log, broker, "dock/1:=late", height), Some(Verdict::Conflict { .. })));
 }
 
 fn with_a_turn_of_broker_0() -> Log {
@@ -23,13 +32,14 @@ fn with_a_turn_of_broker_0() -> Log {
 }
 
 #[test]
-fn a_turn_holds_up_only_other_brokers_writes_to_its_key_until_it_is_used() {
+fn a_turn_holds_up_only_other_writes_to_its_key_until_it_is_used() {
     let mut log = with_a_turn_of_broker_0();
     ask(&mut log, 2, 0);
     assert_eq!(log.submit(log.sign(1, "dock/1:=b")), WAITS);
     assert_eq!(log.submit(log.sign(2, "dock/1:=")), WAITS);
     assert_eq!(log.submit(log.sign(1, "dock/1 dock/2:=b")), COMMITTED);
-    assert_eq!(log.submit(log.sign(0, "dock/1:=a")), COMMITTED);
+    assert_eq!(log.submit(log.sign(0, "dock/1:=a")), WAITS);
+    assert_eq!(in_turn(&mut log, 0, "dock/1:=a"), COMMITTED);
     assert_eq!(log.submit(log.sign(1, "dock/1:=b")), COMMITTED);
 }
 
@@ -44,8 +54,41 @@ fn a_turn_that_is_not_used_runs_out_and_the_next_goes_to_another_broker() {
     assert_eq!(log.submit(log.sign(1, "dock/1:=b")), COMMITTED);
     ask(&mut log, 0, 0);
     ask(&mut log, 2, 0);
-    assert_eq!(log.submit(log.sign(0, "dock/1:=a")), WAITS);
-    assert_eq!(log.submit(log.sign(2, "dock/1:=c")), COMMITTED);
+    assert_eq!(in_turn(&mut log, 0, "dock/1:=a"), WAITS);
+    assert_eq!(in_turn(&mut log, 2, "dock/1:=c"), COMMITTED);
+}
+
+#[test]
+fn a_turn_covers_all_that_its_transaction_writes_or_nothing() {
+    let mut log = Log::default();
+    log.submit(log.sign(1, "dock/1=b dock/3=b"));
+    wanting(&mut log, 0, "dock/1:=a dock/2:=a", 0);
+    wanting(&mut log, 2, "dock/2:=c dock/3:=c", 0);
+    assert_eq!(log.submit(log.sign(1, "dock/3:=b")), COMMITTED);
+    assert_eq!(log.submit(log.sign(1, "dock/2:=b")), WAITS);
+    assert_eq!(in_turn(&mut log, 0, "dock/1:=a dock/2:=a"), COMMITTED);
+}
+
+#[test]
+fn a_turn_ends_with_its_holders_next_try_even_if_that_writes_nothing() {
+    for steps in ["dock/1", "dock/2 dock/1:=a"] {
+        let mut log = with_a_turn_of_broker_0();
+        assert_eq!(in_turn(&mut log, 1, "dock/1 dock/2:=b"), COMMITTED);
+        assert_eq!(log.submit(log.sign(1, "dock/1:=b")), WAITS);
+        wanting(&mut log, 0, steps, 2);
+        ask(&mut log, 0, 0);
+        assert_eq!(log.submit(log.sign(1, "dock/1:=b")), COMMITTED, "{steps}");
+    }
+}
+
+#[test]
+fn a_key_in_a_brokers_own_namespace_gets_a_turn() {
+    let (mut log, name) = (Log::default(), fixtures::broker(0, 1).name);
+    let write = format!("@{name}/count:=1");
+    assert_eq!(log.submit(log.sign(0, &write)), COMMITTED);
+    wanting(&mut log, 0, &write, 0);
+    assert_eq!(log.submit(log.sign(0, &write)), WAITS);
+    assert_eq!(in_turn(&mut log, 0, &write), COMMITTED);
 }
 
 #[test]

@@ -1,0 +1,60 @@
+//! A request asks for a turn only once it starves, and others are not refused for it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use harborline_client::{Broker, Error, Outcome, Tx};
+use proofs::transaction::Read;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Federation, key, put, value};
+
+const STOCK: &str = "dock/d/stock";
+
+/// Writes the stock, and says whether that had to wait for a turn to end.
+async fn is_held_up(broker: &Broker) -> bool {
+    let mut attempts = Vec::new();
+    broker.request().record(&mut attempts).put(&[(key(STOCK), Some(value("0")))]).await.unwrap();
+    attempts.iter().any(|attempt| attempt.outcome() == Outcome::Refused)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_with_its_callers_reads_waits_for_anothers_turn_to_end() {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let (reads, writes) = ([STOCK, Read::TURN].map(key).map(Read::Key), [(key(STOCK), Some(value("9")))]);
+    let (old, new) = (put(&broker, STOCK, "1").await, put(&broker, STOCK, "2").await);
+    assert!(matches!(rival.request().submit(old, &reads, &writes).await, Err(Error::Conflict { .. })));
+    let mut attempts = Vec::new();
+    broker.request().record(&mut attempts).submit(new, &reads[..1], &writes).await.unwrap();
+    assert_eq!(attempts[0].outcome(), Outcome::Refused);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_turn_is_asked_for_only_after_seconds_and_given_back_if_there_is_nothing_to_write() {
+    let federation = Federation::start().await;
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let (tell, has_asked) = tokio::sync::watch::channel(false);
+    wire.tamper(move |_, message| {
+        if let protocol::Message::Submit { transactions, .. } = &message
+            && transactions.iter().any(|each| each.transaction.offer().names().any(|name| name == Read::TURN))
+        {
+            tell.send_replace(true);
+        }
+        vec![message]
+    });
+    let (began, last_loss) = (Instant::now(), Cell::new(Duration::ZERO));
+    let lose_until_it_asks = async |tx: Tx| {
+        tx.get_all(&[key(STOCK)]).await?;
+        if !*has_asked.borrow() {
+            assert!(!is_held_up(&rival).await);
+            tx.put(key(STOCK), value("1"));
+            last_loss.set(began.elapsed());
+        }
+        Ok(())
+    };
+    broker.transact(|tx| lose_until_it_asks(tx)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert!(!is_held_up(&rival).await);
+    assert!(last_loss.get() >= Duration::from_secs(3));
+}
