@@ -53,7 +53,7 @@ async fn a_turn_is_asked_for_only_after_seconds_and_given_back_if_there_is_nothi
         }
         Ok(())
     };
-    broker.transact(|tx| lose_until_it_asks(tx)).await.unwrap();
+    broker.transact(lose_until_it_asks).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     assert!(!is_held_up(&rival).await);
     assert!(last_loss.get() >= Duration::from_secs(3));
