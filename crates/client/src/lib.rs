@@ -80,4 +80,5 @@ pub use txn::offer::Choice;
 pub use txn::request::{Broker, Done, Request};
 pub use txn::request_key::RequestKey;
 pub use txn::snapshot::Snapshot;
+pub use txn::successors::is_move_note;
 pub use txn::tx::Tx;

@@ -12,8 +12,24 @@ For the same reason a plain request asks for its own marker by name only once fr
 
 **Tests.** `crates/harborline/tests/federation/freight/one_key.rs`, and `test_one_request_key_saves_one_request_of_whatever_kind`.
 
-**Cost.** A keyed plain request takes one more round trip and one more row, and needs two more shards to answer. 504 keyed additions share a transaction, where 1,008 did.
+**Cost.** A keyed plain request takes one more round trip and one more row, and needs two more shards to answer. 504 keyed additions share a transaction, where 1,008 did, and a keyed put has room for one key less.
 A plain request that reuses a key of freight's lists the broker's markers. So does a program's first keyed request after a change of the sealing key.
+
+## Three bugs of this fix
+
+A separate test of plain keys found them on real peers.
+
+**A false conflict.** After `rekey` or `revoke`, a keyed transaction with an earlier `read_height` got a final conflict on `.keys/seal-to`, which its caller had never read.
+The wrong guess was that a plain request can depend on the announcement as freight's do. Those choose their own read height and retry, and `submit` does neither.
+Now an announcement that is newer than the caller's height goes unchecked (`Tx::name_height`), and one that comes while the transaction is on its way has it sent again.
+The test is `a_new_sealing_key_is_a_conflict_only_for_a_transaction_whose_caller_has_read_it`.
+
+**"Saved nothing", of a batch that had booked.** The wrong guess was that only another batch would meet a batch's marker, so only batches knew that its transaction says nothing of the rows.
+Now a marker that was written alone, with a result of freight's, "may have been saved". A refusal still "saved nothing".
+The test is `no_request_is_told_that_a_batch_which_has_booked_saved_nothing`.
+
+**Keyed additions crawled without the sealing key.** Of 500, 377 ended unknown. The wrong guess was that freight's place costs no round trip after a batch's first addition. That holds only with the key: without it, each looked for a grant anew.
+Now only the first does. The test is `many_keyed_additions_are_all_made_by_a_program_that_lacks_the_sealing_key`.
 
 ## What is left
 
@@ -21,3 +37,6 @@ A program that lacks the sealing key cannot find freight's place, and writes as 
 To refuse its keyed writes would stop every peer that was enrolled only for plain keys. A Rust program has the key for this purpose only through `Secret::guard_request_keys`.
 
 A plain request that races with one of freight's under the same key shows that key's plain hash, as it always did. One through a gateway that has missed a `rekey` asks once for the place under the old sealing key.
+
+A transaction has one read height. So if the sealing key changes after a caller's `read_height`, and again while the transaction is on its way, freight's place is filled under the key before last.
+A gateway that lists the markers in just that moment would let freight use the request key too.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{OptionFuture, try_join};
 use proofs::read::{ProvenRow, Watched};
 use proofs::row::Row;
-use proofs::transaction::{CHOICES_MAX, Read};
+use proofs::transaction::{CHOICES_MAX, Read, WRITES_MAX};
 use proofs::{Height, Key, Position, Value};
 use tokio::time::timeout;
 
@@ -142,8 +142,12 @@ impl Booking {
             }
         }
         if let Some(successors) = successors.filter(|_| is_move) {
-            for (place, choice) in offered.iter().enumerate() {
-                successors.note(tx, place, &self.any_of[*choice])?;
+            // Notes double an offer's size, so a very large one has them only for choices that keep a key.
+            let has_room = self.any_of.iter().flatten().count() <= WRITES_MAX;
+            for (place, keys) in offered.iter().map(|choice| &self.any_of[*choice]).enumerate() {
+                if has_room || self.replaces.iter().flat_map(|won| &won.keys).any(|key| keys.contains(key)) {
+                    successors.note(tx, place, keys)?;
+                }
             }
         }
         write_all(tx, &self.also);

@@ -150,10 +150,14 @@ async fn drop_used_elsewhere(
         return Ok(());
     }
     let (old, mut found) = (broker.old_markers(keys).await?, Vec::new());
+    // To find that the secret is lacking takes round trips, so that is done only for the first add.
+    let mut has_secret = true;
     for (number, name) in &named {
         let name = RequestKey::parse(name)?;
         let is_padded = old.is_some_and(|old| name.find_padded(|padded| old.has_name(padded)).is_some());
-        found.push((number, is_padded, broker.hidden_places(tx, &name).await?));
+        let hidden = if has_secret { broker.hidden_places(tx, &name).await? } else { Vec::new() };
+        has_secret = !hidden.is_empty();
+        found.push((number, is_padded, hidden));
     }
     let places = Vec::from_iter(found.iter().flat_map(|(.., hidden)| hidden.clone()));
     tx.prefetch(&places).await?;

@@ -23,6 +23,7 @@ use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 use crate::txn::marker::{MarkerPlace, Refusal};
 use crate::txn::marker_index::marker_number;
 use crate::txn::plain_markers::{is_reservation, reserve};
+use crate::txn::successors::is_move_note;
 use crate::{At, Broker, Client, Done, Error, FirstUse, MarkerIndex, Request, RequestKey, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
@@ -310,7 +311,7 @@ fn unknown(why: &str) -> Error {
 /// What a federation that is restored from an export holds under the key of `row`, which is that key's newest.
 /// An export lacks the first value of a marker that `was_rewritten`, or deleted, so its request is unknown from then on.
 pub(crate) fn restored(row: Row, was_rewritten: bool) -> Row {
-    let is_lost = is_marker(&row.key) && (was_rewritten || row.value.is_none());
+    let is_lost = is_marker(&row.key) && !is_move_note(&row.key) && (was_rewritten || row.value.is_none());
     if is_lost { Row { value: Value::new(LOST).ok(), ..row } } else { row }
 }
 
@@ -328,10 +329,17 @@ impl Client {
         if position.height == Height(0) {
             return FirstUse::Unknown;
         }
-        match self.changed_anything(position).await {
-            Ok(true) => FirstUse::Saved(position.height),
-            Ok(false) => FirstUse::NotSaved,
-            Err(_) => FirstUse::Unknown,
+        let Ok(body) = self.any_body(position.height).await else { return FirstUse::Unknown };
+        if changed_anything(&body, position) {
+            return FirstUse::Saved(position.height);
+        }
+        // Only a layer knows what its result means. That of a batch stands for rows that other transactions save.
+        let is_a_layers = |row: &Row| row.value.as_ref().and_then(stored_result::<Vec<u8>>).is_some();
+        let markers = Vec::from_iter(body.rows(position.height).filter(|row| row.position == position));
+        if markers.is_empty() || markers.iter().any(is_a_layers) {
+            FirstUse::Unknown
+        } else {
+            FirstUse::NotSaved
         }
     }
 

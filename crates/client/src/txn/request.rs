@@ -278,6 +278,15 @@ impl<'a> Request<'a> {
                 note_refusal(&error);
             }
             let pause = match error {
+                // The sealing key that named the marker has changed. That is no answer to the caller's own reads.
+                Error::Conflict { ref name, changed_at }
+                    if !self.retries
+                        && Key::is_key_material(name.as_bytes())
+                        && tx.height().is_some_and(|read_at| read_at < changed_at) =>
+                {
+                    self.min_height = changed_at;
+                    continue;
+                }
                 Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => {
                     Some(Duration::ZERO)
                 }

@@ -1,15 +1,24 @@
 //! A plain booking is known by its keys and its value. If a move keeps all of those keys and adds more, the old booking seems to
-//! stand, and a second move of it would leave the added keys behind. So a move that keeps any key notes what the booking became.
+//! stand, and a second move of it would leave the added keys behind. So each move notes what the booking became. Even one that keeps no key
+//! does, since a later move may come back to them.
 
 use std::collections::BTreeSet;
 
 use proofs::row::Row;
 use proofs::{Hash, Height, Key, Value};
 
-use crate::{Broker, Error, Tx, marker_key};
+use crate::{Broker, Error, Tx};
 
 /// How many moves of one booking are followed.
 const MOVES_MAX: usize = 16;
+/// How the names of the notes' folders begin.
+const NOTES: &str = "moves-";
+
+/// Whether `key` is of a note on a move. That lies among the markers, but counts by its newest value, and is of no request key.
+pub fn is_move_note(key: &Key) -> bool {
+    Key::is_marker(key.as_str().as_bytes())
+        && key.as_str().split_once(Key::MARKERS).is_some_and(|(_, rest)| rest.starts_with(NOTES))
+}
 
 /// The notes on one broker's moves of a booking.
 pub(crate) struct Successors<'a> {
@@ -26,17 +35,17 @@ impl<'a> Successors<'a> {
     /// Notes lie among the markers, where no token may write.
     pub fn place(&self, keys: &[Key]) -> Result<Key, Error> {
         let booking = Hash::of("moved booking", &(BTreeSet::from_iter(keys), self.value));
-        marker_key(&self.broker, &booking.to_string())
+        let digits = booking.to_string();
+        let (folder, name) = digits[..32].split_at(2);
+        Ok(Key::new(&format!("@{}{}{NOTES}{folder}/{name}", self.broker, Key::MARKERS))?)
     }
 
     /// Notes that the booking has `keys` if `choice` commits.
     pub fn note(&self, tx: &Tx, choice: usize, keys: &[Key]) -> Result<(), Error> {
         let (kept, added): (Vec<_>, Vec<_>) = keys.iter().partition(|key| self.keys.contains(key));
-        if !kept.is_empty() {
-            let fitting = added.into_iter().chain(kept).take(Value::BYTES_MAX / (Key::BYTES_MAX + 1));
-            let lines = Vec::from_iter(fitting.map(Key::as_str)).join("\n");
-            tx.write_with(choice, self.place(self.keys)?, Some(Value::new(lines)?));
-        }
+        let fitting = added.into_iter().chain(kept).take(Value::BYTES_MAX / (Key::BYTES_MAX + 1));
+        let lines = Vec::from_iter(fitting.map(Key::as_str)).join("\n");
+        tx.write_with(choice, self.place(self.keys)?, Some(Value::new(lines)?));
         Ok(())
     }
 
@@ -52,11 +61,14 @@ impl<'a> Successors<'a> {
         while seen.len() < MOVES_MAX && seen.insert(place.clone()) {
             let Some(note) = tx.get(&place).await? else { break };
             let keys = Vec::from_iter(note.to_string().lines().flat_map(Key::new));
-            let rows = tx.rows(&keys).await?;
-            if rows.iter().flatten().any(|row| !self.keys.contains(&row.key) && is_beside(row)) {
+            place = self.place(&keys)?;
+            tx.fetch(keys.iter().chain([&place])).await?;
+            // No key can join the booking unless its own are written too, so rivals at its former keys cause no conflict.
+            let is_added = |key: &&Key| !self.keys.contains(key) && tx.peek(key).row().is_some_and(is_beside);
+            if let Some(added) = keys.iter().find(is_added) {
+                tx.depend_on_key(added);
                 return Ok(true);
             }
-            place = self.place(&keys)?;
         }
         Ok(false)
     }

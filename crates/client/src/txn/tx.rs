@@ -490,8 +490,16 @@ impl Tx {
         (proof.as_of() >= oldest).then_some(proof)
     }
 
+    /// Has the seats judge every read as of `height`. Key material that has been read so far only named the request's marker. If it
+    /// is newer than `height`, it would conflict though it has not changed since it was read, so it goes unchecked.
     pub(crate) fn name_height(&self, height: Height) {
-        self.0.draft.lock().named_height = Some(height);
+        let Draft { named_height, rows, checked, .. } = &mut *self.0.draft.lock();
+        *named_height = Some(height);
+        for row in rows.values().filter_map(ProvenRow::row) {
+            if row.position.height > height && Key::is_key_material(row.key.as_str().as_bytes()) {
+                checked.remove(&Read::Key(row.key.clone()));
+            }
+        }
     }
 
     /// Has the seats certify that the reads still hold, even if nothing is written.

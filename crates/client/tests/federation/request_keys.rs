@@ -3,12 +3,15 @@
 use std::future::ready;
 use std::time::Duration;
 
-use futures::future::join_all;
-use harborline_client::{Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, FirstUse, Tx};
+use futures::future::{BoxFuture, join_all};
+use harborline_client::{
+    Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, FirstUse, HiddenMarkers,
+    RequestKey, Tx,
+};
 use proofs::codec::List;
 use proofs::registry::{BrokerOp, Card};
 use proofs::transaction::Read;
-use proofs::{BrokerId, Height, SecretKey};
+use proofs::{BrokerId, Height, Key, SecretKey};
 use protocol::Message;
 use protocol::wire::keeper::At;
 use protocol::wire::{Answer, AskId, Cannot, Query, Rejection, keeper};
@@ -318,4 +321,65 @@ async fn a_body_that_makes_more_choices_than_it_has_results_is_refused_and_books
     let done = broker.request().key("order 7").transact(either).await;
     assert_eq!(done.unwrap_err().ending(), Ending::Invalid);
     assert_eq!(get(broker.client(), B).await, None, "it is booked with no marker");
+}
+
+const SEAL_TO: &str = "@b0/.keys/seal-to";
+
+/// Names its markers by the announced sealing key, as freight does.
+struct Sealed;
+
+impl HiddenMarkers for Sealed {
+    fn places<'a>(&'a self, tx: &'a Tx, name: &'a RequestKey<'a>) -> BoxFuture<'a, Result<Vec<Key>, Error>> {
+        Box::pin(async move {
+            let announced = tx.get(&key(SEAL_TO)).await?.unwrap();
+            Ok(vec![key(&format!("@b0/.requests/{announced}/{}", name.as_str()))])
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_sealing_key_is_a_conflict_only_for_a_transaction_whose_caller_has_read_it() {
+    let federation = Federation::start().await;
+    let (broker, sibling) = (federation.broker(0).0.beside(Sealed), federation.broker(0).0);
+    let submit = async |request: harborline_client::Request<'_>, height: Height, read: &str, slot: &str| {
+        request.submit(height, &[Read::Key(key(read))], &[(key(slot), Some(value("L1")))]).await.err()
+    };
+    let (first, second) = (put(&sibling, SEAL_TO, "first").await, put(&sibling, SEAL_TO, "second").await);
+    assert_eq!(submit(broker.request().key("after"), first, A, A).await, None);
+    assert_eq!(
+        submit(broker.request().key("read"), first, SEAL_TO, B).await,
+        Some(Error::Conflict { name: SEAL_TO.into(), changed_at: second })
+    );
+
+    let (mut attempts, height) = (Vec::new(), broker.client().fresh_height().await.unwrap());
+    let slow = broker.request().key("during").think(Duration::from_secs(2)).record(&mut attempts);
+    let announce = async {
+        sleep(Duration::from_millis(500)).await;
+        put(&sibling, SEAL_TO, "third").await
+    };
+    assert_eq!(tokio::join!(submit(slow, height, B, B), announce).0, None);
+    assert_eq!(attempts.len(), 2);
+    assert!(get(broker.client(), "@b0/.requests/third/during").await.is_some());
+}
+
+/// Takes two round trips to find that it lacks the sealing key.
+struct Ungranted;
+
+impl HiddenMarkers for Ungranted {
+    fn places<'a>(&'a self, _: &'a Tx, _: &'a RequestKey<'a>) -> BoxFuture<'a, Result<Vec<Key>, Error>> {
+        Box::pin(async {
+            sleep(Duration::from_millis(200)).await;
+            Ok(Vec::new())
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_keyed_additions_are_all_made_by_a_program_that_lacks_the_sealing_key() {
+    let federation = Federation::start().await;
+    let (broker, one) = (federation.broker(0).0.beside(Ungranted), [(key(A), 1)]);
+    let names = Vec::from_iter((0..500).map(|nth| format!("add {nth}")));
+    let ends = join_all(names.iter().map(|name| broker.request().key(name).add(&one))).await;
+    assert_eq!(ends.into_iter().find_map(Result::err), None);
+    assert_eq!(get(broker.client(), A).await.as_deref(), Some("500"));
 }

@@ -389,6 +389,20 @@ async fn a_lengthened_booking_is_followed_through_later_moves_and_can_be_moved_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_booking_that_has_moved_away_and_come_back_longer_is_not_split() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let shift = async |from: &str, to: &[&str]| {
+        let to = to.iter().map(|slot| key(slot)).collect();
+        broker.request().move_to(won(from, "L1"), vec![to]).await.unwrap().value
+    };
+    broker.request().book(&booking(&[A], "L1")).await.unwrap();
+    assert_eq!(shift(A, &[B]).await, Booked::Choice(0));
+    assert_eq!(shift(B, &[A, B]).await, Booked::Choice(0));
+    assert_eq!(shift(A, &["dock/d/1400"]).await, Booked::Gone);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_of_no_keys_books_nothing() {
     let federation = Federation::start().await;
     let ((broker, _), nothing) = (federation.broker(0), Won { keys: Vec::new(), value: value("L1") });

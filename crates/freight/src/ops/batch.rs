@@ -226,7 +226,7 @@ impl Freight {
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
         let (sheet, digest) = self.rows_of(batch, weeks, request_key).boxed().await?;
-        let steps = Steps::new(batch, weeks, &sheet);
+        let mut steps = Steps::new(batch, weeks, &sheet);
         let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
         let (facilities, limited) = read.map_err(|it| it.under_key(request_key))?;
         let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
@@ -235,7 +235,7 @@ impl Freight {
         if let Some(key) = key {
             usable = key.bind((&sheet, digest), &facilities, usable).boxed().await?;
         } else if !batch.dry_run {
-            usable = steps.share(self, digest, usable).boxed().await?;
+            usable = steps.share(self, digest, &facilities, usable).boxed().await?;
         }
         let mut orders = Self::orders(&sheet, weeks, &facilities, key).boxed().await;
         steps.sort(&mut orders, &facilities, &usable);
@@ -289,6 +289,8 @@ impl Freight {
                 rows.push(BatchRow::new(*origin, outcome));
             }
         }
+        // The rows have their results, whatever becomes of this write.
+        _ = steps.finish(self, total).boxed().await;
         rows.retain(|it| asked.contains(&(it.row, it.week)));
         rows.sort_by_key(|it| (it.row, it.week));
         Ok(Batch { total, rows })

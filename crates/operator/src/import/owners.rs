@@ -92,6 +92,7 @@ impl<'a> Owners<'a> {
     pub fn keeps(&self, key: &Key, broker: BrokerId) -> Result<bool> {
         let folder = key.as_str().strip_prefix('@').and_then(|own| own.split('/').nth(1));
         let rests_on_sealing = matches!(folder, Some(".keys" | ".freight" | ".requests"))
+            && !client::is_move_note(key)
             || self.kept_roots.is_some()
                 && (freight::NAMESPACES.contains(&key.namespace()) || super::is_resource(key));
         // Release 7089d78 announced a firm's new sealing key here. Its earlier keys are in rows that no later release opens.

@@ -49,6 +49,19 @@ fn a_request_key_is_refused_for_every_other_kind_of_request_though_the_sealing_k
 }
 
 #[test]
+fn no_request_is_told_that_a_batch_which_has_booked_saved_nothing() {
+    let federation = federation();
+    let ask = |(request, body): (_, Value)| {
+        federation.peers[1].ask(request, &[("idempotency-key", "k")], &body.to_string())
+    };
+    let [others @ .., batch] = one_of_each_kind("L1");
+    assert_eq!(ask(batch).1["rows"][0]["result"], "booked");
+    for (status, answer) in others.map(ask) {
+        assert!(status == 409 && answer.to_string().contains("may have been saved"), "{answer}");
+    }
+}
+
+#[test]
 fn of_requests_of_different_kinds_that_race_under_one_key_one_is_saved() {
     let federation = federation();
     let acme = &federation.peers[1];

@@ -396,6 +396,35 @@ fn a_plain_booking_that_may_be_a_repeat_from_before_a_restore_takes_no_fallback(
     assert_eq!(peer.post("/v1/bookings", later)["result"], "booked");
 }
 
+/// Books the slot A, makes `changes`, restores, and gives the result of a move of A. Each change is from some slots to others.
+fn move_after_a_restore(changes: &[(&str, &str)]) -> serde_json::Value {
+    let keys = |slots: &str| Vec::from_iter(slots.chars().map(|slot| format!("dock/d/{slot}")));
+    let held = |slots| json!({"keys": keys(slots), "value": "L1"});
+    let request = |change| match change {
+        ("", to) => ("/v1/bookings", json!({"any_of": [keys(to)], "value": "L1"})),
+        (from, "") => ("/v1/releases", held(from)),
+        (from, to) => ("/v1/moves", json!({"from": held(from), "any_of": [keys(to)]})),
+    };
+    let old = Federation::start("--peers 2 --shards 2");
+    for (path, body) in [("", "A")].iter().chain(changes).copied().map(request) {
+        old.peers[0].post(path, body);
+    }
+    let ((ran, _peers), (path, body)) = (restore(&old, &[]), request(("A", "Z")));
+    restored_peer(&old, &ran, "b0").post(path, body)["result"].take()
+}
+
+#[test]
+fn a_booking_that_was_lengthened_twice_is_not_split_after_a_restore() {
+    assert_eq!(move_after_a_restore(&[("A", "AB"), ("AB", "A"), ("A", "AB")]), "skipped");
+}
+
+#[test]
+#[should_panic(expected = "two bookings are taken for one")]
+fn a_booking_whose_added_slot_was_booked_apart_can_be_moved_after_a_restore() {
+    let result = move_after_a_restore(&[("A", "AB"), ("B", ""), ("", "B")]);
+    assert_ne!(result, "skipped", "two bookings are taken for one");
+}
+
 #[test]
 fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again() {
     let mut federation = Federation::start("--peers 2 --shards 2");

@@ -72,6 +72,33 @@ fn steps_with_no_key_leave_no_row_out_though_a_facility_is_made_and_the_gateway_
     assert_eq!([1, 0, 1].map(step), [1, 1, 2]);
 }
 
+/// A batch of two rows takes `steps` while a facility is missing. Once that is made, this gives the row that another run's second
+/// step books. That run's first step is left out, since at release 9647447a it would find row 1 booked and leave no trace.
+fn second_step_of_a_rerun(steps: usize) -> Value {
+    let federation = Federation::start("--protocol 2 --peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    let rows = [wish("F", "08:00", 60, "L1"), wish("G", "08:00", 60, "L2")];
+    let step = |offset: usize| {
+        acme.expect(200, BATCH, json!({"appointments": rows, "offset": offset, "limit": 1}))["rows"][0]["row"]
+            .take()
+    };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    assert_eq!(Vec::from_iter((0..steps).map(step)), [2, 1][..steps]);
+    owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
+    step(1)
+}
+
+#[test]
+fn a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_a_run_that_is_over() {
+    assert_eq!(second_step_of_a_rerun(2), 2);
+}
+
+#[test]
+#[should_panic(expected = "a row is left out")]
+fn a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_an_unfinished_run() {
+    assert_eq!(second_step_of_a_rerun(1), 2, "a row is left out");
+}
+
 #[test]
 fn null_counts_as_missing_in_a_batch() {
     let federation = federation();
