@@ -26,7 +26,7 @@ pub struct Config {
     pub rest: Duration,
     /// The most to send, over all connections together.
     pub limit: Option<Limit>,
-    /// Whether a long message is dropped while the same bytes have yet to be written to the same key. Only the link can tell
+    /// Whether a long message is dropped while the same bytes have yet to be written to the same peer of the address book. Only the link can tell
     /// slow from lost, so this keeps those who ask again from filling a slow link with copies.
     pub drops_repeats: bool,
 }

@@ -379,7 +379,11 @@ impl Table {
         let queued =
             self.links.get_mut(to).filter(|_| message.len() <= MESSAGE_BYTES_MAX).is_some_and(|link| {
                 let queue = &mut link.queues[lane as usize];
-                if self.drops_repeats && *to != self.own && queue.is_repeat(&message) {
+                if self.drops_repeats
+                    && *to != self.own
+                    && self.book.contains_key(to)
+                    && queue.is_repeat(&message)
+                {
                     return true;
                 }
                 if let Some(line) = link.current.as_ref().filter(|_| queue.is_empty()) {

@@ -94,16 +94,20 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     federation.run("peer --dir p0").says(1, "has retired");
     // Two peers of five lack pieces of any block that one of them was too slow to vote for. Every booking is read back below.
     let lacking = "--accept-loss unproved,notarized,blocks,shards";
-    let mut has_lost_blocks = false;
+    let mut lost = Vec::<u64>::new();
     for peer in ["p0", "p1"] {
         let draft = format!(
             "recover draft {salvages} --drop-peer p3 --drop-broker b4 {lacking} --dir {peer} --out {peer}.genesis"
         );
         let said = federation.run(&draft);
         said.says(0, "It recovers");
-        has_lost_blocks = said.out.contains("These confirmed blocks");
+        let named = said.out.lines().filter(|line| line.contains("These confirmed blocks"));
+        lost = named
+            .flat_map(|line| line.split(|each: char| !each.is_ascii_digit()))
+            .flat_map(str::parse)
+            .collect();
         // Both keep every shard, so only a lost block can cost one.
-        assert!(!said.out.contains("These shards") || has_lost_blocks, "{said:?}");
+        assert!(!said.out.contains("These shards") || !lost.is_empty(), "{said:?}");
     }
     let accept =
         |peer: &str| federation.run(&format!("accept p0.genesis p1.genesis --blocks p0.blocks --dir {peer}"));
@@ -135,7 +139,12 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     };
     // Only every block of its window can prove that.
     let fate = outcome(&never_sent.to_string());
-    assert!(fate["result"] == "failed" || has_lost_blocks && fate["result"] == "unknown", "{fate}");
+    assert!(
+        fate["result"] == "failed"
+            || lost.iter().any(|height| (start + 1..=start + 64).contains(height))
+                && fate["result"] == "unknown",
+        "{fate}"
+    );
     // The new window knows nothing of the old log's writes, so it must not judge a read from then.
     let stale = json!({"read_height": start + 20, "federation": status["federation"], "reads": [SLOT], "writes": {SLOT: "load L3"}});
     let stale = left[1].post("/v1/transactions", stale);
