@@ -1131,7 +1131,7 @@ export interface components {
             /** @description With it, the earliest start that is free from `start` to this, which is at most 7 days later. */
             latest_start?: string | null;
             /**
-             * @description Sealed, as are the details, to this broker and the facility's owner.
+             * @description Up to 200 bytes of UTF-8. Sealed, as are the details, to this broker and the facility's owner.
              * @example L123
              */
             load: string;
@@ -1214,6 +1214,11 @@ export interface components {
         };
         /** @description What is to be booked. It has `appointments` or `csv`. */
         BatchRequest: {
+            /**
+             * @description A dry run then foresees each as a single booking under this call's request key, and not as a row.
+             * @default false
+             */
+            alone?: boolean;
             /**
              * @description A time with no offset is read by its facility's clocks.
              * @default []
@@ -2127,7 +2132,7 @@ export interface components {
                 [key: string]: unknown;
             } | null;
             /**
-             * @description Sealed, as are the details, to this broker and the run's owner.
+             * @description Up to 200 bytes of UTF-8. Sealed, as are the details, to this broker and the run's owner.
              * @example L123
              */
             load: string;
@@ -3488,8 +3493,8 @@ export interface operations {
         parameters: {
             query?: {
                 /**
-                 * @description In place of the `Authorization` header. A URL ends up in logs, so use a token of scope `calendar`. One of scope
-                 *     `read` is taken too.
+                 * @description In place of the `Authorization` header. A URL ends up in logs, so only a token of scope `calendar` gets the
+                 *     appointments.
                  */
                 token?: string;
                 /** @description Only this facility's appointments. */

@@ -32,6 +32,7 @@ pub fn add_to(document: &mut Value) {
         {"required": ["read_height"], "properties": {"read_height": {"type": "integer"}, "if": {"type": "null"}}},
         {"required": ["writes"], "properties": {"reads": {"maxItems": 0}, "writes": {"minProperties": 1}, "read_height": {"type": "null"}}},
     ]});
+    let names_a_key = json!({"not": {"type": "object", "properties": {"keys": {"maxItems": 0}}}});
     let words = json!({"pattern": r"[^\s\x85]", "maxLength": 200});
     let (doors, slot) = (json!({"minItems": 1, "maxItems": 256}), json!({"multipleOf": 5}));
     for (place, rule) in [
@@ -48,8 +49,8 @@ pub fn add_to(document: &mut Value) {
         ("Booking/properties/also", json!({"propertyNames": key})),
         ("Held/properties/keys", json!({"items": key})),
         ("Move/properties/any_of", choices),
-        ("Move/properties/from", json!({"properties": {"keys": {"minItems": 1}}})),
-        ("Booking/properties/replaces", json!({"properties": {"keys": {"minItems": 1}}})),
+        ("Move/properties/from", names_a_key.clone()),
+        ("Booking/properties/replaces", names_a_key),
         ("AppointmentRequest/properties/facility", NAME.clone()),
         ("AppointmentRequest/properties/door", NAME.clone()),
         ("AppointmentRequest/properties/start", schema::time()),
