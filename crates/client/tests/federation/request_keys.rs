@@ -340,11 +340,14 @@ impl HiddenMarkers for Sealed {
 #[tokio::test(start_paused = true)]
 async fn a_new_sealing_key_is_a_conflict_only_for_a_transaction_whose_caller_has_read_it() {
     let federation = Federation::start().await;
-    let (broker, sibling) = (federation.broker(0).0.beside(Sealed), federation.broker(0).0);
+    let (broker, root) = (federation.broker(0).0.beside(Sealed), federation.client().0.broker(root_of(0)));
+    let whose = (root.client().genesis().id(), BrokerId(0));
+    let card = Card::sign(whose, &root_of(0), "grant".parse().unwrap(), None, None);
+    root.order(BrokerId(0), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
     let submit = async |request: harborline_client::Request<'_>, height: Height, read: &str, slot: &str| {
         request.submit(height, &[Read::Key(key(read))], &[(key(slot), Some(value("L1")))]).await.err()
     };
-    let (first, second) = (put(&sibling, SEAL_TO, "first").await, put(&sibling, SEAL_TO, "second").await);
+    let (first, second) = (put(&root, SEAL_TO, "first").await, put(&root, SEAL_TO, "second").await);
     assert_eq!(submit(broker.request().key("after"), first, A, A).await, None);
     assert_eq!(
         submit(broker.request().key("read"), first, SEAL_TO, B).await,
@@ -355,7 +358,7 @@ async fn a_new_sealing_key_is_a_conflict_only_for_a_transaction_whose_caller_has
     let slow = broker.request().key("during").think(Duration::from_secs(2)).record(&mut attempts);
     let announce = async {
         sleep(Duration::from_millis(500)).await;
-        put(&sibling, SEAL_TO, "third").await
+        put(&root, SEAL_TO, "third").await
     };
     assert_eq!(tokio::join!(submit(slow, height, B, B), announce).0, None);
     assert_eq!(attempts.len(), 2);
