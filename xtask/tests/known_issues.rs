@@ -8,8 +8,11 @@ use std::path::{Path, PathBuf};
 const NO_TEST: &str = "No test";
 
 /// Each list's page and heading.
-const LISTS: [(&str, &str); 2] =
-    [("docs/known-issues.md", "# Known issues"), ("docs/design/threats.md", "## Stated limits")];
+const LISTS: [(&str, &str); 3] = [
+    ("docs/known-issues.md", "# Known issues"),
+    ("docs/other-known-issues.md", "# Other broken promises"),
+    ("docs/design/threats.md", "## Stated limits"),
+];
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
@@ -72,9 +75,10 @@ fn every_known_issue_names_expected_failures_and_every_expected_failure_is_named
         ["checkers", "clients", "crates", "tests", "xtask"].map(|dir| sources(&root().join(dir))).concat();
     let texts = files.iter().map(|path| fs::read_to_string(path).unwrap());
     let marked = BTreeSet::from_iter(texts.flat_map(|source| expected_failures(&source)));
-    let [issues, limits] = LISTS.map(|(page, heading)| {
+    let [worst, others, limits] = LISTS.map(|(page, heading)| {
         BTreeSet::from_iter(listed_tests(&fs::read_to_string(root().join(page)).unwrap(), heading))
     });
+    let issues = &worst | &others;
     assert!(issues.is_disjoint(&limits), "both a known issue and a stated limit: {:#?}", &issues & &limits);
     let listed = &issues | &limits;
     assert!(
