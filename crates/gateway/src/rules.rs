@@ -35,6 +35,9 @@ pub fn add_to(document: &mut Value) {
     let names_a_key = json!({"not": {"type": "object", "properties": {"keys": {"maxItems": 0}}}});
     let words = json!({"pattern": r"[^\s\x85]", "maxLength": 200});
     let (doors, slot) = (json!({"minItems": 1, "maxItems": 256}), json!({"multipleOf": 5}));
+    // Some tools ignore a rule that stands beside a reference.
+    let from = &mut document["components"]["schemas"]["Move"]["properties"]["from"];
+    *from = json!({"description": from["description"], "oneOf": [{"$ref": from["$ref"]}]});
     for (place, rule) in [
         ("Content/oneOf/0", json!({"maxLength": proofs::Value::BYTES_MAX})),
         ("Content/oneOf/1", json!({"additionalProperties": false})),

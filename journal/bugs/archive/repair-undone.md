@@ -28,3 +28,5 @@ The first plan was to erase the reports. But a laptop that sleeps fails audits t
 
 A liar can report again. Its places are among the 66 that a quorum allows for.
 Bits that rot in place are found only when the page is read, by an audit or at a start.
+
+**The simulation's oracle** counted a newly safe bundle's places after each event, and one event can save several blocks. In seed 10014 an epoch became safe at 134 places, and the next block set a liar's 65 aside. The oracle now counts in the block that calls the bundle safe.

@@ -120,7 +120,6 @@ impl Oracle {
         {
             let epochs = (0..new.safe).map(|order| new.epoch(number, order, shards));
             let is_news = |epoch: &Bundle| new.is_safe(*epoch, shards) && !old.is_safe(*epoch, shards);
-            newly_safe.extend(epochs.filter(is_news));
             if new != old {
                 let assignments = new.assignments.iter().map(|assignment| {
                     (assignment.peer.0, assignment.places.count(), assignment.is_draining, &assignment.epochs)
@@ -134,7 +133,16 @@ impl Oracle {
                 self.model.count("snapshots that were made and given up");
             }
             let snapshot = new.snapshot.filter(|_| new.snapshot != old.snapshot);
-            newly_safe.extend(snapshot.map(|(since, _)| Bundle::Snapshot(number, since)));
+            for bundle in
+                epochs.filter(is_news).chain(snapshot.map(|(since, _)| Bundle::Snapshot(number, since)))
+            {
+                // By this very block, since the next may set a holder's word aside.
+                let holders =
+                    new.assignments.iter().filter(|assignment| new.holds(assignment, bundle, shards));
+                let places = BTreeSet::from_iter(holders.flat_map(|assignment| assignment.places.iter()));
+                assert!(places.len() >= QUORUM, "{bundle} is called safe at {} places", places.len());
+                newly_safe.push(bundle);
+            }
         }
         *lag_max = (*lag_max).max(leaf.header.epoch.previous().0 - next.archive().archived.0);
         (*registry, *last) = (next, leaf.clone());
@@ -191,10 +199,6 @@ impl Oracle {
         let mut newly_safe = std::mem::take(&mut self.archive.newly_safe);
         newly_safe.retain(|bundle| !self.archive.forged.contains(bundle));
         for bundle in newly_safe {
-            let places = BTreeSet::from_iter(
-                self.holders(bundle).flat_map(|(assignment, _)| assignment.places.iter()),
-            );
-            assert!(places.len() >= QUORUM, "{bundle} is called safe at {} places", places.len());
             // A disk that has been mended may have been wiped while its word was on the way.
             let was_damaged = Vec::from_iter(self.machines.iter().map(|machine| machine.was_damaged));
             self.check_bundle(bundle, &|place| disks(place).filter(|_| !was_damaged[place]));
