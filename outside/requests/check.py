@@ -10,7 +10,7 @@ sys.path.append(str(Path(__file__).resolve().parent.parent))
 import known
 
 # Each makes its checks as it is loaded.
-for part in ["keys", "appointments", "views", "streams"]:
+for part in ["keys", "appointments", "views", "streams", "hostile"]:
     importlib.import_module(f"check_{part}")
 
 # With --patient, what rests on the machine's speed is only printed.

@@ -52,7 +52,7 @@ if of("stuck"):
 for what in ("harness", "unreadable"):
     need(not of(what), "P24/" + what, None, str(of(what)[:1])[:1500])
 for e in of("exit"):
-    need(e["broker"] == VICTIM or e["peer"] == RUN["stolen"], "P24/exit", e, e["text"])
+    need(e["code"] >= 0 and (e["broker"] == VICTIM or e["peer"] == RUN["stolen"]), "P24/exit", e, e["text"])
 for e in of("log"):
     need("panic" not in e["text"], "P24/panic", e, e["text"])
 

@@ -10,7 +10,23 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from federation import Json, Peer
-from recorder import ALL, BROKERS, STOLEN, VICTIM, A, f, gateways, gone, note, serial, spawn, stop, twins, write
+from recorder import (
+    ALL,
+    BROKERS,
+    STOLEN,
+    VICTIM,
+    A,
+    f,
+    gateways,
+    gone,
+    note,
+    note_exits,
+    serial,
+    spawn,
+    stop,
+    twins,
+    write,
+)
 
 from clients import COUNTERS
 
@@ -45,16 +61,7 @@ def faults() -> None:
             if mending and f.call(mending, "GET", "/v1/status", timeout=2)[1].get("mending", True):
                 continue
             some = [mending := r.choice([p for p in f.peers if p.broker != VICTIM and p is not STOLEN])]
-        for p in f.peers:
-            if p.process and p.process.poll() is not None:
-                note(
-                    "exit",
-                    peer=p.name,
-                    broker=p.broker,
-                    code=p.process.returncode,
-                    text=(p.folder / "output").read_text()[-300:],
-                )
-                p.process = None
+        note_exits()
         some = [p for p in some if p.process]
         rest = [p for p in f.peers if p not in some]
         if not some:

@@ -4,6 +4,7 @@ import datetime
 import http.client
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -35,6 +36,8 @@ class Peer:
 
 class Federation:
     """`dev` founds it and is stopped. Each peer is then a process of ours."""
+
+    memory_mb = 0
 
     def __init__(
         self, peers: int = 4, brokers: Json = None, flags: Any = (), folder: Any = None, groups: bool = False
@@ -81,6 +84,8 @@ class Federation:
                     start_new_session=True,
                     **more,
                 )
+            if self.memory_mb:
+                resource.prlimit(peer.process.pid, resource.RLIMIT_DATA, (self.memory_mb << 20,) * 2)
 
     def signal(self, number: int, *peers: Peer) -> None:
         for peer in peers:

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
+import hostile
 from faults import act, faults, firewall
 from federation import Json, day
 from recorder import (
@@ -30,6 +31,7 @@ from recorder import (
     gateways,
     gone,
     note,
+    note_exits,
     spawn,
     stop,
     tokens,
@@ -67,6 +69,9 @@ for p in used:
     for scope in ("gate", "dispatch"):
         made = f.ok(p, "POST", "/v1/tokens", {"name": scope, "scope": scope})
         tokens[p.name, scope] = made.get("secret") or made["token"]
+beside = [hostile.large] * bool(A.memory_mb) + [hostile.rogue, hostile.guest, hostile.yard_owner] * bool(A.rogue)
+if beside:
+    hostile.open_yard()
 note("run", flags=vars(A) | {"folder": None}, plans=PLANS, owners=OWNERS, runs=RUNS, victim=VICTIM, stolen=STOLEN.name)
 streams = [(b, f"feed {b}", "/v1/appointment-changes?") for b in BROKERS] + [
     (b, f"visits {n}", f"/v1/facilities/{n}/appointment-changes?") for n, b in OWNERS.items()
@@ -79,6 +84,7 @@ threads = [spawn(dispatcher, n, BROKERS[n % len(BROKERS)]) for n in range(A.clie
 threads += (
     [spawn(owner, name) for name in PLANS] + [spawn(faults)] + [spawn(act, name) for name in A.acts.split(",") if name]
 )
+threads += map(spawn, beside)
 time.sleep(A.seconds)
 stop.set()
 for thread in threads:
@@ -98,6 +104,8 @@ def height() -> Json:
     return must("b0", "get", "/v1/keys/dock/v/a").get("height", 0)
 
 
+if A.rogue:
+    hostile.read_back_yard()
 last, pool = height(), ThreadPoolExecutor(32)
 list(
     pool.map(
@@ -120,24 +128,15 @@ list(
 )
 
 
-def history(key: Any) -> None:
-    after = ""
-    while page := must("b0", "history", f"/v1/history/{quote(key)}{after}"):
-        if page.get("next") is None:
-            break
-        after = f"?after={page['next']}"
+def read_pages(op: str, path: str) -> None:
+    page = must("b0", op, path)
+    while page.get("next") is not None:
+        page = must("b0", op, f"{path}?after={quote(str(page['next']))}")
 
 
-def tags(broker: str) -> None:
-    after = ""
-    while page := must("b0", "tags", f"/v1/folders/@{broker}/tags/{after}"):
-        if page.get("next") is None:
-            break
-        after = f"?after={quote(page['next'])}"
-
-
-list(pool.map(history, COUNTERS + CELLS + [f"@{b}/n" for b in BROKERS]))
-list(pool.map(tags, BROKERS))
+keys = COUNTERS + CELLS + [f"@{b}/n" for b in BROKERS]
+list(pool.map(lambda key: read_pages("history", f"/v1/history/{quote(key)}"), keys))
+list(pool.map(lambda b: read_pages("tags", f"/v1/folders/@{b}/tags/"), BROKERS))
 tip = height()
 ids: set[Any] = set()
 for (b, date), page in zip(
@@ -178,15 +177,8 @@ for trailer, broker in RUNS.items():
 time.sleep(3)
 ended.set()
 list(pool.map(lambda h: must(random.choice(left), "block", f"/v1/blocks/{h}"), range(1, height() + 1)))
+note_exits()
 for p in f.peers:
-    if p.process and p.process.poll() is not None:
-        note(
-            "exit",
-            peer=p.name,
-            broker=p.broker,
-            code=p.process.returncode,
-            text=(p.folder / "output").read_text()[-300:],
-        )
     for line in (p.folder / "output").read_text().splitlines() + (p.folder / "peer.log").read_text().splitlines():
         if "panic" in line or '"ERROR"' in line:
             note("log", peer=p.name, liar=p.liar, text=line[:400])

@@ -32,6 +32,8 @@ for name, default in {
 parser.add_argument("--dev", default="", help="more flags for `harborline dev`")
 parser.add_argument("--acts", default="", help="of rekey,reroot,revoke,expel,leave,budget,close")
 parser.add_argument("--faults", default="kill,pause,cut,wipe,half,killall,term,oneway,rollback")
+parser.add_argument("--memory-mb", type=int, default=0, help="cap each peer's memory, and send the largest inputs too")
+parser.add_argument("--rogue", help="the example of that name. Two of the brokers then leave the checked requests")
 A = parser.parse_args()
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 os.makedirs(A.folder)
@@ -138,10 +140,21 @@ def spawn(function: Callable[..., object], *words: Json) -> threading.Thread:
     return thread
 
 
-f = Federation(A.peers, A.brokers, A.dev.split() + ["--liars", A.liars], A.folder, groups=True).__enter__()
+def note_exits() -> None:
+    for p in f.peers:
+        if p.process and p.process.poll() is not None:
+            text = (p.folder / "output").read_text()[-300:]
+            note("exit", peer=p.name, broker=p.broker, code=p.process.returncode, text=text)
+            p.process = None
+
+
+f = Federation(A.peers, A.brokers, A.dev.split() + ["--liars", A.liars], A.folder, groups=True)
+f.memory_mb = A.memory_mb
+f.__enter__()
 atexit.register(f.__exit__)
 ALL = sorted({p.broker for p in f.peers})
 BROKERS = [b for b in ALL if not any(p.liar for p in f.peers if p.broker == b)]
+GUEST, ROGUE = (BROKERS.pop(), BROKERS.pop()) if A.rogue else ("", "")
 gateways = {b: [p for p in f.peers if p.broker == b] for b in BROKERS}
 gateways = {b: ps[:1] + ps[1:][-2:] for b, ps in gateways.items()}
 used = [p for ps in gateways.values() for p in ps]

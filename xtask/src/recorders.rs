@@ -18,7 +18,8 @@ pub struct Args {
 
 pub fn run(root: &Path, args: &Args) -> Result<()> {
     if !args.words.iter().any(|word| word.starts_with("--program") || word == "--help") {
-        let built = cargo("build --release --locked --bin harborline").current_dir(root).status()?;
+        let mut build = cargo("build --release --locked --bin harborline --example rogue");
+        let built = build.current_dir(root).status()?;
         ensure!(built.success(), "the program could not be built");
     }
     let python = python().context("the outside check needs Python 3.11 or later")?;
