@@ -62,4 +62,4 @@ but did not reproduce that. It may now miss three payloads, like a light one, wh
 Not changed: nothing bounds a surge before the batchers object, and one broker's burst then holds up the other brokers of the same client. The client's own tests of overload now run against a model that says busy,
 so they say less than they did. In the first overload of real machines [the waits were far longer](../measurements/fixed-cost.md) than that model's.
 
-A client whose every answer takes over half a second, as by satellite, reads for only eight operations at once. So it is refused below capacity: `a_far_client_is_refused_none_of_twenty_reads_a_second` is expected to fail. No fix has been tried.
+A client whose every answer takes over half a second, as by satellite, reads for only eight operations at once. So it is refused below capacity: `a_far_client_is_refused_none_of_twenty_reads_a_second` was expected to fail. That test passes now. No fix has been tried.

@@ -50,7 +50,7 @@ This is of the present limiter, before clients [slowed what they repeat](repeats
 | 200 at a scale of 25, with 184 outside | 5,000 | 475, 0, 0 | 72% |
 
 With 5,000, no block was saved for ten seconds, and the members' cores were never idle. Hardly anything was refused at first.
-`three_times_capacity_from_thousands_of_clients_keeps_goodput` and `nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients` are expected to fail.
+`three_times_capacity_from_thousands_of_clients_keeps_goodput` and `nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients` were expected to fail. Both pass now.
 
 ### The cause
 
@@ -207,7 +207,7 @@ What a relay carries for others takes no turns. A broker's links share its turns
 The rest is by reading, but for the first:
 
 - A caller, be it a member or `revoke`, is a newcomer until its handshake ends, so a flood of calls slows that handshake, and more than it did when many brokers are busy too. The calls that a peer makes take no turns.
-  `a_members_handshake_does_not_wait_for_a_flood_of_calls` is expected to fail.
+  `a_members_handshake_does_not_wait_for_a_flood_of_calls` was expected to fail. That test passes now.
 - A root key is a stranger at a peer outside the pool, which has no registry. Commands other than `revoke` show the pass of their folder's key, if it has one.
 
 ## Notarized and never certified

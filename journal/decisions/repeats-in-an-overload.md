@@ -46,7 +46,7 @@ with only the receipt's rule undone, all three still refused after 15 s. With se
 
 The small window is needed. With a least window of 8 the log was still stopped when the overload had ended, and the overload's test fails with 6 too. With 3, 4 or 5 it passes, but 4 and 5 recover later, and any of them only moves the load at which reads are refused.
 
-**Still open.** After an answer that did take over 2 s, answers of 700 ms hold reading to one operation for 10 s, and 46 of those 100 reads are refused. `a_client_whose_route_is_longer_after_a_stall_is_refused_no_read_of_a_light_load` shows that, and is expected to fail.
+**Still open.** After an answer that did take over 2 s, answers of 700 ms hold reading to one operation for 10 s, and 46 of those 100 reads are refused. `a_client_whose_route_is_longer_after_a_stall_is_refused_no_read_of_a_light_load` shows that, and was expected to fail. That test passes now.
 By reading, two lying keepers can bring about such an answer once a client's window is full, since most of its questions then wait 2 s for a second peer, and so can prolong this.
 We judge the old bug the worse. It took no liar, it stopped the log for everyone, and it kept itself up. What is left takes a stall or two liars, touches only the clients that meet them, and refuses plainly, with nothing written.
 

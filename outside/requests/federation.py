@@ -4,7 +4,6 @@ import datetime
 import http.client
 import json
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -73,19 +72,18 @@ class Federation:
             shutil.rmtree(self.folder, ignore_errors=True)
 
     def start(self, *peers: Peer) -> None:
+        cap = ["prlimit", f"--data={self.memory_mb << 20}"] if self.memory_mb else []
         for peer in peers:
             with open(peer.folder / "output", "a") as output:
                 more: Json = {"group": 20000 + peer.number} if self.groups else {}
                 peer.process = subprocess.Popen(
-                    [PROGRAM, "peer", "--dir", peer.folder] + ["--lie"] * peer.liar,
+                    [*cap, PROGRAM, "peer", "--dir", peer.folder] + ["--lie"] * peer.liar,
                     stdout=output,
                     stderr=output,
                     env=ENV,
                     start_new_session=True,
                     **more,
                 )
-            if self.memory_mb:
-                resource.prlimit(peer.process.pid, resource.RLIMIT_DATA, (self.memory_mb << 20,) * 2)
 
     def signal(self, number: int, *peers: Peer) -> None:
         for peer in peers:

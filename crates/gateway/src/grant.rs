@@ -15,7 +15,7 @@ use super::shares::Total;
 const PREFIXED: [(Scope, &str); 3] =
     [(Scope::Calendar, "hlc_"), (Scope::Gate, "hlg_"), (Scope::Dispatch, "hld_")];
 
-/// What a token may do. From `read` on, each scope includes those before it.
+/// What a token may do. From `read` on, each scope includes those before it, but only `gate`, `book` and `admin` may mark.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, clap::ValueEnum,
 )]

@@ -118,10 +118,10 @@ pub async fn log_stalls(gateway: Arc<Gateway>) {
     }
 }
 
-/// How this peer is doing in each of its roles. It fails while some or all bookings cannot be made through it.
+/// How this peer is doing in each of its roles. It fails while the peer cannot do its work, which for a kiosk is to read.
 #[utoipa::path(get, path = "/v1/health", responses(
     (status = 200, description = "It is healthy", body = Health),
-    (status = 503, description = "The log is stuck, a shard cannot be read, or this peer has stopped or is revoked", body = Health),
+    (status = 503, description = "The log is stuck or closed, a shard cannot be read, or this peer has stopped or is revoked", body = Health),
 ))]
 pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
     let status = status_of(&gateway);

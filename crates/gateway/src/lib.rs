@@ -82,12 +82,12 @@ const DOCUMENT: &str = "/openapi.json";
             in a path percent-encoded. Its slashes may stay, unless it has `//`, `/./` or `/../`, which clients and \
             proxies rewrite: `%2F` for each slash is always right. A read that names no height reflects every write that was \
             confirmed before it began, or is refused. So does one that asks to be `fresh`, and every read's answer gives \
-            its block's date. A write that is well formed is answered with 200 whatever became \
-            of it, and its `result` says whether it was saved. A token of scope `calendar` may ask only for \
+            its block's date. Status 200 does not mean that a write was saved: \
+            its `result` says whether it was. Any other status is a refusal, which has a `kind`. A token of scope `calendar` may ask only for \
             `/v1/calendar.ics`. One of scope `metrics` may ask for `/metrics`, \
             `/v1/health`, `/v1/status` and `/v1/me`. `gate` adds finding and marking appointments at the broker's facilities. \
-            `read` may make every GET, `dispatch` adds the writes that are not an owner's, `book` every write, and `admin` tokens \
-            and webhooks."
+            `read` may make every GET but those of tokens and webhooks, `dispatch` adds the writes that are not an owner's, \
+            `book` every write, and `admin` tokens and webhooks."
     ),
     security(("token" = [])),
     components(schemas(shapes::Problem, shapes::Changes, shapes::Displaced, ::freight::AppointmentChanges))

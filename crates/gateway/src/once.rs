@@ -11,7 +11,8 @@ pub const HEADER: &str = "idempotency-key";
 #[into_params(parameter_in = Header)]
 pub struct Once {
     /// Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-    /// nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+    /// nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+    /// revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
     /// how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
     /// repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
     /// double quotes, and cannot be empty.

@@ -61,8 +61,8 @@ pub struct Status {
     /// Whether this peer has caught up, and answers for all of its shards. Until it has, `height` may be lower than
     /// it was before the peer started.
     pub serving: bool,
-    /// Whether it is still making good what its disk may have lost before it started. Until it has, an old or
-    /// empty disk counts as a faulty seat.
+    /// Whether it is still making good what its disk may have lost before it started. Until it has, its seats
+    /// may lack their pieces of old blocks, so wipe no more disks meanwhile.
     pub mending: bool,
     /// Whether the registry seems not to have this peer: it has been revoked, or is not enrolled yet.
     pub revoked: bool,

@@ -194,6 +194,8 @@ pub async fn release(
 }
 
 /// Prove what became of a transaction, however long ago it was sent.
+///
+/// After a recovery, only the old log's last 128 blocks are sure to be at hand.
 #[utoipa::path(get, path = "/v1/outcomes/{ticket}", responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Reply<Answer> {
     let ticket: Ticket = ticket.parse().map_err(|why| match why {

@@ -27,7 +27,7 @@ If a rival takes the key by a plain write, every booking and move there is refus
 Without a steward, a name can no longer pass to another broker, even on purpose.
 
 **What is left.** The seats hold no history, so they let a rival take the free key and keep it, and an export does not prove who had it first.
-`a_broker_gets_back_a_facility_whose_name_a_rival_has_taken_by_a_plain_write` is expected to fail.
+`a_broker_gets_back_a_facility_whose_name_a_rival_has_taken_by_a_plain_write` was expected to fail. That test has since been removed.
 
 ## A deed
 
@@ -50,7 +50,7 @@ Against it: `a_stolen_peer_cannot_hand_over_a_facility_by_deleting_its_deed_too`
 A steward must delete the deed too. An import that has plans or runs with no deed has other roots than an earlier version gave it.
 
 **What is left.** A thief can delete the deed too, and a rival can write to either key before the facility is made. The blocks of those writes then say who was first.
-If they are gone as well, the rows that remain look the same whoever was, so to book would be a guess: `a_facility_whose_deed_was_deleted_can_be_booked_though_the_old_blocks_are_gone` is expected to fail.
+If they are gone as well, the rows that remain look the same whoever was, so to book would be a guess: `a_facility_whose_deed_was_deleted_can_be_booked_though_the_old_blocks_are_gone` was expected to fail. That test has since been removed.
 
 ## What was tried against it
 
@@ -86,7 +86,7 @@ A name is now free only if the search would reach that write too, so the maker i
 
 `found` always declares freight's namespaces with no steward, and no resolution can declare them again. So only a test federation meets these.
 
-- A name whose deed was written over 32 times, since the search ends before the deletion: `a_steward_frees_a_name_whose_deed_was_written_over_32_times` is expected to fail. The name stays its maker's, and freight makes it for no one else.
+- A name whose deed was written over 32 times, since the search ends before the deletion: `a_steward_frees_a_name_whose_deed_was_written_over_32_times` was expected to fail. That test has since been removed. The name stays its maker's, and freight makes it for no one else.
   To refuse everyone instead would let a rival that holds a deleted deed's key end the name for good.
 - By reading, a freed name needs its deed's old blocks, as any deleted deed does. Without them it is refused.
 
@@ -100,4 +100,4 @@ By reading, a rival can likewise outwrite the history of an imported deed that h
 A cure needs each row to keep the height of its first write. A keeper cannot simply remember it, since a leaf commits to its heights by a chain, and the first is proved only with all the rest.
 So every leaf and root would change, and the formats with them. A plan that freight makes, or that an import brings, has its own deed.
 
-**The test.** `no_load_is_sealed_to_a_rival_with_a_late_deed_however_often_it_writes_the_plan` is expected to fail. A booking is refused before the rival's 10,100 writes, and is made after them.
+**The test.** `no_load_is_sealed_to_a_rival_with_a_late_deed_however_often_it_writes_the_plan` was expected to fail. That test passes now. A booking is refused before the rival's 10,100 writes, and is made after them.

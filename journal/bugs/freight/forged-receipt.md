@@ -33,6 +33,6 @@ Its provenance reaches the block at which it was asked for. So one that is asked
 
 A plan that was imported is in no block, and one from before a recovery may be in a lost one, which no one can prove. A history forgets all but 10,000 heights. Once such a plan has been replaced, a receipt may lack it.
 `verify` then proves the writes, and says that it is unknown whether the door was held. To refuse would take from honest brokers all proof of those bookings. A receipt that was asked for before the plan was replaced stays whole. Where the block is lost, the request first looks for it for 30 s.
-`a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_been_replaced` is expected to fail.
+`a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_been_replaced` was expected to fail. That test passes now.
 
 A premise shows the plan, and not that its writer kept freight's rules. By reading, an owner that changes its cells by a plain write can get a receipt for a door that another holds. It is [trusted with its own doors](../../../docs/design/attacks.md#doors-and-pallets).

@@ -32,7 +32,7 @@ The test is `a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_
 
 **The cost.** Moving over 16 cells takes one more read. If they are crowded, it takes a transaction for each 16, all at once, and a watch of the facility sees those writes even if the move then fails.
 
-**What is left.** A rival can crowd the free cells of the new time, as it can book them. A long booking or move there is too large: `a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that` is expected to fail.
+**What is left.** A rival can crowd the free cells of the new time, as it can book them. A long booking or move there is too large: `a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that` was expected to fail. That test passes now.
 By reading, a rival can also put its crowd in the very runs that have the cells, by writing it again in each block. And cells that have begun are not written again, since a day would then read them by the present plan.
 
 ## A move that was refused had written cells
@@ -54,7 +54,7 @@ The test above now compares the repeat with the first answer. It failed before, 
 A marker's refusal has one more name for that. By reading, an earlier version that meets it still refuses, and quotes it as it is stored. The command line, Python and the console were only read: each passes on the gateway's or the library's answer.
 
 **What is left.** A call knows only of its own writes. If it is cut off after them, or runs beside another under the same key, that other call may store a bare refusal, which is what every repeat gets.
-The writes are still seen, and Python has no exception for a request that wrote and changed nothing. `a_crowded_move_that_is_not_saved_has_written_no_cell` is expected to fail.
+The writes are still seen, and Python has no exception for a request that wrote and changed nothing. `a_crowded_move_that_is_not_saved_has_written_no_cell` was expected to fail. That test has since been removed.
 The writes must be saved before the move is sent, so anything may come between. To say unknown would hide that the move is refused for good, and to do without them would let a rival forbid the move.
 
 ## A door that came back was given twice

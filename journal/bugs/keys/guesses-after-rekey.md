@@ -15,7 +15,7 @@ all of its names, at the height that it reads. Its transaction depends on the an
 `a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey` shows that. We first believed the first name that had a marker, but a thief can plant a refusal under another.
 With two, the answer is unknown: `a_marker_that_a_thief_planted_under_another_sealing_key_disowns_no_appointment`. Once a broker has changed its keys, each keyed write of freight takes one more round trip.
 
-**What is left.** A keeper that helps the thief sees that look: `a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey` is expected to fail. To ask for a part of the folder would still
+**What is left.** A keeper that helps the thief sees that look: `a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey` was expected to fail. That test passes now. To ask for a part of the folder would still
 show some bits of the name. `rekey` would have to rename every marker.
 
 **What was tried against it.** The test finds the load again when the digest is keyed with the first key. Two attacks worked, and are fixed:

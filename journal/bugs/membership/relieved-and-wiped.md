@@ -47,7 +47,7 @@ A post that was left with former keys may not.
 ## What is left
 
 A revoked peer can report nothing. So if it lacks over eight stretches, and has a block more than it said, it is still `mending` until its post is let go.
-`a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said` is expected to fail.
+`a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said` was expected to fail. That test passes now.
 
 One fix was tried. The peer added each height in turn to what it lacks, and compared the digest with the log's. That is never wrong, and it passes the test. But with two blocks more the peer was still in doubt,
 and the search grows with the number of heights to the power of the blocks gained. So it would have cured the test and not the fault, and was not kept.

@@ -36,7 +36,7 @@ The liar above still has five batchers of nine, and each can cost a client up to
 
 So the rule does nothing where the large peers hold under half, and where several brokers lie it can raise their share, though never their number. It is kept, since
 one broker alone could take 60 of 64. No count for each broker cures this: the batchers would have to be weighed by stake wherever they are used.
-`liars_with_under_a_third_of_the_stake_are_not_most_of_the_batchers` is expected to fail. None of this was tried with real processes.
+`liars_with_under_a_third_of_the_stake_are_not_most_of_the_batchers` was expected to fail. That test has since been removed. None of this was tried with real processes.
 
 ## Silent voters put off catching up
 

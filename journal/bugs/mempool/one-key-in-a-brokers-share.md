@@ -33,7 +33,7 @@ a resolution that it had signed and that had not passed.
 
 **What it costs.** In an overload, a broker with many keys queues a few bookings more for each before it is told that the batcher is busy. One with a single key is treated as before.
 
-**What is left.** Some 40 stolen keys can fill those 4 MiB, until the revocation, which no number of keys can keep out: `hundreds_of_keys_that_flood_leave_room_for_their_brokers_other_keys` is expected to fail.
+**What is left.** Some 40 stolen keys can fill those 4 MiB, until the revocation, which no number of keys can keep out: `hundreds_of_keys_that_flood_leave_room_for_their_brokers_other_keys` was expected to fail. That test passes now.
 With no such bound, a broker's 4,096 keys could take 128 MiB of each batcher's memory. Two keys can still keep out a heavy transaction, or any while several other brokers keep those 16 MiB full.
 
 What this left open has since been [fixed](../../decisions/one-fair-queue.md).

@@ -41,7 +41,7 @@ The test is `an_old_copy_of_the_tokens_or_the_webhooks_brings_back_none_that_was
 **The cost.** One more file is written for a revocation. If that fails, the revocation stands, with a warning in the log.
 
 **What is left.** If that file is lost or goes back too, nothing on the disk knows of the revocation, which must be made again.
-`a_token_stays_revoked_though_the_tokens_go_back_and_the_revocations_are_lost` is expected to fail. A folder that has gone back whole is just what it once was, so only the log could tell, and tokens are not in it.
+`a_token_stays_revoked_though_the_tokens_go_back_and_the_revocations_are_lost` was expected to fail. That test passes now. A folder that has gone back whole is just what it once was, so only the log could tell, and tokens are not in it.
 By reading, a copy also brings back what a thief had made, if that was missing from its file when the thief's token was revoked.
 
 **The office's listener began a moment before that.** By reading, a request could list a removed webhook then, and one that it added could be started twice. Now the file is sifted as it is read, and the webhooks are resumed before anyone is answered.

@@ -46,8 +46,8 @@ pub struct BatchRequest {
     /// A time with no offset is read by its facility's clocks.
     #[serde(deserialize_with = "or_default")]
     pub appointments: Vec<AppointmentRequest>,
-    /// A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type` and
-    /// `latest_start`. Every other column goes into the details.
+    /// A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type`,
+    /// `latest_start` and `hold_seconds`. Every other column goes into the details.
     pub csv: Option<String>,
     /// Book each in this many weeks running, at the same time by its facility's clocks.
     #[schema(minimum = 1, maximum = 260)]

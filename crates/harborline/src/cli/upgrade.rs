@@ -15,8 +15,8 @@ const LOOK_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Tell the log that a peer is ready for this program's protocol version. The way back to the last release ends
-    /// once nine-tenths of the present stake is ready
+    /// Tell the log that a peer is ready for this program's protocol version. After this, do not start the last
+    /// release on its folder
     #[command(after_help = "Example:\n  harborline upgrade ready --dir ~/peer")]
     Ready {
         /// A peer's folder, or a test federation's for all of its peers

@@ -16,7 +16,7 @@ pub enum Command {
     Create {
         /// Whom or what it is for
         name: String,
-        /// What it may do. From `read` on, each scope includes those before it
+        /// What it may do. From `read` on, each scope includes those before it, but only `gate`, `book` and `admin` may mark
         #[arg(long)]
         scope: Scope,
         /// Print the gateway's address with it: a calendar's URL, or a link that signs a browser in over TLS
