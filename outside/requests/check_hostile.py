@@ -21,5 +21,5 @@ if RUN["flags"].get("rogue"):
         shown = set(map(place, yard[name]))
         for it in booked:
             need(it in shown, "P2/beside a rogue", yard, name, it)
-    kept = [it for it in yard["visitors"] if it["broker"] == yard["rogue"] and it["state"] in ("booked", "held")]
+    kept = [it for it in yard["visitors"] if it["holder"] == yard["rogue"] and it["state"] in ("booked", "held")]
     need(yard["is_cleared"] and not kept, "P145/hoard", yard, kept[:3])
