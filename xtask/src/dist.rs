@@ -94,6 +94,10 @@ pub fn run(root: &Path, args: &Args) -> Result<()> {
 
     fs::create_dir_all(work.join("deb/DEBIAN"))?;
     lay_out(&linux, "deb/usr/bin", "deb/usr/share/doc/harborline")?;
+    let copyright = "umask 022; cat LICENSE-MIT LICENSE-APACHE THIRD-PARTY.txt > copyright";
+    output(
+        Command::new("sh").args(["-c", copyright]).current_dir(work.join("deb/usr/share/doc/harborline")),
+    )?;
     fs::write(work.join("deb/DEBIAN/control"), control(&work)?)?;
     run_in(&work, "dpkg-deb --root-owner-group -Zgzip --build deb made")?;
 
@@ -133,7 +137,7 @@ Depends: {}
 Installed-Size: {}
 Section: database
 Priority: optional
-Maintainer: The Harborline project
+Maintainer: The Harborline project <maintainers@harborline.invalid>
 Description: Byzantine-tolerant transactional key-value store
  Rival freight brokers run it on their own machines to book dock slots.
 ",

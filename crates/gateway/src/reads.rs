@@ -140,10 +140,11 @@ pub fn status_of(gateway: &Gateway) -> Status {
     let by_the_log = gateway.client.get().and_then(|client| client.age_by_the_log(node.tip.time));
     let age = by_the_log.into_iter().fold(home::now().since(node.tip.time), Ord::min).max(still_for);
     let mut attendance = node.pool.roster().attendance;
-    // A recovery takes the firms that gave no salvage out of the roster's count.
-    if let Some(registry) =
-        node.registry.as_ref().filter(|_| gateway.config.genesis.federation().settings.origin > Height(0))
-    {
+    // A recovery takes the firms that gave no salvage out of the roster's count, and only the registry has them.
+    let genesis = &gateway.config.genesis;
+    let is_miscounted = genesis.predecessor().is_some()
+        && genesis.pool().roster().attendance.total < genesis.registry().enrolled_stake();
+    if let Some(registry) = node.registry.as_ref().filter(|_| is_miscounted) {
         attendance.total = attendance.total.max(registry.enrolled_stake());
     }
     let outdated = node.outdated.map(|why| format!("This peer no longer votes or answers, since {why}."));
@@ -172,7 +173,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
         serving: serving && trouble.is_none() && gateway.first_height().is_some_and(|first| first <= node.tip.height),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
-        present_percent: attendance.percent(),
+        present_percent: (!is_miscounted || node.registry.is_some()).then_some(attendance.percent()),
         presence_warning: attendance.is_low().then(|| {
             format!(
                 "only {}% of the stake is present, and under about 65% the log may stall. Ask the absent brokers \

@@ -33,7 +33,7 @@ pub const DIR_DEFAULT: &str = ".harborline";
 const NEVER_VOTED: &str = "never-voted";
 
 /// An operator makes this file where the folder may go back in time unnoticed, as in a virtual machine's snapshot.
-const MAY_ROLL_BACK: &str = "may-roll-back";
+pub const MAY_ROLL_BACK: &str = "may-roll-back";
 /// Vouches for the gateway's list of revocations. An empty one says that the list may be old.
 pub const REVOKED_STAMP: &str = "revoked.stamp";
 /// The browsers that are signed in over TLS.

@@ -50,8 +50,8 @@ fn xml(text: &str) -> String {
 }
 
 fn systemd(program: &Path, dir: &Path) -> Result<String> {
-    let text = |path| plain(path, "systemd", "\"\\$%");
-    let (program, dir) = (text(program)?, text(dir)?);
+    // systemd takes no quotation mark in a program's name, however that is escaped.
+    let (program, dir) = (plain(program, "systemd", "'\"\\$%")?, plain(dir, "systemd", "\"\\$%")?);
     Ok(format!(
         r#"[Unit]
 Description=Harborline peer

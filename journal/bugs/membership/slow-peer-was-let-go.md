@@ -13,4 +13,7 @@ Found by a separate test of the core.
 **A wrong guess.** The first fix took unreadable settings for a slow peer too, and `stop` then failed. A separate test of the fix found that.
 The second let any peer with such settings go, and another test stopped the log that way. `stop` now asks the peers that genesis names. The test is `a_slip_in_a_retired_voters_settings_does_not_let_it_go`.
 
-**What is left.** If the peer is silent and no other member answers in 10 s, as when all of its folder's contacts have gone, `stop` still takes it to be enrolled.
+**When no one answers.** If the peer was silent and no member answered either, as when all of its folder's contacts had gone, `stop` still took it to be enrolled. A peer now keeps the empty file `seems-revoked` in its folder while its
+status would say so, and `stop` goes by that file when it gets no status. The test is `a_frozen_voter_that_knew_of_its_retirement_is_not_let_go_though_no_member_answers`. The cost is one look at a file every 2 s.
+
+**What is left.** A peer that froze before it learned of its retirement, with no member in reach, has the folder of an enrolled peer. To refuse there would keep every enrolled peer that hangs offline from being stopped.

@@ -47,8 +47,12 @@ pub fn run(Command::Ready { dir }: Command) -> Result<()> {
 }
 
 /// The name has the version, so that consent to one upgrade is not taken for consent to the next.
+pub fn consent_name(protocol: Protocol) -> String {
+    format!("ready-for-protocol-{protocol}")
+}
+
 fn consent(home: &Home, protocol: Protocol) -> PathBuf {
-    home.dir().join(format!("ready-for-protocol-{protocol}"))
+    home.dir().join(consent_name(protocol))
 }
 
 /// Runs until the log has switched. It repeats itself, since a peer that stops for a full disk starts afresh.

@@ -34,6 +34,8 @@ fn a_resolution_that_would_stop_the_log_is_refused_at_every_step() {
     ] {
         federation.run(words).says(1, "Those seats are of b3.");
     }
+    let refused = federation.run("resolution propose --stake b1=0");
+    assert!(!refused.errors.contains("--force goes ahead"), "the seats would refuse it: {}", refused.errors);
     federation.out("resolution propose forced --remove b2 --force");
     federation.resolve("--remove b2 --remove b3");
 }
@@ -238,6 +240,23 @@ fn a_retired_voter_that_is_slow_to_answer_is_not_let_go() {
     let ran = federation.run("stop --dir p0");
     retired.signal(Signal::CONT);
     ran.says(1, "its votes in");
+}
+
+#[test]
+fn a_frozen_voter_that_knew_of_its_retirement_is_not_let_go_though_no_member_answers() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+    let _heir = federation.join("heir", "");
+    eventually("it knows its place", || fs::metadata(federation.path("p0/enrolled")).ok());
+    federation.out("retire p0");
+    eventually("it knows", || (federation.peers[0].get("/v1/status")["revoked"] == true).then_some(()));
+    // A peer looks at its standing every 2 s.
+    reach(&federation.peers[1], federation.peers[1].height() + 25);
+    let all = federation.peers.iter().map(|peer| home::lock_holder(&federation.path(&peer.name)));
+    let all = Vec::from_iter(all.chain([home::lock_holder(&federation.path("heir"))]).flatten());
+    all.iter().for_each(|pid| signal(*pid, Signal::STOP));
+    let ran = federation.run("stop --dir p0");
+    all.iter().for_each(|pid| signal(*pid, Signal::CONT));
+    ran.says(1, "may still need it");
 }
 
 #[test]

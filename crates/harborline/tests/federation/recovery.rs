@@ -218,6 +218,10 @@ fn a_firm_that_a_recovery_did_without_counts_as_absent() {
     let _running = find_the_booking(left, &booked);
     let status = federation.peers[0].get("/v1/status");
     assert!(status["present_percent"] == 80 && status["presence_warning"].is_string(), "{status}");
+
+    let _kiosk = federation.join("kiosk", "--kiosk --dir p0 --root roots");
+    let status: Value = federation.out("status --json --dir kiosk").parse().unwrap();
+    assert_eq!(status.get("present_percent"), Some(&json!(null)), "a peer outside the pool cannot tell");
 }
 
 #[test]

@@ -455,6 +455,19 @@ fn a_backup_shows_no_key_and_brings_back_a_peer_with_its_tokens_and_webhooks() {
 }
 
 #[test]
+fn a_backup_keeps_the_consent_to_upgrade_and_the_mark_of_a_machine_with_images() {
+    let federation = small();
+    federation.out("upgrade ready --dir p0");
+    fs::write(federation.path("p0/may-roll-back"), "").unwrap();
+    federation.out("backup save copy --dir p0");
+    let key = federation.key_of("p0");
+    federation.out(&format!("backup restore copy --root roots --key {key} --dir again"));
+    for name in [format!("ready-for-protocol-{}", proofs::Protocol::NEWEST), "may-roll-back".into()] {
+        assert!(federation.path("again").join(&name).try_exists().unwrap(), "{name} is lost");
+    }
+}
+
+#[test]
 fn peers_lists_the_broker_that_is_named_with_no_root_key_and_a_root_key_acts_for_no_other() {
     let federation = small();
     for (flags, listed) in [("", "p0"), ("--broker b1", "p1"), ("--broker b1 --root roots", "p1")] {

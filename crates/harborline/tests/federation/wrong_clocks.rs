@@ -47,6 +47,16 @@ fn a_fast_clock_lets_no_needed_voter_stop() {
 }
 
 #[test]
+fn a_voter_whose_clock_is_wrong_is_not_counted_on() {
+    let refusal = "Those seats are of b0, b3.";
+    for (seconds, code, words) in [(30, 1, refusal), (-30, 1, refusal), (3, 0, "p0 is revoked")] {
+        let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+        let Some(_wrong) = restart_with_clock(&federation.peers[3], seconds) else { return };
+        federation.run("retire p0").says(code, words);
+    }
+}
+
+#[test]
 fn a_peer_with_a_fast_clock_is_healthy_once_it_has_proved_that_the_log_moves_and_until_that_stops() {
     let federation = Federation::start("--shards 1");
     let fast = &federation.peers[0];

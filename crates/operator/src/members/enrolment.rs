@@ -22,6 +22,8 @@ pub(super) struct Enrolment {
 
 impl Enrolment {
     pub(super) const FILE: &str = "enrolled";
+    /// A peer keeps this empty file while it seems to be revoked, for whoever cannot ask it.
+    pub(super) const ENDED_FILE: &str = "seems-revoked";
 
     /// There is one once the peer has seen itself in the registry.
     pub(super) fn stored(home: &Home, of: (FederationId, PeerKey)) -> Option<Self> {

@@ -42,7 +42,12 @@ pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client:
     let (path, of) = (home.dir().join(Enrolment::FILE), (config.genesis.id(), key));
     let (mut enrolment, mut retirement) = (Enrolment::stored(home, of), None);
     loop {
-        let node = peer.status().node;
+        let (node, mark) = (peer.status().node, home.dir().join(Enrolment::ENDED_FILE));
+        match (node.seems_revoked, mark.try_exists()) {
+            (true, Ok(false)) if enrolment.is_some() => _ = home::write_private(&mark, &[]),
+            (false, Ok(true)) if node.enrolled.is_some() => _ = std::fs::remove_file(&mark),
+            _ => {}
+        }
         if let Some(own) = node.enrolled {
             let seen = Enrolment { of, broker: own.entry.peer.broker, height: own.entry.changed };
             if enrolment.is_none_or(|old| old.broker != seen.broker && old.height < seen.height) {

@@ -11,12 +11,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use home::{Home, Secrets, Settings};
-use links::{Event, Lane, Links};
+use links::{Event, Lane};
 use proofs::bls::VotingSecret;
 use proofs::registry::{Card, Name, Voter};
 use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
 use protocol::wire::{Advance, Answer, AskId, Message, Query};
-use tokio::sync::mpsc;
 
 use super::code::{self, Code};
 use crate::Unfinished;
@@ -294,12 +293,7 @@ async fn fetch<T>(
     query: Query,
     check: impl Fn(Option<Box<Advance>>, Answer) -> Option<T>,
 ) -> Result<T> {
-    let (heard, mut events) = mpsc::channel(16);
-    let links =
-        Links::start(links::Config::new(SecretKey::from_seed(rand::random()), federation), move |event| {
-            _ = heard.try_send(event);
-            std::future::ready(())
-        });
+    let (links, mut events) = crate::dial::as_stranger(federation, 16);
     let ask = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), query });
     for contact in contacts {
         links.learn(contact.clone());

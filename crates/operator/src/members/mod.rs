@@ -5,6 +5,7 @@
 pub mod code;
 mod enrolment;
 pub mod erase;
+mod fitness;
 mod grant;
 pub mod handover;
 pub mod join;

@@ -1,11 +1,10 @@
 //! The one check of whether the log can go on after a change of seats or stake.
 //!
-//! A seat is empty if the registry has its holder as absent or leaving, or if the holder does not answer a call: a
-//! heartbeat outlives its peer by thousands of blocks. So is the seat of a voter whose last relay the change takes away.
-//! Only a change that would lose a quorum which exists is refused.
+//! A seat is empty if the registry has its holder as absent or leaving, or if the holder does not say, when called, that
+//! it would vote: a heartbeat outlives its peer by thousands of blocks. So is the seat of a voter whose last relay the
+//! change takes away. Only a change that would lose a quorum which exists is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use client::Client;
@@ -14,14 +13,13 @@ use proofs::registry::{Forecast, Peer, Presence, Registry, SeatChange, Stake, To
 use proofs::seats::{QUORUM, SEATS};
 use proofs::{BrokerId, PeerKey};
 
+use super::fitness::would_vote;
 use super::root::Root;
 use super::{ASKED_AT_ONCE, relays};
-use crate::dial::dial;
 
 const SPARE_SEATS: f64 = (SEATS - QUORUM) as f64;
 /// Of each line, only this many voters are called: those with the most seats.
 const CALLED_MAX: usize = SEATS;
-const CALL_TIME_MAX: Duration = Duration::from_secs(8);
 /// A draw strays this many standard deviations from its mean about once in a billion rounds.
 const DEVIATIONS: f64 = 6.0;
 
@@ -36,15 +34,16 @@ impl Root {
 /// seen the log move.
 pub async fn check(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Result<()> {
     let found = lost_quorum(client, changes).await;
-    let found = found.context("cannot tell whether the log could go on afterwards. --force goes ahead")?;
+    let found =
+        found.context("cannot tell whether the log could go on afterwards. --force skips this check")?;
     let Some(empty) = found else { return Ok(()) };
     let brokers = client.known_registry(Topic::Brokers).await?;
     let names = Vec::from_iter(empty.0.keys().map(|id| home::broker_name(&brokers, *id))).join(", ");
     bail!(
         "that would stop the log until the federation is recovered. About {:.0} of the {SEATS} seats would go to voters \
-         that are absent, do not answer or would have no relay, and the log can spare {SPARE_SEATS}. Those seats are of \
-         {names}. First start or invite a voter for each, name other relays in their `address`, or have a resolution \
-         remove the absent brokers. --force goes ahead",
+         that are absent, do not answer, are catching up, have a wrong clock or would have no relay, and the log can spare \
+         {SPARE_SEATS}. Those seats are of {names}. First start, mend or invite a voter for each, name other relays in \
+         their `address`, or have a resolution remove the absent brokers. --force skips this check",
         empty.mean()
     )
 }
@@ -127,7 +126,7 @@ pub(super) async fn next_draw_needs_former_voters(client: &Client, broker: Broke
 #[derive(Default)]
 struct Roll {
     brokers: BTreeMap<BrokerId, Registry>,
-    /// Whether each voter that was called has answered.
+    /// Whether each voter that was called would vote.
     answers: BTreeMap<PeerKey, bool>,
 }
 
@@ -168,8 +167,9 @@ impl Roll {
             contacts.extend(new.filter_map(|voter| Some((voter.key, voter.contact()?))));
         }
         let contacts = Vec::from_iter(contacts.into_values());
-        let answers = dial(client.genesis().id(), &contacts, CALL_TIME_MAX).await;
-        self.answers.extend(contacts.iter().zip(answers).map(|(it, answer)| (it.key, answer.is_ok())));
+        let is_enrolled = |key: &PeerKey| self.brokers.values().any(|own| own.find(key).is_some());
+        let answers = would_vote(client, &contacts, is_enrolled).await;
+        self.answers.extend(contacts.iter().map(|it| it.key).zip(answers));
     }
 
     /// The share of a broker's seats that no one would vote in.

@@ -217,7 +217,7 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         }
         // It may only be slow to answer, so the log is asked.
         Err(_) if home.exists() && home::lock_holder(home.dir()).is_some() => {
-            (false, false, None, Vec::new())
+            (home.dir().join(Enrolment::ENDED_FILE).try_exists()?, false, None, Vec::new())
         }
         // A peer that is not running, or that has failed, is handing nothing on.
         _ => return Ok(()),

@@ -103,6 +103,7 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, query: &Query) -> Optio
         }
         Query::Roster(epoch) => Answer::Roster(Box::new(cx.chain.pool(epoch)?.roster().clone())),
         Query::Next => Answer::Far,
+        Query::Fitness => Answer::Fitness { clock: cx.now.wall, may_vote: seat.may_vote() },
         Query::Feed { height, ref shards } => {
             let state = Some(seat.state()).filter(|state| state.id.height == height);
             let entries = || state.map(|state| Feed::new(&state.table, &Runs::new(), shards));

@@ -36,10 +36,15 @@ pub struct SeatStatus {
 }
 
 impl Seat {
+    /// Whether it has shown, since it started, that it cannot vote twice.
+    pub fn may_vote(&self) -> bool {
+        matches!(self.standing, VoteEligibility::Sure(..))
+    }
+
     /// Who has been heard is worked out only if the round `is_slow`, since no one asks otherwise.
     pub fn status(&self, is_slow: bool) -> SeatStatus {
         let mut status = SeatStatus {
-            may_vote: matches!(self.standing, VoteEligibility::Sure(..)),
+            may_vote: self.may_vote(),
             doubt: self.standing.doubt(&self.held.wal),
             window_bytes: self.held.blocks.tip.window.bytes(),
             duty_times: self.held.duty_times,

@@ -11,7 +11,7 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::registry::{Bundle, RegistryProof, Topic};
 use proofs::transaction::TransactionId;
-use proofs::{BlockId, Contact, Epoch, Hash, Height, Leaf, SealedHeader, Shard, Shards};
+use proofs::{BlockId, Contact, Epoch, Hash, Height, Leaf, SealedHeader, Shard, Shards, Time};
 
 use super::forward::Forward;
 use super::{archive, keeper};
@@ -92,6 +92,8 @@ pub enum Query {
         height: Height,
         shards: List<Shard, { Shards::COUNT_MAX }>,
     },
+    /// Whether the peer could vote if it had a seat. Release 9647447a ignores this.
+    Fitness,
 }
 
 impl Query {
@@ -109,7 +111,7 @@ impl Query {
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Checkpoint { .. } => {
                 false
             }
-            Genesis | Registry(_) | Outcome { .. } | Fresh { .. } => false,
+            Genesis | Registry(_) | Outcome { .. } | Fresh { .. } | Fitness => false,
         }
     }
 }
@@ -145,6 +147,11 @@ pub enum Answer {
     Wants(archive::Wants),
     Kept,
     Fresh(NoncePath),
+    /// The peer's own word, which nothing proves.
+    Fitness {
+        clock: Time,
+        may_vote: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use age::scrypt;
 use anyhow::{Context, Result, ensure};
@@ -16,9 +17,10 @@ use freight::SealingKey;
 use home::{Home, Secrets};
 use operator::members::root::Keys;
 use proofs::registry::Topic;
-use proofs::{BrokerId, Hash, PeerKey, Value};
+use proofs::{BrokerId, Hash, PeerKey, Protocol, Value};
 
 use super::Which;
+use crate::cli::upgrade::consent_name;
 
 const FORMAT: &[u8] = b"harborline backup 1\n";
 /// What the sealed key is bound to, so that no row of the log can pass for one. No namespace has this name.
@@ -31,21 +33,26 @@ const SETTINGS: &str = "settings.toml";
 
 /// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
 /// has voted, are left out, since an old copy of those could have it vote twice. So are browsers' sessions.
-const FILES: [&str; 13] = [
-    SECRETS,
-    "genesis",
-    "pin",
-    "enrolled",
-    "tokens.toml",
-    "webhooks.toml",
-    "revoked.toml",
-    STAMP,
-    "https.toml",
-    "https.crt",
-    "https.key",
-    "socket.toml",
-    SETTINGS,
-];
+static FILES: LazyLock<[&str; 15]> = LazyLock::new(|| {
+    [
+        SECRETS,
+        "genesis",
+        "pin",
+        "enrolled",
+        "tokens.toml",
+        "webhooks.toml",
+        "revoked.toml",
+        STAMP,
+        "https.toml",
+        "https.crt",
+        "https.key",
+        "socket.toml",
+        home::MAY_ROLL_BACK,
+        &CONSENT,
+        SETTINGS,
+    ]
+});
+static CONSENT: LazyLock<String> = LazyLock::new(|| consent_name(Protocol::known()));
 
 type Files = BTreeMap<String, Vec<u8>>;
 

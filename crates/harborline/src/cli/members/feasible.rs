@@ -70,10 +70,11 @@ pub async fn check_no_twin(client: &Client, governance_ops: &[GovernanceOp]) -> 
     Ok(())
 }
 
-/// Refuses a resolution that would stop the log, which the seats would carry out.
+/// Refuses a resolution that would stop the log. The seats know only who is present, and not who would vote.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct QuorumGuard {
-    /// Go ahead even if the resolution stops the log
+    /// Skip the check that the log can go on. From protocol version 3, the seats still refuse a resolution that leaves
+    /// no quorum among the brokers that are present
     #[arg(long)]
     force: bool,
 }
