@@ -128,6 +128,13 @@ def test_a_dispatcher_holds_edits_and_books_trips_and_batches(brokers, dock):
     assert [(row.row, row.result) for row in acme.book_batch(sheet, dry_run=True)] == [(2, "free")]
 
 
+def test_the_search_for_warnings_after_a_booking_cannot_fail_for_want_of_a_proof(brokers, dock):
+    owner, acme = brokers[3].freight, brokers[1].freight
+    owner.put_facility(dock, **PLAN)
+    booked = acme._core.appointment(acme.book(dock, at(6), 60, "W1").id)
+    assert acme.at_least(10**9, fresh=True)._core.warnings(booked) == []
+
+
 def test_an_owner_marks_evicts_bars_and_reports(brokers, dock):
     owner, acme = brokers[3].freight, brokers[1].freight
     assert owner.put_facility(dock, **PLAN, limit_per_day=2).limit_per_day == 2

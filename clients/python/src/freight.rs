@@ -264,7 +264,9 @@ impl Freight {
     }
 
     fn warnings(&self, py: Python, appointment: &str) -> PyResult<Vec<String>> {
-        self.waiter.wait(py, self.open(py, None)?.warnings(&parse(appointment)?))
+        // The booking is saved, so nothing that can be refused may come after it.
+        let Some(opened) = self.opened.get() else { return Ok(Vec::new()) };
+        self.waiter.wait(py, opened.warnings(&parse(appointment)?))
     }
 
     fn history(&self, py: Python, id: &str) -> PyResult<String> {

@@ -1,5 +1,8 @@
 //! The broker's appointments as an iCalendar feed (RFC 5545), for calendar programs to subscribe to.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use axum::extract::{Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
@@ -85,10 +88,20 @@ pub async fn calendar(
     // A plan can strand an appointment with no revision, and a calendar then goes by the later stamp.
     let plans =
         freight.plan_dates(listed.appointments.iter().map(|it| it.facility.clone()).collect()).await?;
+    let mut counts = BTreeMap::new();
     let events = listed.appointments.iter().filter_map(|appointment| {
+        // A modified client can give several bookings one id.
+        let nth =
+            *counts.entry((&appointment.holder, &appointment.id)).and_modify(|it| *it += 1).or_insert(0);
         let revised = listed.changed.get(&appointment.id).copied().or(switched).unwrap_or(tip.time);
-        let planned = plans.get(&appointment.facility).filter(|_| appointment.state.holds_door());
-        event(appointment, planned.map_or(revised, |planned| revised.max(*planned)))
+        let (planned, is_abandoned) = plans
+            .get(&appointment.facility)
+            .filter(|_| appointment.state.holds_door())
+            .copied()
+            .unwrap_or_default();
+        // An owner's leaving strands too, and is neither a revision nor a plan.
+        let leaving = Duration::from_secs(is_abandoned.into());
+        event(appointment, nth, planned.map_or(revised, |planned| revised.max(planned)) + leaving)
     });
     let gaps = listed.unread.iter().map(|name| {
         let title = format!("APPOINTMENTS AT {name} ARE MISSING FROM THIS CALENDAR");
@@ -129,7 +142,7 @@ fn notice(title: &str, advice: &str, now: Timestamp) -> String {
 }
 
 /// Every change keeps the event's id and raises its sequence, so a calendar updates the event instead of adding one.
-fn event(appointment: &Appointment, changed: Time) -> Option<String> {
+fn event(appointment: &Appointment, nth_with_id: usize, changed: Time) -> Option<String> {
     let Appointment { id, facility, door, load, details, stranded, sequence, holder, reason, .. } =
         appointment;
     let utc = |time: Timestamp| time.strftime("%Y%m%dT%H%M%SZ").to_string();
@@ -159,8 +172,9 @@ fn event(appointment: &Appointment, changed: Time) -> Option<String> {
     let details = details.as_ref().map(freight::DetailsText::parse);
     let lines = stranded.iter().chain(reason).cloned().chain(details.iter().flatten().map(detail));
     let description = text(&Vec::from_iter(lines.chain([format!("Appointment {id}")])).join("\n"));
+    let nth = if nth_with_id == 0 { String::new() } else { format!("-{nth_with_id}") };
     Some(format!(
-        "BEGIN:VEVENT\nUID:{visit}{id}@harborline\nDTSTAMP:{stamp}\nSEQUENCE:{sequence}\nDTSTART:{start}\nDTEND:{end}\n\
+        "BEGIN:VEVENT\nUID:{visit}{id}{nth}@harborline\nDTSTAMP:{stamp}\nSEQUENCE:{sequence}\nDTSTART:{start}\nDTEND:{end}\n\
          SUMMARY:{summary}\nLOCATION:{location}\nDESCRIPTION:{description}\nEND:VEVENT\n"
     ))
 }

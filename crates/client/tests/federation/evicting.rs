@@ -250,9 +250,10 @@ async fn rows_that_share_a_transaction_keep_to_a_daily_limit_and_name_their_door
 
 #[tokio::test(start_paused = true)]
 async fn an_eviction_on_a_day_with_no_room_for_the_owners_rows_sweeps_the_day() {
-    let (dock, visit, _) = Dock::with_an_appointment().await;
+    let (mut dock, visit, _) = Dock::with_an_appointment().await;
+    dock.wait_until(600).await;
     dock.mark(&visit, State::Completed).await;
-    dock.flood((0..5).map(|nth| area(0, 300 + nth, 1))).await;
+    dock.flood((0..5).map(|nth| area(0, 900 + nth, 1))).await;
     let noise = Change::Of(dock.targets(1).await[0], Edit::Note(Note::first_of([9])));
     // With the mark, that leaves room for four releases.
     for some in vec![noise; proofs::claims::Limits::PROTOCOL.counted_rows - 5].chunks(1000) {
@@ -285,4 +286,21 @@ async fn a_lifting_whose_action_fails_does_not_say_that_nothing_changed() {
         matches!(&answer, Err(Error::Client(why)) if why.ending() == harborline_client::Ending::Unknown),
         "{answer:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_ruling_hides_a_sweep_from_the_holder() {
+    let (completed, evicted) = ([3, 2], [3, 4]);
+    for (has_begun, rulings) in
+        [(false, &[completed][..]), (false, &[completed, evicted]), (true, &[completed, evicted])]
+    {
+        let (mut dock, visit, _) = Dock::with_an_appointment().await;
+        if has_begun {
+            dock.wait_until(600).await;
+        }
+        let target = dock.targets(1).await[0];
+        let notes = rulings.iter().map(|ruling| Change::Of(target, Edit::Note(Note::first_of(*ruling))));
+        dock.amend(0, 1, notes.chain([Change::Evict]).collect()).await.unwrap();
+        assert_eq!(dock.state(&visit).await, State::Evicted, "{has_begun}, {rulings:?}");
+    }
 }

@@ -29,8 +29,12 @@ impl Rule {
 impl Freight {
     /// The `rules_since` of the plan `new`, which replaces `old`.
     pub(crate) fn rules_kept(&self, old: &Published, new: &Plan) -> BTreeMap<Rule, SavedAt> {
-        let is_kept =
-            |rule: &Rule| rule.in_plan(new).is_some_and(|it| rule.in_plan(&old.schedule.plan) == Some(it));
+        // Both of the other rules count the facility's days.
+        let has_same_days = |rule| rule == Rule::Approval || new.time_zone == old.schedule.plan.time_zone;
+        let is_kept = |rule: &Rule| {
+            has_same_days(*rule)
+                && rule.in_plan(new).is_some_and(|it| rule.in_plan(&old.schedule.plan) == Some(it))
+        };
         let kept = [Rule::Limit, Rule::Approval, Rule::Notice].into_iter().filter(is_kept);
         kept.map(|rule| (rule, self.in_force_since(old, rule))).collect()
     }

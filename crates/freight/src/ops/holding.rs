@@ -68,15 +68,15 @@ pub fn last_changed(claims: &[Arc<Claim>]) -> Time {
 /// The mark that `owner` has left on an appointment's `claims`, and where.
 pub fn mark_of(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(State, claims::Position)> {
     let ruled = |entry: &Entry| match Remark::valid_in(entry, owner)? {
-        Remark::Ruling(state, _) if state != State::Evicted => Some((state, entry.position)),
+        Remark::Ruling(state, _) => Some((state, entry.position)),
         _ => None,
     };
-    let last = claims
-        .iter()
-        .flat_map(|claim| &claim.borrow().amendments)
-        .filter_map(ruled)
-        .max_by_key(|(_, at)| *at);
-    last.filter(|(state, _)| *state != State::Booked)
+    let rulings = || claims.iter().flat_map(|claim| &claim.borrow().amendments).filter_map(ruled);
+    let (state, last) = rulings().filter(|(state, _)| *state != State::Evicted).max_by_key(|(_, at)| *at)?;
+    // A history shows one ruling of each transaction, so the holder may never have been told of this one.
+    let is_contradicted =
+        rulings().any(|(other, at)| other != state && claims::Position { row: last.row, ..at } == last);
+    (state != State::Booked && !is_contradicted).then_some((state, last))
 }
 
 /// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.

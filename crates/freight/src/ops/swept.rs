@@ -70,14 +70,16 @@ pub async fn rows_ever(
     Ok(entries)
 }
 
-/// Whether a `sweep` found these claims of one visit completed or over. An owner cannot evict such a visit.
+/// Whether a `sweep` found these claims of one visit over, or begun and completed. An owner cannot evict such a visit.
+/// The mark alone is only the owner's word, behind which it could take a door unseen.
 pub fn was_finished(claims: &[Claim], sweep: &Entry, owner: BrokerId) -> bool {
     let claims = Vec::from_iter(claims.iter().map(|claim| before(claim, sweep)));
-    let mut areas = claims.iter().flat_map(|claim| &claim.live);
+    let spans = || claims.iter().flat_map(|claim| &claim.live).map(|area| Span::of_claim(area.span));
     claims.iter().all(|claim| claim.hold.is_none() && claim.target < Target::Claim(sweep.position))
         && !are_scattered(&claims)
         && (matches!(mark_of(&claims, owner), Some((State::Completed, _)))
-            || areas.all(|area| Span::of_claim(area.span).end.time() <= sweep.time))
+            && spans().any(|span| span.start.time() <= sweep.time)
+            || spans().all(|span| span.end.time() <= sweep.time))
 }
 
 /// `claim` as it stood before `sweep`.

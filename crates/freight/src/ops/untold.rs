@@ -77,6 +77,12 @@ impl Placed {
         (is_edited || self.is_owner_gone) && self.is_outdated(now)
     }
 
+    /// The note that would tell of this newest revision's stranding or of its end, if that is untold.
+    pub fn notice_due(&self, now: Minute) -> Option<Edit> {
+        let notice = || self.stranding(now).map_or(Notice::Restored, Notice::Stranded);
+        self.is_untold(now).then(|| Edit::Note(notice().encode()))
+    }
+
     /// Whether this newest revision and the plan in force disagree on whether the appointment is stranded.
     pub fn is_outdated(&self, now: Minute) -> bool {
         self.is_subject_to_edits(now) && self.stranding(now).is_some() != self.notice.is_some()
@@ -90,13 +96,13 @@ impl Placed {
 impl Story {
     /// The note that its holder is to write, if one is due and may be written.
     fn own_note(&self, now: Minute) -> Option<Amendment> {
-        let placed = Some(self.newest()).filter(|placed| placed.is_untold(now))?;
+        let placed = self.newest();
+        let note = placed.notice_due(now)?;
         let claim = placed.claims.iter().rfind(|claim| !claim.live.is_empty())?;
         let own = claim.amendments.iter().filter(|entry| entry.party() == Party::Holder);
         let has_room = own.filter_map(Notice::in_entry).count() < OWN_NOTES_MAX
             && self.survey.page(page_of(claim))?.0.has_room(claim.holder, Party::Holder);
-        let notice = placed.stranding(now).map_or(Notice::Restored, Notice::Stranded);
-        has_room.then(|| amend(placed.site.resource(), claim, Edit::Note(notice.encode())))
+        has_room.then(|| amend(placed.site.resource(), claim, note))
     }
 }
 

@@ -4,7 +4,6 @@
 
 pub mod resolutions;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,7 +94,8 @@ impl Gateway {
                 Some(whole) => whole,
                 None => Arc::new(self.writer().await?.client().known_registry(Topic::GOVERNANCE).await?),
             };
-            let (resolutions, has_more) = self.resolutions(&registry, node.tip.time).await?;
+            let (resolutions, has_more) =
+                self.resolutions(&registry, own_height.is_some(), node.tip.time).await?;
             Ok(Governance { upgrade: self.upgrade(&registry, own_height).await?, resolutions, has_more })
         };
         timeout(WAIT_MAX, Box::pin(read))
@@ -152,20 +152,23 @@ impl Gateway {
         }))
     }
 
-    async fn resolutions(&self, registry: &Registry, now: Time) -> Result<(Vec<Resolution>, bool), Refusal> {
+    async fn resolutions(
+        &self,
+        registry: &Registry,
+        is_whole: bool,
+        now: Time,
+    ) -> Result<(Vec<Resolution>, bool), Refusal> {
         let mut page = registry.proposals_before(u32::MAX);
         page.proposals.retain(|(_, proposal)| proposal.is_open(now));
         let has_more = page.first > 0 || page.proposals.len() > RESOLUTIONS_MAX;
         page.proposals.truncate(RESOLUTIONS_MAX);
-        let mut named = BTreeSet::new();
-        for (_, proposal) in &page.proposals {
-            named.extend(
-                proposal.governance_ops.iter().filter_map(|each| each.broker()).chain([proposal.proposer]),
-            );
-        }
-        let names = try_join_all(named.iter().map(|id| self.name_in(registry, *id))).await?;
-        let names = BTreeMap::from_iter(named.into_iter().zip(names));
-        let view = |proposal| Resolution::new(proposal, now, Some(self.broker), |id| names[&id].clone());
+        let fetched = match is_whole || page.proposals.is_empty() {
+            true => None,
+            false => Some(self.writer().await?.client().known_registry(Topic::Brokers).await?),
+        };
+        let view = |proposal| {
+            Resolution::new(proposal, now, Some(self.broker), fetched.as_ref().unwrap_or(registry))
+        };
         Ok((page.proposals.into_iter().map(view).collect(), has_more))
     }
 

@@ -1,6 +1,8 @@
 //! Resolutions as people read them, in the console and on the command line.
 
-use proofs::registry::{Applicant, Broker, Budget, GovernanceOp, Namespace, Proposal, ProposalEnd, Sharing};
+use proofs::registry::{
+    Applicant, Broker, Budget, GovernanceOp, Namespace, Proposal, ProposalEnd, Registry, Sharing,
+};
 use proofs::{BrokerId, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -18,7 +20,7 @@ pub struct Resolution {
     pub standing: String,
     /// Unix milliseconds, by the log's clock.
     pub expires: u64,
-    /// The stake that approves it and the stake that it needs, when they were last counted.
+    /// The stake that approves it and the stake that it needs: now if it is open, and otherwise when it was last counted.
     pub approved_stake: u64,
     pub needed_stake: u64,
     /// Whether the asker's own broker approves it. Null if the asker has none.
@@ -26,13 +28,18 @@ pub struct Resolution {
 }
 
 impl Resolution {
+    /// `brokers` must show every broker, since stakes may have changed since the log last counted.
     pub fn new(
         (number, proposal): (u32, &Proposal),
         now: Time,
         own: Option<BrokerId>,
-        name: impl Fn(BrokerId) -> String,
+        brokers: &Registry,
     ) -> Self {
-        let Proposal { expires, approved_stake, needed_stake, .. } = *proposal;
+        let (mut proposal, name) = (proposal.clone(), |id| home::broker_name(brokers, id));
+        if proposal.is_open(now) {
+            proposal.recount(brokers);
+        }
+        let Proposal { expires, approved_stake, needed_stake, .. } = proposal;
         let (state, detail) = match proposal.end {
             None if proposal.is_open(now) => ("open", format!(" until {}", home::date(expires))),
             None => ("expired", format!(" at {}", home::date(expires))),
@@ -43,7 +50,7 @@ impl Resolution {
         Self {
             number,
             proposer: name(proposal.proposer),
-            changes: proposal.governance_ops.iter().map(|each| describe(each, &name)).collect(),
+            changes: proposal.governance_ops.iter().map(|each| describe(each, name)).collect(),
             state: state.into(),
             standing: format!("{state}{detail}"),
             expires: expires.0,

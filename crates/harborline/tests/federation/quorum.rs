@@ -275,3 +275,27 @@ fn a_slip_in_a_running_peers_settings_does_not_keep_it_from_being_stopped() {
     federation.out("stop --dir p0");
     assert_eq!(home::lock_holder(&federation.path("p0")), None);
 }
+
+#[test]
+fn a_gateway_counts_a_resolutions_approvals_by_the_present_stakes() {
+    let federation = Federation::start("--peers 6 --shards 1");
+    let _kiosk = federation.join("kiosk", "--kiosk");
+    federation.out("resolution propose --remove b4 --broker b0");
+    federation.out("resolution approve 0 --broker b5");
+    federation.out("leave b5 --broker b5");
+    for name in ["p0", "kiosk"] {
+        let says = || federation.out(&format!("status --dir {name}"));
+        eventually("it is counted again", || {
+            says().contains("Stake 1 approves, with yours, of 4 needed").then_some(())
+        });
+    }
+}
+
+#[test]
+fn no_one_signs_a_resolutions_file_that_is_not_the_logs_next() {
+    let federation = Federation::start("--shards 1");
+    federation.out("resolution propose early --stake b3=2");
+    federation.resolve("--stake b2=2");
+    federation.run("resolution show early").says(0, "is void");
+    federation.run("resolution sign early --broker b0").says(1, "is void");
+}

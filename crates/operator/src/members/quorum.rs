@@ -33,14 +33,39 @@ impl Root {
 /// Refuses `changes` if the log has a quorum without them, and could lack one with them. `client` must just have
 /// seen the log move.
 pub async fn check(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Result<()> {
-    let found = lost_quorum(client, changes).await;
+    refuse(client, lost_quorum(client, changes, When::AtOnce).await, "the federation is recovered").await
+}
+
+/// The same, for a forced switch of protocol versions that comes with `changes`. Voters that are not ready lose their votes.
+pub async fn check_switch(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Result<()> {
+    let find = async {
+        let (brokers, mut roll) = (client.known_registry(Topic::Brokers).await?, Roll::default());
+        roll.fetch(client, brokers.brokers().map(|(id, _)| id)).await?;
+        let entries = roll.brokers.iter().flat_map(|(id, own)| own.peers_of(*id));
+        let unready =
+            entries.filter(|(_, it)| it.peer.voter.is_some() && it.readiness() <= brokers.protocol());
+        let unseated = unready.map(|(id, it)| (it.peer.broker, SeatChange::Unseat(id)));
+        lost_quorum(client, &Vec::from_iter(changes.iter().cloned().chain(unseated)), When::EnoughArePresent)
+            .await
+    };
+    refuse(client, find.await, "more voters run the new release").await
+}
+
+/// When the log carries out a change.
+#[derive(PartialEq)]
+enum When {
+    AtOnce,
+    EnoughArePresent,
+}
+
+async fn refuse(client: &Client, found: Result<Option<EmptySeats>>, until: &str) -> Result<()> {
     let found =
         found.context("cannot tell whether the log could go on afterwards. --force skips this check")?;
     let Some(empty) = found else { return Ok(()) };
     let brokers = client.known_registry(Topic::Brokers).await?;
     let names = Vec::from_iter(empty.0.keys().map(|id| home::broker_name(&brokers, *id))).join(", ");
     bail!(
-        "that would stop the log until the federation is recovered. About {:.0} of the {SEATS} seats would go to voters \
+        "that would stop the log until {until}. About {:.0} of the {SEATS} seats would go to voters \
          that are absent, do not answer, are catching up, have a wrong clock or would have no relay, and the log can spare \
          {SPARE_SEATS}. Those seats are of {names}. First start, mend or invite a voter for each, name other relays in \
          their `address`, or have a resolution remove the absent brokers. --force skips this check",
@@ -48,7 +73,11 @@ pub async fn check(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Resul
     )
 }
 
-async fn lost_quorum(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Result<Option<EmptySeats>> {
+async fn lost_quorum(
+    client: &Client,
+    changes: &[(BrokerId, SeatChange)],
+    when: When,
+) -> Result<Option<EmptySeats>> {
     let height = client.tip().height.next();
     let mut roll = Roll::default();
     let cut_off = roll.cut_off_by(client, changes).await?;
@@ -77,7 +106,7 @@ async fn lost_quorum(client: &Client, changes: &[(BrokerId, SeatChange)]) -> Res
     // The registry's word comes first: to a machine that can call no one, no quorum would seem to exist.
     let [absent_before, absent_after] = count(&roll);
     if absent_after.loses_quorum_of(&absent_before) {
-        return Ok(Some(absent_after));
+        return Ok((when == When::AtOnce).then_some(absent_after));
     }
     roll.call(client, &[&before, &after]).await;
     let [before, after] = count(&roll);

@@ -213,15 +213,16 @@ impl Draft<'_> {
         // The next epoch's pool is drawn already.
         let fixed = Switch::Fixed { at: height, first: self.settings.closing(epoch.next()).next() };
         let count = registry.is_anyone_ready().then(|| registry.readiness());
+        // Two-thirds of the stake may fall one seat short of a quorum.
+        let is_enough = |count| {
+            registry.is_enough_ready(count)
+                && (registry.protocol() < Protocol::V3 || registry.outlives(fixed, count))
+        };
         registry.rows.head.v2.upgrade.next = match (registry.switch(), &count) {
-            (Switch::Forced, Some(count))
-                if registry.outlives(fixed, count) || registry.is_enough_ready(count) =>
-            {
-                fixed
-            }
+            (Switch::Forced, Some(count)) if registry.outlives(fixed, count) || is_enough(count) => fixed,
             (same @ (Switch::Fixed { .. } | Switch::Forced), _) => same,
             (same @ Switch::Postponed(until), _) if self.time < until => same,
-            (was, Some(count)) if registry.is_enough_ready(count) => {
+            (was, Some(count)) if is_enough(count) => {
                 let since = if let Switch::Delayed(since) = was { since } else { height };
                 let has_waited = height.since(since) >= self.settings.upgrade_delay_blocks();
                 if has_waited || registry.are_all_ready() { fixed } else { Switch::Delayed(since) }

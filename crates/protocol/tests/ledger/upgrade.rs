@@ -290,6 +290,29 @@ fn a_forced_switch_never_leaves_the_log_without_a_quorum() {
     assert_eq!(log.tip.registry.switch(), Switch::Forced);
 }
 
+/// Nine-tenths of the present stake is ready, and the floor would keep the rest and the absent in a third of the seats.
+fn assert_no_switch_without_a_quorum(protocol: Protocol) {
+    let mut log = Log::new(found_on(protocol, &[(6, 1), (6, 1), (6, 1), (2, 1), (7, 1)], settings()));
+    ready(&mut log, 0..3);
+    log.add(&[log.act("b4.0", Action::Leave)]);
+    while log.tip.id.height.0 < 100 {
+        let epoch = log.opening().0.epoch();
+        log.add(&Vec::from_iter((0..4).map(|it| log.act(&format!("b{it}.0"), Action::Present(epoch)))));
+        assert!(!matches!(log.tip.registry.switch(), Switch::Fixed { .. }), "the switch leaves no quorum");
+    }
+}
+
+#[test]
+fn a_switch_by_nine_tenths_never_leaves_the_log_without_a_quorum() {
+    assert_no_switch_without_a_quorum(Protocol::V3);
+}
+
+#[test]
+#[should_panic = "the switch leaves no quorum"]
+fn the_switch_from_version_2_never_leaves_the_log_without_a_quorum() {
+    assert_no_switch_without_a_quorum(Protocol::V2);
+}
+
 #[test]
 fn a_postponed_switch_waits_for_its_time_though_all_are_ready_and_a_fixed_one_cannot_be_postponed() {
     let mut log = Log::default();

@@ -192,8 +192,16 @@ impl Dock {
         }
         let reason = self.seal_reason(tx, ask, placed.holder, reason).await?;
         let ruling = placed.note(Remark::ruling(state, reason.as_ref()));
-        let amendments =
-            list([ruling].into_iter().chain(edit.into_iter().flat_map(|edit| placed.amend_all(edit))))?;
+        // No plan strands a marked visit, so no edit has told of this one.
+        let unmarked =
+            (placed.state.is_mark() && state == State::Booked).then(|| Placed { state, ..placed.clone() });
+        let notice = unmarked.and_then(|it| it.notice_due(self.freight.now())).map(|it| placed.note(it));
+        let amendments = list(
+            [ruling]
+                .into_iter()
+                .chain(notice)
+                .chain(edit.into_iter().flat_map(|edit| placed.amend_all(edit))),
+        )?;
         let claims = Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..Claims::default() };
         tx.claim(story.survey.admit(self.freight.broker_id(), claims)?);
         Ok(())

@@ -137,18 +137,23 @@ impl Freight {
     }
 
     /// When the present plan of each of `facilities` was saved. That may have stranded an appointment, or allowed one
-    /// again, with no revision. A plan whose block has no date here is left out.
-    pub async fn plan_dates(&self, facilities: BTreeSet<String>) -> Result<BTreeMap<String, Time>, Error> {
+    /// again, with no revision. A plan's block may have no date here. With each comes whether its owner has gone.
+    pub async fn plan_dates(
+        &self,
+        facilities: BTreeSet<String>,
+    ) -> Result<BTreeMap<String, (Option<Time>, bool)>, Error> {
         let names = facilities.iter().map(|id| Name::new("facility", id));
         let (names, snapshot) = (names.collect::<Result<Vec<_>, _>>()?, &self.at_tip().snapshot().await?);
         let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
         let sites = self.sites(snapshot, &titles).await?;
         let (mut dates, deadline) = (BTreeMap::new(), archive_deadline());
         for site in sites {
-            let Some(height) = site.saved_at().filter(|height| *height > Height(0)) else { continue };
-            if let Some(time) = self.archived_date(height, deadline).await {
-                dates.insert(site.id().to_string(), time);
-            }
+            let time = match site.saved_at().filter(|height| *height > Height(0)) {
+                Some(height) => self.archived_date(height, deadline).await,
+                None => None,
+            };
+            let is_gone = self.client().is_expelled(site.resource().owner, &self.client().tip()).await?;
+            dates.insert(site.id().to_string(), (time, is_gone));
         }
         Ok(dates)
     }

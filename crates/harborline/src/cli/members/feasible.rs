@@ -84,7 +84,7 @@ impl QuorumGuard {
         let changes = Vec::from_iter(governance_ops.iter().filter_map(|each| match each {
             GovernanceOp::Remove(id) => Some((*id, SeatChange::Stake(0))),
             GovernanceOp::Stake(id, stake) => Some((*id, SeatChange::Stake(*stake))),
-            // A new broker is drawn only once it has been present, and the seats fix no switch without a quorum.
+            // A new broker is drawn only once it has been present.
             GovernanceOp::Admit(_)
             | GovernanceOp::ForceSwitch(_)
             | GovernanceOp::PostponeSwitch(..)
@@ -92,10 +92,14 @@ impl QuorumGuard {
             | GovernanceOp::Declare(_)
             | GovernanceOp::Close => None,
         }));
-        if self.force || changes.is_empty() {
+        let forces_switch = governance_ops.iter().any(|it| matches!(it, GovernanceOp::ForceSwitch(_)));
+        if self.force || changes.is_empty() && !forces_switch {
             return Ok(());
         }
         client.fresh_height().await?;
+        if forces_switch {
+            operator::members::quorum::check_switch(client, &changes).await?;
+        }
         operator::members::quorum::check(client, &changes).await
     }
 }

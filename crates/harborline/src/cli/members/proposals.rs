@@ -71,14 +71,17 @@ fn check_not_failed(end: Option<ProposalEnd>) -> Result<()> {
 async fn show_own(root: &Root, number: u32) -> Result<Option<ProposalEnd>> {
     let (proposal, brokers) =
         (fetch(&root.client, number).await?, root.client.known_registry(Topic::Brokers).await?);
-    say!("{}", view(&root.client, &brokers, Some(root.broker), (number, &proposal)).in_words());
+    say!(
+        "{}",
+        Resolution::new((number, &proposal), root.client.tip().time, Some(root.broker), &brokers).in_words()
+    );
     Ok(proposal.end)
 }
 
 pub async fn show(dir: &Path, number: u32) -> Result<()> {
     let (client, brokers, own) = look(dir).await?;
     let proposal = fetch(&client, number).await?;
-    let resolution = view(&client, &brokers, own, (number, &proposal));
+    let resolution = Resolution::new((number, &proposal), client.tip().time, own, &brokers);
     say!("{}", resolution.in_words());
     for (heading, approves) in [("Approved by", true), ("Not approved by", false)] {
         let some =
@@ -100,7 +103,7 @@ pub async fn list(dir: &Path, json: bool) -> Result<()> {
         warn!("no resolution is proposed");
     }
     for (number, proposal) in proposals.iter().rev() {
-        let resolution = view(&client, &brokers, own, (*number, proposal));
+        let resolution = Resolution::new((*number, proposal), client.tip().time, own, &brokers);
         say!("{}", if json { serde_json::to_string(&resolution)? } else { resolution.in_words() });
     }
     Ok(())
@@ -114,19 +117,6 @@ async fn look(dir: &Path) -> Result<(Client, Registry, Option<BrokerId>)> {
     }
     let brokers = client.known_registry(Topic::Brokers).await?;
     Ok((client, brokers, home::Home::at(dir).settings().ok().map(|settings| BrokerId(settings.broker))))
-}
-
-fn view(
-    client: &Client,
-    brokers: &Registry,
-    own: Option<BrokerId>,
-    (number, proposal): (u32, &Proposal),
-) -> Resolution {
-    let (mut proposal, now) = (proposal.clone(), client.tip().time);
-    if proposal.is_open(now) {
-        proposal.recount(brokers);
-    }
-    Resolution::new((number, &proposal), now, own, |id| home::broker_name(brokers, id))
 }
 
 async fn fetch(client: &Client, number: u32) -> Result<Proposal> {

@@ -223,6 +223,9 @@ pub async fn run(command: Command) -> Result<()> {
         },
         Command::Sign { file, signer } => {
             let ((resolution, approvals), root) = (load(&file)?, signer.open().await?);
+            // Signatures for a later number would come to life once the log had reached it.
+            let next = root.client.registry(Topic::Brokers).await?.resolutions();
+            ensure!(resolution.sequence == next, "nothing changed: {VOID}");
             note_approval(&signer, &root, &resolution.governance_ops)?;
             let mut approvals: Vec<_> =
                 approvals.into_iter().filter(|other| other.broker != root.broker).collect();
@@ -257,6 +260,8 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
+const VOID: &str = "this file is void, since another resolution or a restore came first. Propose it again";
+
 fn load(file: &Path) -> Result<Paper> {
     let paper: Paper = code::read(&home::read_text(file)?)?;
     check_applicants(&paper.0.governance_ops).map(|()| paper)
@@ -283,6 +288,9 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
     let signed: u64 = signers.iter().filter_map(|id| registry.broker(*id)).map(stake).sum();
     let needed = registry.brokers().map(|(_, broker)| stake(broker)).sum::<u64>() * 2 / 3 + 1;
     say!("signed by {} brokers, with stake {signed}. It needs {needed}", signers.len());
+    if resolution.sequence != registry.resolutions() {
+        say!("{VOID}, unless it has been submitted");
+    }
     if signers.len() < approvals.len() {
         warn!(
             "its other signatures do not count: they are forged, repeated, from before a recovery, or by root keys that have been replaced"

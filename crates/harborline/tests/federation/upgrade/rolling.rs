@@ -238,3 +238,16 @@ fn everyone_sees_who_is_not_ready_and_a_resolution_postpones_the_switch_and_then
     write_until("the log switches", &|| outsider.get("/v1/status")["protocol"] == 4);
     write_until("the upgrade is over", &|| upgrade(member).is_null());
 }
+
+#[test]
+fn a_switch_is_not_forced_on_the_word_of_a_ready_voter_that_has_died() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+    let make_ready = |peer| (install(&federation, peer), say_ready(&federation, peer)).0;
+    let mut running = Vec::from_iter(federation.peers[..2].iter().map(make_ready));
+    // The log itself waits while too few are ready.
+    federation.out("resolution propose early --force-switch");
+    running.push(make_ready(&federation.peers[2]));
+    federation.out("resolution propose sound --force-switch");
+    running[2].stop(Signal::KILL);
+    federation.run("resolution propose late --force-switch").says(1, "Those seats are of b2, b3.");
+}
