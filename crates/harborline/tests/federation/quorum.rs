@@ -34,6 +34,8 @@ fn a_resolution_that_would_stop_the_log_is_refused_at_every_step() {
     ] {
         federation.run(words).says(1, "Those seats are of b3.");
     }
+    let refused = federation.run("resolution propose --stake b1=0");
+    assert!(!refused.errors.contains("--force goes ahead"), "the seats would refuse it: {}", refused.errors);
     federation.out("resolution propose forced --remove b2 --force");
     federation.resolve("--remove b2 --remove b3");
 }
@@ -241,6 +243,23 @@ fn a_retired_voter_that_is_slow_to_answer_is_not_let_go() {
 }
 
 #[test]
+fn a_frozen_voter_that_knew_of_its_retirement_is_not_let_go_though_no_member_answers() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+    let _heir = federation.join("heir", "");
+    eventually("it knows its place", || fs::metadata(federation.path("p0/enrolled")).ok());
+    federation.out("retire p0");
+    eventually("it knows", || (federation.peers[0].get("/v1/status")["revoked"] == true).then_some(()));
+    // A peer looks at its standing every 2 s.
+    reach(&federation.peers[1], federation.peers[1].height() + 25);
+    let all = federation.peers.iter().map(|peer| home::lock_holder(&federation.path(&peer.name)));
+    let all = Vec::from_iter(all.chain([home::lock_holder(&federation.path("heir"))]).flatten());
+    all.iter().for_each(|pid| signal(*pid, Signal::STOP));
+    let ran = federation.run("stop --dir p0");
+    all.iter().for_each(|pid| signal(*pid, Signal::CONT));
+    ran.says(1, "may still need it");
+}
+
+#[test]
 fn a_slip_in_a_retired_voters_settings_does_not_let_it_go() {
     let federation = Federation::start("--shards 1 --epoch-blocks 10000");
     let _heir = federation.join("heir", "");
@@ -255,4 +274,28 @@ fn a_slip_in_a_running_peers_settings_does_not_keep_it_from_being_stopped() {
     fs::write(federation.path("p0/settings.toml"), "name = ").unwrap();
     federation.out("stop --dir p0");
     assert_eq!(home::lock_holder(&federation.path("p0")), None);
+}
+
+#[test]
+fn a_gateway_counts_a_resolutions_approvals_by_the_present_stakes() {
+    let federation = Federation::start("--peers 6 --shards 1");
+    let _kiosk = federation.join("kiosk", "--kiosk");
+    federation.out("resolution propose --remove b4 --broker b0");
+    federation.out("resolution approve 0 --broker b5");
+    federation.out("leave b5 --broker b5");
+    for name in ["p0", "kiosk"] {
+        let says = || federation.out(&format!("status --dir {name}"));
+        eventually("it is counted again", || {
+            says().contains("Stake 1 approves, with yours, of 4 needed").then_some(())
+        });
+    }
+}
+
+#[test]
+fn no_one_signs_a_resolutions_file_that_is_not_the_logs_next() {
+    let federation = Federation::start("--shards 1");
+    federation.out("resolution propose early --stake b3=2");
+    federation.resolve("--stake b2=2");
+    federation.run("resolution show early").says(0, "is void");
+    federation.run("resolution sign early --broker b0").says(1, "is void");
 }
