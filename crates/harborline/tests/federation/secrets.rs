@@ -304,6 +304,27 @@ fn a_kiosk_keeps_its_tokens_over_a_restart_and_its_backup_revives_none() {
 }
 
 #[test]
+fn a_kiosks_backup_that_is_restored_into_its_emptied_folder_revives_no_token() {
+    let federation = small();
+    let mut running = federation.join("kiosk", "--kiosk");
+    let stolen = Peer {
+        token: federation.out("token create stolen --scope read --dir kiosk"),
+        http: home::Home::at(federation.path("kiosk")).settings().unwrap().gateway_url(),
+        ..federation.folder("kiosk")
+    };
+    federation.out("backup save copy --dir kiosk");
+    federation.out("token revoke stolen --dir kiosk");
+    running.stop(Signal::TERM);
+    let key = federation.key_of("kiosk");
+    for path in fs::read_dir(federation.path("kiosk")).unwrap().map(|it| it.unwrap().path()) {
+        fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+    }
+    federation.out(&format!("backup restore copy --root roots --key {key} --dir kiosk"));
+    let _running = federation.serving("peer --dir kiosk --progress");
+    assert_eq!(status(&stolen, "GET /v1/me"), 401);
+}
+
+#[test]
 fn no_route_lets_a_token_write_the_peers_rows() {
     let federation = Federation::start("--peers 1 --shards 1");
     let (owner, row) = (&federation.peers[0], "@b0/.peers/sealing/a");

@@ -32,6 +32,8 @@ const GUIDES_ASKED: usize = 6;
 const GUIDES_MAX: usize = 16;
 const MEMBERS_DRAWN: usize = 3;
 const PATIENCE: Duration = ms(1000);
+/// A journey that got only late answers doubles the waits of the next, up to this many times.
+const DOUBLINGS_MAX: u32 = 4;
 /// How long the others are waited for, once one has shown a checkpoint.
 const STRAGGLER_WAIT: Duration = ms(100);
 /// A walk through the archive looks for a checkpoint only this often. Else one silent guide would hold up each step.
@@ -50,6 +52,7 @@ pub struct Joiner {
     journey: Option<Journey>,
     journeys: u64,
     refusals: u32,
+    doublings: u32,
     rest_until: Tick,
     doubt_at: Tick,
     /// It started with only genesis and has not caught up since, so nothing rests on the headers that it has passed.
@@ -75,6 +78,11 @@ struct Journey {
     landing: Option<Landing>,
     manifests: Manifests,
     may_leap: bool,
+    /// What its waits for an answer are multiplied by.
+    slowness: u32,
+    /// Whether an answer has come after its guide's turn. Silence alone may be a partition, which a longer wait would prolong.
+    was_too_hasty: bool,
+    has_moved: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -190,6 +198,9 @@ impl Joiner {
             landing: None,
             manifests: Manifests::default(),
             may_leap: self.is_new,
+            slowness: 1 << self.doublings,
+            was_too_hasty: false,
+            has_moved: false,
         };
         guides.into_iter().for_each(|guide| _ = journey.meet(cx, guide));
         journey.take(cx, way);
@@ -257,6 +268,8 @@ impl Joiner {
         };
         journey.advance(cx);
         if matches!(journey.stage, Stage::Arrived) || (is_growing && is_current(cx)) {
+            let doublings = DOUBLINGS_MAX.min(self.doublings + u32::from(journey.was_too_hasty));
+            self.doublings = if journey.has_moved || is_growing { 0 } else { doublings };
             (self.journey, self.rest_until, cx.chain.is_joining) = (None, cx.now.tick + JOURNEY_REST, false);
         }
     }
@@ -290,7 +303,7 @@ impl Journey {
             Way::CheckpointSync => {
                 self.stage =
                     Stage::Checkpoints { asked: Vec::new(), awaited: Vec::new(), checking: 0, best: None };
-                self.until = cx.now.tick + PATIENCE;
+                self.until = cx.now.tick + PATIENCE * self.slowness;
                 self.advance(cx);
             }
         }
@@ -433,7 +446,8 @@ impl Journey {
         seconding.receive(cx.me.key, None);
         let ask = Message::Ask { id: SECOND_ASK, known: checkpoint.height, query: Query::Tip };
         cx.out.send_all(seconding.awaited().map(|peer| peer.key), ask);
-        let patience = if seconding.is_settled() { Duration::ZERO } else { seconding::PATIENCE };
+        let patience =
+            if seconding.is_settled() { Duration::ZERO } else { seconding::PATIENCE * self.slowness };
         (self.stage, self.until) =
             (Stage::Seconding(seconding, checkpoint), cx.wake_by(cx.now.tick + patience));
     }
@@ -458,7 +472,7 @@ impl Journey {
             Stage::Header(_, height) | Stage::Leaf(height) => Query::Header(height),
             _ => Query::Roster(self.anchor.epoch.next()),
         };
-        (self.stage, self.until) = (stage, cx.wake_by(cx.now.tick + PATIENCE));
+        (self.stage, self.until) = (stage, cx.wake_by(cx.now.tick + PATIENCE * self.slowness));
         cx.out.send_all(self.asked(), Message::Ask { id: JOIN_ASK, known: trusted(cx).height, query });
     }
 
@@ -483,7 +497,9 @@ impl Journey {
             }
             (Stage::Checkpoints { .. } | Stage::Seconding(..) | Stage::Manifest(_) | Stage::Arrived, _)
             | (_, Answer::Checkpoint { .. }) => {}
-            _ if !is_its_turn => {}
+            (_, answer) if !is_its_turn => {
+                self.was_too_hasty |= !matches!(answer, Answer::Cannot(Cannot::Busy))
+            }
             (_, answer) => {
                 self.is_pruned |= matches!(answer, Answer::Cannot(Cannot::NotHeld));
                 if self.go_by(cx, advance, answer).is_none() {
@@ -556,6 +572,7 @@ impl Journey {
         let is_closing = header.height == cx.federation().settings.closing(header.epoch);
         cx.chain.checkpoint_sync(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
         (self.tried, self.is_pruned) = (Vec::new(), matches!(self.way, Way::Archive | Way::Leap));
+        self.has_moved = true;
         self.fruitful = if self.is_pruned { Way::Archive } else { Way::Walk };
         match self.fruitful {
             _ if !is_closing => self.stage = Stage::Arrived,

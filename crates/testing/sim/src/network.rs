@@ -31,6 +31,8 @@ pub struct Network {
     /// Each under the number of the fault that made it.
     pub partitions: BTreeMap<u64, Partition>,
     pub storms: BTreeMap<u64, Weather>,
+    /// How many more milliseconds each message to one of these takes.
+    pub distances: BTreeMap<Place, u64>,
 }
 
 impl Network {

@@ -97,6 +97,7 @@ impl Outside {
                     continue;
                 }
                 for delay in self.network.delays_ms(&mut self.rng).into_iter().flatten() {
+                    let delay = delay + self.network.distances.get(place).unwrap_or(&0);
                     self.events.entry(self.now + delay).or_default().push((*place, arrival(key)));
                 }
             }

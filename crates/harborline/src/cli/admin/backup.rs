@@ -114,8 +114,8 @@ pub async fn run(command: Command) -> Result<()> {
             let mut files =
                 files.with_context(|| format!("nothing changed: cannot open {}", file.display()))?;
             check_maker(&files, key).context("nothing changed")?;
-            // A stamp that does not match tells the gateway that its list of revocations may be old. No stamp does not.
-            files.entry(STAMP.into()).or_default();
+            // An empty stamp tells the gateway that its list of revocations may be old. The saved one may still match.
+            files.insert(STAMP.into(), Vec::new());
             restore(&files, &peer.dir)?;
             let home = Home::at(&peer.dir);
             say!(

@@ -71,3 +71,21 @@ fn a_peer_that_was_never_present_is_found_among_strangers() {
 fn a_sleeper_that_has_moved_catches_up_though_every_peer_that_it_knows_has_gone() {
     wake_among_strangers(true, true);
 }
+
+#[test]
+fn a_sleeper_catches_up_though_its_round_trips_take_seconds() {
+    for round_trip_ms in [1200, 3000] {
+        let mut plan = calm(FOUNDERS);
+        plan.settings.epoch_blocks = 1000;
+        play(plan, async move |sim| {
+            reach(sim, 10).await;
+            kill(sim, 3);
+            reach(sim, 300).await;
+            sim.with(|world| world.outside.network.distances.insert(3, round_trip_ms));
+            start(sim, 3);
+            let has_caught_up =
+                |world: &mut World| world.hosts[3].status().is_some_and(|it| it.0.tip.height.0 >= 300);
+            assert!(within(sim, 120, has_caught_up).await, "it never catches up at {round_trip_ms} ms");
+        });
+    }
+}
