@@ -50,6 +50,23 @@ fn a_root_key_signs_one_future_for_a_log_unless_the_other_is_given_up_by_name() 
     old.run("sign west").says(1, "goes on from the same past");
 }
 
+#[test]
+#[should_panic(expected = "it has signed two futures")]
+fn a_root_key_that_was_copied_without_its_notes_signs_one_future_for_a_log() {
+    let mut old = Federation::start("--peers 1 --shards 1");
+    fs::copy(old.path("roots"), old.path("copy.root")).unwrap();
+    old.close().out("export snapshot");
+    old.stop(Signal::TERM);
+    for name in ["west", "east"] {
+        fs::write(old.path("card"), old.out(&format!("card b0 --root roots --dir {name}-peer"))).unwrap();
+        old.out(&format!(
+            "found {name} card --shards 1 --import snapshot --exported-from genesis --out {name}"
+        ));
+    }
+    old.run("sign west").says(0, "has signed");
+    assert_ne!(old.run("sign east --root copy.root").code, Some(0), "it has signed two futures");
+}
+
 /// A salvage that hides blocks looks just like one that hides none.
 #[test]
 fn a_recovery_that_seems_to_have_lost_nothing_takes_no_bare_read_height() {

@@ -1,9 +1,12 @@
 //! A keeper deletes no copy of a shard before it has a sound one. Here there is no archive to fall back on.
 
+use std::collections::BTreeMap;
+
 use harborline_protocol::keeper::Disk;
-use harborline_protocol::wire::Cannot;
-use harborline_protocol::wire::keeper::At;
-use proofs::tree::BadRows;
+use harborline_protocol::wire::keeper::{self, At};
+use harborline_protocol::wire::{Answer, Cannot, Message};
+use proofs::chunk::Chunk;
+use proofs::tree::{BadRows, Tree};
 use proofs::trie::Span;
 use proofs::{Height, Shard};
 
@@ -14,10 +17,14 @@ const NEWEST: At = At::AtLeast(Height(0));
 
 /// Two keepers, which both serve the imported rows.
 fn imported() -> World {
+    imported_at(2)
+}
+
+fn imported_at(keepers: usize) -> World {
     let row = |nth| row(key(&format!("yard/{nth}/a")), Some("imported".into()), Height(0), 0);
-    let mut world = World::new(2, (0..IMPORTED).map(row).collect());
+    let mut world = World::new(keepers, (0..IMPORTED).map(row).collect());
     world.traffic(40);
-    world.traffic_until_serving(1);
+    world.traffic_until_serving(keepers - 1);
     world
 }
 
@@ -96,4 +103,71 @@ fn a_damaged_copy_stays_until_a_sound_one_has_come_and_no_longer() {
     world.traffic_until_serving(0);
     world.traffic(1);
     assert_eq!(imported_rows_on(&*world.machines[0].disk), IMPORTED);
+}
+
+/// Stops each keeper at another height, and starts them all again, each with the loss of another row of each shard.
+fn damaged_at(keepers: usize) -> World {
+    let mut world = imported_at(keepers);
+    world.traffic(150);
+    for index in 0..keepers {
+        world.traffic(30);
+        world.stop(index);
+        for shard in [Shard(0), Shard(1)] {
+            // A row that is written over would be damaged in vain.
+            let disk = &world.machines[index].disk.memory;
+            let is_imported =
+                |percent: &usize| disk.clone().damage(shard, *percent).unwrap().as_str().starts_with("yard");
+            let mut places = (0..100).filter(is_imported);
+            disk.damage(shard, places.nth(3 * index).unwrap());
+        }
+    }
+    (0..keepers).for_each(|index| world.start(index));
+    world
+}
+
+#[test]
+fn keepers_mend_a_shard_whose_copies_are_each_damaged_in_another_row() {
+    for keepers in [2, 4] {
+        let mut world = damaged_at(keepers);
+        (0..keepers).for_each(|index| world.traffic_until_serving(index));
+        world.traffic(1);
+        world.machines.iter().for_each(|machine| assert_eq!(imported_rows_on(&*machine.disk), IMPORTED));
+    }
+}
+
+/// The seats certify that each shard's next fold empties it, and the second keeper gives that tree to whoever asks.
+fn forge_folds(world: &mut World) {
+    world.forged_tree = Some(Tree::default().root());
+    world.machines[1].lie = Some(Box::new(|message| match message {
+        Message::Answer { id, advance, answer: Answer::Cannot(_) } => {
+            let chunk = Chunk::prove(&Tree::default(), &BTreeMap::new(), None, 1).unwrap();
+            Some(Message::Answer { id, advance, answer: Answer::Keeper(keeper::Answer::Chunk(chunk)) })
+        }
+        other => Some(other),
+    }));
+    world.traffic(100);
+}
+
+#[test]
+fn a_keeper_does_not_give_up_its_rows_for_a_forged_fold() {
+    let mut world = imported();
+    forge_folds(&mut world);
+    for shards in [&[Shard(0), Shard(1)][..], &[], &[]] {
+        world.assign(0, shards);
+        world.traffic(100);
+        assert_eq!(imported_rows_on(&*world.machines[0].disk), IMPORTED, "it has given up the true rows");
+        assert!(!world.is_serving(0));
+        world.start(0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has given up the true rows")]
+fn a_keeper_that_was_off_does_not_give_up_its_rows_for_a_forged_fold() {
+    let mut world = imported();
+    world.stop(0);
+    forge_folds(&mut world);
+    world.start(0);
+    world.traffic(300);
+    assert_eq!(imported_rows_on(&*world.machines[0].disk), IMPORTED, "it has given up the true rows");
 }

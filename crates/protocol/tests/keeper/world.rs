@@ -133,6 +133,8 @@ pub struct World {
     pub counts: Counts,
     /// How many chunks may still be asked for. Later queries are lost.
     pub chunk_budget: usize,
+    /// The tree that the seats certify for every fold, in place of the true one.
+    pub forged_tree: Option<proofs::Hash>,
     folds: Vec<FoldResult>,
     inputs: VecDeque<(usize, Input)>,
     answers: BTreeMap<AskId, (Option<Box<Advance>>, Answer)>,
@@ -167,6 +169,7 @@ impl World {
             machines,
             counts: Counts::default(),
             chunk_budget: usize::MAX,
+            forged_tree: None,
             folds: Vec::new(),
             inputs: VecDeque::new(),
             answers: BTreeMap::new(),
@@ -263,7 +266,8 @@ impl World {
             }
             (SEAT, Message::Seat(SeatMessage::Fold(fold))) => {
                 self.counts.folds += 1;
-                self.folds.push(fold.check().unwrap());
+                let result = fold.check().unwrap();
+                self.folds.push(FoldResult { tree: self.forged_tree.unwrap_or(result.tree), ..result });
             }
             (SEAT, Message::Ask { id, query: Query::Feed { height, shards }, .. }) => {
                 let feed = Feed::new(&self.blocks[height.0 as usize].1, &Runs::new(), &shards);

@@ -415,3 +415,20 @@ fn no_keeper_is_let_go_while_the_archive_lacks_an_epoch_that_is_not_overdue() {
     world.run(100);
     assert!(!world.copies.is_superset(&before), "no keeper is ever let go");
 }
+
+#[test]
+fn no_keeper_is_let_go_while_the_epoch_in_which_it_became_spare_is_not_in_the_archive() {
+    let settings = Settings { keepers_per_shard: 12, epoch_blocks: 256, ..usual() };
+    let mut world = World::new(&[(1, 3); 4], settings, true);
+    world.run(4 * settings.epoch_blocks + 32);
+    assert!(world.vaults().all(|(_, vault)| vault.can_rebuild));
+    let before = world.copies.clone();
+    world.full = world.registry.peers().map(|(id, _)| id).collect();
+    world.enrol_kiosks(&[BrokerId(0), BrokerId(1)]);
+    world.run(300);
+    assert!(world.copies.is_superset(&before), "a keeper has freed writes that the archive lacks");
+    assert!(world.copies.len() > before.len());
+    world.full.clear();
+    world.run(300);
+    assert!(!world.copies.is_superset(&before), "no keeper is ever let go");
+}
