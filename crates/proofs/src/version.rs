@@ -104,6 +104,8 @@ pub fn links() -> RangeInclusive<u16> {
 pub const EXTENDED: [u8; 8] = [0xa5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa5];
 /// The same, for a struct whose first old field may itself start with [`EXTENDED`].
 pub const EXTENDED_OUTER: [u8; 8] = [0xa6, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa6];
+/// Starts a struct that has fields which version 2 lacks, though that version had extended it already.
+pub const EXTENDED_AGAIN: [u8; 8] = [0xa7, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa7];
 
 /// Implements Borsh for a struct that has gained fields since version 1: `extended!(Row { old, fields } + { new })`.
 ///
@@ -112,12 +114,16 @@ pub const EXTENDED_OUTER: [u8; 8] = [0xa6, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0
 ///
 /// Version 1's encoding must have at least eight bytes, and never start with [`EXTENDED`]. So the first old field
 /// must not be an extended struct itself, unless `, marked EXTENDED_OUTER` follows the new fields.
+///
+/// A released list of new fields is frozen too. Later ones go in a second list, `+ { new } + { newer }`, and come before all
+/// the rest, after [`EXTENDED_AGAIN`], unless they have their default values.
 #[macro_export]
 macro_rules! extended {
-    ($name:ident { $($old:ident),+ $(,)? } + { $($new:ident),+ $(,)? }) => {
-        $crate::extended!($name { $($old),+ } + { $($new),+ }, marked EXTENDED);
+    (@any $field:ident) => { _ };
+    ($name:ident { $($old:ident),+ $(,)? } + { $($new:ident),+ $(,)? } $(+ { $($newer:ident),+ })?) => {
+        $crate::extended!($name { $($old),+ } + { $($new),+ } $(+ { $($newer),+ })?, marked EXTENDED);
     };
-    ($name:ident { $($old:ident),+ $(,)? } + { $($new:ident),+ $(,)? }, marked $marker:ident) => {
+    ($name:ident { $($old:ident),+ $(,)? } + { $($new:ident),+ $(,)? } $(+ { $($newer:ident),+ })?, marked $marker:ident) => {
         impl $name {
             fn is_extended(&self) -> bool {
                 $(!$crate::version::is_default(&self.$new))||+
@@ -126,6 +132,10 @@ macro_rules! extended {
 
         impl borsh::BorshSerialize for $name {
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                $(if $(!$crate::version::is_default(&self.$newer))||+ {
+                    writer.write_all(&$crate::version::EXTENDED_AGAIN)?;
+                    $(borsh::BorshSerialize::serialize(&self.$newer, writer)?;)+
+                })?
                 if self.is_extended() {
                     writer.write_all(&$crate::version::$marker)?;
                     $(borsh::BorshSerialize::serialize(&self.$new, writer)?;)+
@@ -139,9 +149,21 @@ macro_rules! extended {
             fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
                 use borsh::BorshDeserialize as Decode;
                 let first: [u8; 8] = Decode::deserialize_reader(reader)?;
+                $(let ($($newer,)+ first): ($($crate::extended!(@any $newer),)+ [u8; 8]) =
+                    if first == $crate::version::EXTENDED_AGAIN {
+                        $(let $newer = Decode::deserialize_reader(reader)?;)+
+                        if $($crate::version::is_default(&$newer))&&+ {
+                            return Err($crate::codec::invalid("a value of version 2 has a later version's encoding"));
+                        }
+                        ($($newer,)+ Decode::deserialize_reader(reader)?)
+                    } else {
+                        $(let $newer = Default::default();)+
+                        ($($newer,)+ first)
+                    };)?
                 let is_extended = first == $crate::version::$marker;
                 let reader = &mut std::io::Read::chain(if is_extended { &[][..] } else { &first[..] }, reader);
                 let value = Self {
+                    $($($newer,)+)?
                     $($new: if is_extended { Decode::deserialize_reader(reader)? } else { Default::default() },)+
                     $($old: Decode::deserialize_reader(reader)?,)+
                 };
@@ -180,5 +202,25 @@ mod tests {
         assert_eq!(decode(&encode(&old)), Ok(old));
         assert_eq!(decode(&encode(&new)), Ok(new));
         assert!(decode::<Row>(&encode(&(EXTENDED, 0_u16, 7_u64, 1_u8))).is_err());
+    }
+
+    #[derive(Debug, PartialEq)]
+    struct Twice {
+        height: u64,
+        added: u16,
+        newer: u32,
+    }
+    extended!(Twice { height } + { added } + { newer });
+
+    #[test]
+    fn a_second_extension_keeps_both_earlier_encodings() {
+        for (added, earlier) in [(0, encode(&7_u64)), (5, encode(&(EXTENDED, 5_u16, 7_u64)))] {
+            let with = |newer: u32| [encode(&(EXTENDED_AGAIN, newer)), earlier.clone()].concat();
+            for (newer, bytes) in [(0, earlier.clone()), (9, with(9))] {
+                let value = Twice { height: 7, added, newer };
+                assert_eq!((encode(&value), decode(&bytes)), (bytes.clone(), Ok(value)));
+            }
+            assert!(decode::<Twice>(&with(0)).is_err());
+        }
     }
 }

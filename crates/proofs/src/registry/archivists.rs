@@ -395,13 +395,12 @@ impl Draft<'_> {
         *self.counted_epochs.borrow_mut().entry(epoch).or_insert_with(count)
     }
 
-    /// Whether every epoch can be had that closed before `height`, and that `shard`'s snapshot is not
-    /// [taken to have](Self::last_gap).
-    pub(super) fn is_archived_before(&self, shard: Shard, height: Height) -> bool {
+    /// Whether every epoch can be had that `shard`'s snapshot is not [taken to have](Self::last_gap), up to that of `height`.
+    pub(super) fn is_archived_through(&self, shard: Shard, height: Height) -> bool {
         let settings = self.settings;
         self.registry.vault(shard).and_then(|vault| vault.snapshot).is_some_and(|(since, _)| {
             let first = settings.epoch_of(since.minus(settings.archive_patience())).max(Epoch(1));
-            first.through(settings.epoch_of(height).previous()).rev().all(|epoch| self.can_be_had(epoch))
+            first.through(settings.epoch_of(height)).rev().all(|epoch| self.can_be_had(epoch))
         })
     }
 

@@ -7,7 +7,8 @@
 //!
 //! That word may be a lie, and a keeper that is let go deletes its rows. So no keeper at all is let go unless the
 //! archive can rebuild the shard. Until then those that could be spared stay on, and take up no place. From version 3, one
-//! that has the rows also waits until the archive has every epoch since the snapshot that closed before it became spare.
+//! that has the rows is then **leaving**: it has no place and no readers, but holds the shard until the archive has every epoch
+//! from the snapshot to the one in which it was let go.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -80,21 +81,22 @@ impl Draft<'_> {
         let peers = List::first_of(peers);
         let tenures = self.registry.rows.keepers.get(shard.0.into()).into_iter().flat_map(|row| &row.tenures);
         let tenures = List::first_of(tenures.copied().filter(|(id, _)| peers.contains(id)));
-        let spare = List::first_of(self.waiting(shard).iter().copied().filter(|(id, _)| peers.contains(id)));
-        let keepers = Keepers { peers, tenures, changed: self.height, spare };
+        let leaving = List::first_of(self.registry.leavers(shard).iter().copied());
+        let keepers = Keepers { peers, tenures, changed: self.height, leaving };
         self.registry.rows.keepers.set(shard.0.into(), Some(keepers));
         self.touched.push(shard);
     }
 
     /// Lets the other keepers of `id`'s shards know that something about it has changed.
     pub(super) fn stir(&mut self, id: PeerId) {
-        for shard in self.registry.shards_kept_by(id).to_vec() {
+        for shard in self.registry.entry(id).map(|entry| entry.held().to_vec()).unwrap_or_default() {
             self.set_keepers(shard, self.registry.keeper_ids(shard).to_vec());
         }
     }
 
     pub(super) fn appoint(&mut self, id: PeerId, shard: Shard) {
         let height = self.height;
+        self.set_leaving(id, shard, false);
         self.set_keepers(shard, [self.registry.keeper_ids(shard), &[id]].concat());
         _ = self.edit(id, |entry| {
             entry.shards = List::first_of(BTreeSet::from_iter(entry.shards.iter().copied().chain([shard])));
@@ -257,40 +259,43 @@ impl Draft<'_> {
         {
             spare.push(full.remove(worst).id);
         }
-        if self.protocol() >= Protocol::V3 {
-            self.hold_back(shard, &mut spare);
-        }
         if self.registry.vault(shard).is_some_and(|vault| vault.can_rebuild) {
             for Hand { id, .. } in overdue {
                 spare.push(id);
                 _ = self.edit(id, |entry| entry.lapses = entry.lapses.saturating_add(1));
             }
-            spare.into_iter().for_each(|id| self.dismiss(id, shard));
+            spare.into_iter().for_each(|id| self.let_go(id, shard));
+            for (id, since) in self.registry.leavers(shard).to_vec() {
+                if self.registry.entry(id).is_none() || self.is_archived_through(shard, since) {
+                    self.set_leaving(id, shard, false);
+                }
+            }
         }
         [full, filling].concat()
     }
 
-    /// The spare keepers that have `shard`'s rows, each with the height since which it has been spare.
-    fn waiting(&self, shard: Shard) -> &[(PeerId, Height)] {
-        self.registry.rows.keepers.get(shard.0.into()).map_or(&[], |row| &row.spare)
+    /// One that has the rows stays a keeper while there is no room for it among those that are leaving.
+    fn let_go(&mut self, id: PeerId, shard: Shard) {
+        if self.protocol() >= Protocol::V3 && self.registry.full_keepers(shard).any(|(full, _)| full == id) {
+            if self.registry.leavers(shard).len() == usize::from(u8::MAX) {
+                return;
+            }
+            self.set_leaving(id, shard, true);
+        }
+        self.dismiss(id, shard);
     }
 
-    /// Takes those out of `spare` that may have writes which the archive cannot supply. None waits for an epoch that closed
-    /// after it became spare, or an archive that runs behind would keep them all.
-    fn hold_back(&mut self, shard: Shard, spare: &mut Vec<PeerId>) -> Option<()> {
-        let row = self.registry.rows.keepers.get(shard.0.into())?;
-        let since = |id| row.spare.iter().find(|(other, _)| *other == id).map_or(self.height, |it| it.1);
-        let full = self.registry.full_keepers(shard).filter(|(id, _)| spare.contains(id));
-        let waiting = List::first_of(full.map(|(id, _)| (id, since(id))));
-        let is_awaited = |(_, since): &&(PeerId, Height)| !self.is_archived_before(shard, *since);
-        let kept = Vec::from_iter(waiting.iter().filter(is_awaited).map(|(id, _)| *id));
-        spare.retain(|id| !kept.contains(id));
-        if waiting != row.spare {
-            // The shard's keepers need not hear of this, so the row does not count as changed.
-            let row = Keepers { spare: waiting, ..row.clone() };
-            self.registry.rows.keepers.set(shard.0.into(), Some(row));
-        }
-        Some(())
+    fn set_leaving(&mut self, id: PeerId, shard: Shard, is_leaving: bool) {
+        let is_news = |row: &&Keepers| row.leaving.iter().any(|(other, _)| *other == id) != is_leaving;
+        let Some(row) = self.registry.rows.keepers.get(shard.0.into()).filter(is_news) else { return };
+        let others = row.leaving.iter().copied().filter(|(other, _)| *other != id);
+        let leaving = List::first_of(others.chain(is_leaving.then_some((id, self.height))));
+        let row = Keepers { leaving, changed: self.height, ..row.clone() };
+        self.registry.rows.keepers.set(shard.0.into(), Some(row));
+        _ = self.edit(id, |entry| {
+            let others = entry.leaving.iter().copied().filter(|other| *other != shard);
+            entry.leaving = List::first_of(BTreeSet::from_iter(others.chain(is_leaving.then_some(shard))));
+        });
     }
 
     /// The candidate that `shard` should gain, if it is short, or if it `may_move` and would be better off.
@@ -356,7 +361,7 @@ impl Draft<'_> {
             .for_each(|peer| *counts.entry(peer.broker).or_default() += 1);
         let is_roomy = listed.len() <= self.settings.keepers_per_shard.into()
             || self.registry.vault(shard).is_some_and(|vault| vault.can_rebuild)
-                && self.waiting(shard).is_empty();
+                && self.registry.leavers(shard).len() < u8::MAX.into();
         let free = LISTED_MAX.saturating_sub(listed.len());
         move |broker| is_roomy || FREE_FOR_EACH * counts.get(&broker).unwrap_or(&0) < free
     }

@@ -389,13 +389,29 @@ impl Registry {
         self.rows.keepers.get(shard.0.into()).map_or(&[], |keepers| &keepers.peers)
     }
 
+    /// The keepers that have been let go from `shard`, and wait for the archive, each with the height since which it has.
+    fn leavers(&self, shard: Shard) -> &[(PeerId, Height)] {
+        self.rows.keepers.get(shard.0.into()).map_or(&[], |keepers| &keepers.leaving)
+    }
+
+    /// Whom a keeper can copy `shard` from: its [keepers](Self::keepers), and then the present peers that are leaving it.
+    pub fn holders(&self, shard: Shard) -> impl Iterator<Item = Contact> {
+        let leavers = self.leavers(shard).iter().filter_map(|(id, _)| self.entry(*id));
+        let present = leavers.filter(|entry| entry.presence.is_present());
+        self.keepers(shard).chain(present.filter_map(|entry| entry.peer.contact()))
+    }
+
     pub fn shards_kept_by(&self, peer: PeerId) -> &[Shard] {
         self.entry(peer).map_or(&[], |entry| &entry.shards)
     }
 
     /// The last block that changed `entry`, or who else keeps its shards.
     pub fn place_changed(&self, entry: &Entry) -> Height {
-        let shards = entry.shards.iter().filter_map(|shard| self.rows.keepers.get(shard.0.into()));
+        let shards = entry
+            .shards
+            .iter()
+            .chain(&entry.leaving)
+            .filter_map(|shard| self.rows.keepers.get(shard.0.into()));
         shards.map(|keepers| keepers.changed).fold(entry.changed, Height::max)
     }
 }

@@ -62,9 +62,11 @@ impl Registry {
             Topic::Peer(key) | Topic::Place(key) => {
                 if let Some((id, peer)) = self.find(&key) {
                     (wanted.brokers, wanted.peers) = (vec![peer.broker.0], [id].into());
-                    wanted
-                        .shards
-                        .extend(self.shards_kept_by(id).iter().filter(|_| topic == Topic::Place(key)));
+                    if let Some(entry) = self.entry(id).filter(|_| topic == Topic::Place(key)) {
+                        wanted.shards.extend(entry.held().iter());
+                        let leavers = wanted.shards.iter().flat_map(|shard| self.leavers(*shard));
+                        wanted.peers.extend(leavers.map(|(id, _)| id));
+                    }
                 }
             }
             Topic::Keepers(shard) => wanted.shards.push(shard),

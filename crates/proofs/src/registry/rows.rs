@@ -1,5 +1,7 @@
 //! What the registry says of each broker, peer and namespace.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::{BlsSignature, VotingKey, VotingSecret};
@@ -162,9 +164,15 @@ pub struct Entry {
     pub(super) spoke_at: Height,
     /// The newest protocol version that its `Ready` actions have named, or else the one under which it was enrolled.
     pub ready: Protocol,
+    /// The shards that it has been let go from, and must hold until the archive has their writes up to then. In order.
+    pub leaving: List<Shard, { Shards::COUNT_MAX }>,
 }
 
-extended!(Entry { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at } + { ready });
+extended!(
+    Entry { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at } + { ready } + {
+        leaving
+    }
+);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Keepers {
@@ -172,11 +180,11 @@ pub(super) struct Keepers {
     /// Those of them that were drawn by stake, each with the height at which its tenure ends.
     pub tenures: List<(PeerId, Height), 255>,
     pub changed: Height,
-    /// Those that have the rows and wait to be let go, each with the height since which it has. Version 2 lists none.
-    pub spare: List<(PeerId, Height), 255>,
+    /// Former keepers that still hold the rows, each with the height at which it was let go. Version 2 lists none.
+    pub leaving: List<(PeerId, Height), 255>,
 }
 
-extended!(Keepers { peers, tenures, changed } + { spare });
+extended!(Keepers { peers, tenures, changed } + { leaving });
 
 impl Peer {
     pub fn contact(&self) -> Option<Contact> {
@@ -196,8 +204,16 @@ impl Voter {
 
 impl Entry {
     pub(super) fn new(peer: Peer, presence: Presence, ready: Protocol) -> Self {
-        let (arrived, changed, shards, filling, duties, lapses, spoke_at) = Default::default();
-        Self { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at, ready }
+        let (arrived, changed, shards, filling, duties, lapses, spoke_at, leaving) = Default::default();
+        Self { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at, ready, leaving }
+    }
+
+    /// The shards that it keeps, and then those that it is leaving.
+    pub fn held(&self) -> Cow<'_, [Shard]> {
+        match &self.leaving[..] {
+            [] => Cow::Borrowed(&self.shards),
+            leaving => Cow::Owned([&self.shards, leaving].concat()),
+        }
     }
 }
 

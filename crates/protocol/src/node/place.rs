@@ -70,7 +70,7 @@ fn precarious(registry: &Registry, me: PeerId, shards: Shards) -> Vec<(Shard, Ve
         return Vec::new();
     }
     let precarious = shards.all().filter(|shard| registry.is_precarious(*shard));
-    precarious.map(|shard| (shard, registry.keepers(shard).collect())).collect()
+    precarious.map(|shard| (shard, registry.holders(shard).collect())).collect()
 }
 
 impl Place {
@@ -201,8 +201,9 @@ impl Place {
             (changed, Some(Arc::new(Enrolled { id, entry: entry.clone(), broker: broker.clone() })));
         // A newcomer gets its first shards with its first heartbeat, and must not claim to serve before then.
         if entry.presence != Presence::Never {
-            let shards: Vec<(_, Vec<_>)> =
-                entry.shards.iter().map(|shard| (*shard, registry.keepers(*shard).collect())).collect();
+            let with_holders = |shard: &Shard| (*shard, Vec::from_iter(registry.holders(*shard)));
+            let [shards, leaving] =
+                [&entry.shards, &entry.leaving].map(|it| Vec::from_iter(it.iter().map(with_holders)));
             let mut fronts = shards.iter().flat_map(|(_, keepers)| keepers.iter().take(FRONT_KEEPERS));
             self.is_front = fronts.any(|keeper| keeper.key == cx.me.key);
             let mut met = BTreeSet::new();
@@ -213,11 +214,12 @@ impl Place {
             if is_whole {
                 self.precarious = precarious(registry, id, cx.federation().settings.shards);
             }
-            self.precarious.retain(|(shard, _)| !entry.shards.contains(shard));
+            self.precarious
+                .retain(|(shard, _)| !entry.shards.contains(shard) && !entry.leaving.contains(shard));
             let assigned = |rebuildable| keeper::Input::Assigned {
                 me: id,
                 shards: shards.clone(),
-                precarious: self.precarious.clone(),
+                precarious: [&self.precarious[..], &leaving].concat(),
                 is_current,
                 rebuildable,
             };

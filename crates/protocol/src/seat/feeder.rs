@@ -110,7 +110,8 @@ impl Feeder {
             } else {
                 registry.fed_by(seat).map(|(_, entry)| entry).collect()
             };
-            for entry @ Entry { peer, shards, .. } in fed {
+            for entry @ Entry { peer, .. } in fed {
+                let shards = &entry.held();
                 // Members get their headers from the collectors, and those on duty have the rows too.
                 if !pool.find(&peer.key).is_some_and(|member| shards.is_empty() || committee.has(member)) {
                     send(cx, header, registry, entry, Feed::new(table, runs, shards));
@@ -125,7 +126,7 @@ impl Feeder {
         let (Source { table, decided }, header) = (self.sources.get(&height)?, cx.chain.recent.get(height)?);
         let (registry, runs) = decided.as_ref()?;
         let entry = entry_of(registry, peer)?;
-        send(cx, &header.clone(), registry, entry, Feed::new(table, runs, &entry.shards))
+        send(cx, &header.clone(), registry, entry, Feed::new(table, runs, &entry.held()))
     }
 
     /// The entries of `shards` at `height`, with that block's runs if we have them.
@@ -143,7 +144,8 @@ impl Feeder {
         with_entries: bool,
     ) -> Option<Feed> {
         let (entry, last) = (entry_of(self.registry.as_ref()?, asker)?, self.sources.get(&height)?);
-        let shards = &BTreeSet::from_iter(shards) & &BTreeSet::from_iter(&entry.shards);
+        let shards =
+            &BTreeSet::from_iter(shards) & &BTreeSet::from_iter(entry.shards.iter().chain(&entry.leaving));
         let (mut segments, mut unproved, mut room) = (Vec::new(), Vec::new(), SEGMENTS_BYTES);
         for &shard in shards {
             let (head, mut is_proved) = (last.table.entry(shard)?.head, !with_entries);
@@ -230,7 +232,7 @@ impl Feeder {
             (last.since(after) <= ANSWERED_HEADERS_MAX as u64).then_some(())?;
             let headers = after.next().through(last).map(|height| Some(recent.get(height)?.claim().bare()));
             let headers = List::new(headers.collect::<Option<_>>()?).ok()?;
-            Some((headers, self.blocks(&asker, (after, last), &entry.shards, true)?))
+            Some((headers, self.blocks(&asker, (after, last), &entry.held(), true)?))
         };
         let Some((headers, feed)) = (if after < newest { backlog() } else { Some(Default::default()) })
         else {

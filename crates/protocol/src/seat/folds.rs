@@ -54,7 +54,8 @@ impl Folds {
             pool.key(me) == from
                 || (0..CARRIER_CREWS).any(|nth| crew_of(pool, id, nth).any(|each| each == me))
         };
-        let keeps = |(id, _)| is_ours(id) && tip.registry.shards_kept_by(id).contains(&fold.shard);
+        let keeps =
+            |(id, _)| is_ours(id) && tip.registry.entry(id).is_some_and(|it| it.held().contains(&fold.shard));
         if tip.registry.find(&from).is_some_and(keeps) && !self.carrier.has(fold.shard) {
             self.checker.receive(tip, from, Purpose::Carry, fold);
         }

@@ -257,7 +257,7 @@ impl World {
 
         // No one is asked for what the registry does not list, so that is as good as freed.
         let registry = &self.registry;
-        self.copies.retain(|(shard, id)| registry.shards_kept_by(*id).binary_search(shard).is_ok());
+        self.copies.retain(|(shard, id)| registry.entry(*id).is_some_and(|it| it.held().contains(shard)));
         self.pieces.retain(|(number, id, since), _| {
             registry
                 .vault(*number)
