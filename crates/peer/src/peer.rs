@@ -76,7 +76,15 @@ impl Peer {
         let node = roles.status.lock().clone();
         let (still_for, serving) = (roles.since(node.moved_at), trouble.is_none() && roles.is_serving());
         let has_met_another = roles.post.has_met_another.load(Ordering::Relaxed);
-        Status { node, still_for, serving, trouble: trouble.clone(), has_met_another }
+        let forgery = |(shard, height): &(Shard, Height)| {
+            format!(
+                "A third of a round's seats have certified false rows for shard {shard} as of height {height}, so a \
+                 booked slot may read as free. Keep this peer's folder, which has the true rows, and tell the other firms. \
+                 Book again only in a new federation."
+            )
+        };
+        let trouble = trouble.clone().or_else(|| roles.forged.get().map(forgery));
+        Status { node, still_for, serving, trouble, has_met_another }
     }
 
     /// The shards that it keeps, in order, and how far it has got with each.

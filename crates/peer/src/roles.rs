@@ -57,6 +57,8 @@ pub struct Roles {
     serving: Vec<AtomicBool>,
     /// For each lane, how far it has got with each of its shards.
     pub progress: Vec<Mutex<Vec<(proofs::Shard, keeper::Progress)>>>,
+    /// A shard whose certified tree a keeper has found to be false, and the height of that tree.
+    pub forged: std::sync::OnceLock<(proofs::Shard, proofs::Height)>,
     writes: Inbox<Disk>,
     /// Ranked by their urgency.
     node_jobs: Inbox<Job>,
@@ -141,6 +143,7 @@ impl Roles {
             status: Mutex::new(status),
             serving: (0..count).map(|_| AtomicBool::new(false)).collect(),
             progress: (0..count).map(|_| Mutex::default()).collect(),
+            forged: Default::default(),
             writes: Inbox::default(),
             node_jobs: Inbox::default(),
             background_jobs: Inbox::default(),
@@ -383,6 +386,7 @@ impl Roles {
                     let is_serving = keeper.is_serving();
                     if !self.serving[lane].swap(is_serving, Ordering::Relaxed) || !is_serving || is_assigned {
                         *self.progress[lane].lock() = keeper.progress().collect();
+                        keeper.forged().for_each(|forged| _ = self.forged.set(forged));
                     }
                 }
             });

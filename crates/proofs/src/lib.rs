@@ -32,6 +32,7 @@ pub mod legacy;
 pub mod log;
 #[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]
 pub mod memo;
+pub mod mend;
 #[cfg_attr(not(all(feature = "next-release", debug_assertions)), path = "no_next_release.rs")]
 pub mod next_release;
 mod numbers;

@@ -34,3 +34,11 @@ the first, or no one could ever catch up, so it accepts A in the second. A clock
 So the keys must be gone, or the verifier must be told of a later header, as an invitation does. Erasing cannot reach a backup, a theft, a disk that was switched off first, or what a
 flash disk keeps of a block that was written over. Keys that change each epoch would still sign all the epochs after a copy was made.
 `keys_that_a_retired_quorum_never_erased_cannot_forge_a_branch_for_one_who_knows_no_later_pool` is expected to fail.
+
+## Refusing a header that is weeks old
+
+A reading of the journal proposed that a verifier refuse to go on from so old a header without a new pin or a flag. It was not built, since it cannot be had without stranding honest sleepers.
+
+A verifier sees the same in the two worlds above, and its header is as old in both. So a rule by age refuses in the second only if it refuses in the first, where all are honest. That is every laptop that was shut for those weeks, every restored backup,
+and every program that connects with only the genesis file, as release 9647447a's guide has it do, once its federation is that old. After a long stop of the whole federation, no one would be left to give a pin.
+To spare those whose pool is unchanged spares the forgery too, whose branch keeps its pool. To ask several contacts helps only if an honest one answers, and the forgery needs that none does.

@@ -27,5 +27,4 @@ A row's past heights lie outside its leaf's hash, so a keeper never noticed dama
 
 ## What is left
 
-If every keeper's copy is damaged, each in another row, and there is no snapshot, all copies are kept but none is served. A chunk is proved from a whole tree, which none of them can build.
-They would have to exchange unproved rows, vote on each key, and check the result against the certified root. That needs a new message, and so a new version of the links.
+If every keeper's copy is damaged, the keepers [piece the shard together](every-copy-damaged.md), within bounds.

@@ -58,7 +58,7 @@ impl Path {
     }
 
     /// Sorts after `key`, and before every later key.
-    pub(crate) fn after(key: &Key) -> Self {
+    pub fn after(key: &Key) -> Self {
         Self([&key.folder_hash().0, key.name().as_bytes(), &[1]].concat())
     }
 
@@ -261,7 +261,7 @@ impl Kept {
     }
 
     /// The past, unless its heights are damaged. The leaf's hash covers only the chain that is stored before them.
-    pub(crate) fn checked_past(&self) -> Option<Past> {
+    pub fn checked_past(&self) -> Option<Past> {
         Some(self.past()).filter(|past| past.stored(past.chain()) == self.past)
     }
 

@@ -95,6 +95,12 @@ impl Context {
         id
     }
 
+    pub fn ask_itself(&mut self, query: Query) -> AskId {
+        let (id, message) = self.query(wire::Query::Keeper(query));
+        self.effects.push(Effect::Send(self.key, message));
+        id
+    }
+
     /// The first try goes to this peer if it is a member, or else to one that feeds it. Later ones go further afield.
     pub fn send_to_pool(&mut self, tries: usize, message: Message) {
         let member = self.pool.find(&self.key).filter(|_| tries == 0).or_else(|| {

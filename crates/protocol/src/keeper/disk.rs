@@ -5,9 +5,11 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::mend::SharedRows;
 use proofs::row::{Borrowed, Kept, Packed, Path};
 use proofs::run::{Link, Run};
 use proofs::tree::{BadRows, Rows};
+use proofs::trie::Span;
 use proofs::{Height, Key, Shard};
 
 /// Says what a shard's stored rows are.
@@ -64,6 +66,18 @@ pub struct Save {
     pub mark: Mark,
 }
 
+/// All that can still be read of a damaged shard. No later write changes it.
+#[derive(Clone)]
+pub struct Remains {
+    pub mark: Mark,
+    /// Oldest first.
+    pub runs: Vec<Run>,
+    /// The rows that passed the disk's own checks.
+    pub rows: SharedRows,
+    /// What looks like rows among the rest, in any order.
+    pub doubtful: Vec<Kept>,
+}
+
 pub trait Disk: Send + Sync {
     /// The shards that have a mark.
     fn shards(&self) -> Result<Vec<Shard>, BadRows>;
@@ -72,6 +86,16 @@ pub trait Disk: Send + Sync {
     fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows>;
 
     fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows>;
+
+    /// Reads what it can of a shard. A disk that refuses a whole shard for damage to a part must do better than this.
+    fn remains(&self, shard: Shard) -> Option<Remains> {
+        let ((mark, runs), mut rows) = (self.marked(shard).ok()??, BTreeMap::new());
+        self.rows(shard)
+            .ok()?
+            .scan(Span::ALL, &mut |kept| rows.insert(kept.path.clone(), kept).is_none())
+            .ok()?;
+        Some(Remains { mark, runs, rows: Arc::new(rows), doubtful: Vec::new() })
+    }
 
     /// Makes all of the changes durable, in order, or none. Reads do not wait for it.
     fn write(&self, changes: &[Change]) -> io::Result<()>;

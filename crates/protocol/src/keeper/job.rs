@@ -11,12 +11,13 @@ use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::{self, BadRows, Changed, Tree};
 use proofs::trie::Span;
-use proofs::{Height, Shard};
+use proofs::{Hash, Height, Shard};
 
-use super::aside;
 use super::disk::{Change, Disk, Mark, Save};
+use super::draft::Mended;
 use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
+use super::{aside, forgery};
 
 /// A fold takes in more than one cut only while it stays this small, since its carrier sends it 70 times.
 const LONG_FOLD_BYTES_MAX: usize = 2 << 20;
@@ -41,6 +42,7 @@ pub enum Outcome {
     NotStored(String),
     Nothing,
     Found(Spell, Result<Finding, BadRows>),
+    Mended(Spell, Option<Mended>),
 }
 
 #[derive(Clone)]
@@ -55,6 +57,8 @@ pub enum Finding {
     Loaded(Link, Tree),
     Folded(Link, Tree, Layer),
     Proved(Arc<CompressedFold>),
+    /// The certified fold of the runs up to this height does not follow from the tree before.
+    Forged(Height),
 }
 
 /// Which copy of a shard to open.
@@ -72,6 +76,7 @@ pub enum Errand {
     Open(Opening),
     /// Deletes the copy that was set aside.
     Discard,
+    NoteForgery(Height),
     /// `replay` is applied to the stored rows as part of `save`. With `load`, they are then hashed.
     Save {
         save: Box<Save>,
@@ -129,6 +134,10 @@ fn prepare(
         }
         Errand::Discard => {
             changes.push(Change::Clear(aside));
+            After::Nothing
+        }
+        Errand::NoteForgery(fold) => {
+            changes.push(forgery::note(shard, fold));
             After::Nothing
         }
         Errand::Save { mut save, replay, load, moves_aside } => {
@@ -216,6 +225,10 @@ impl Job {
         }))
     }
 
+    pub(super) fn mend(spell: Spell, work: impl FnOnce() -> Option<Mended> + Send + 'static) -> Self {
+        Self(Box::new(move || Outcome::Mended(spell, work())))
+    }
+
     fn on(
         disk: &Arc<dyn Disk>,
         spell: Spell,
@@ -247,6 +260,21 @@ impl Job {
                 tree,
                 Layer { height: to.height, rows: rows.into(), replaced: replaced.into() },
             ))
+        })
+    }
+
+    /// Tells whether the disk or the seats are at fault, when `runs` have turned the certified `version` into a tree with
+    /// the root `own`, and another was certified.
+    pub(super) fn check_fold(
+        disk: &Arc<dyn Disk>,
+        spell: Spell,
+        version: Version,
+        runs: Vec<Run>,
+        (to, own): (Link, Hash),
+    ) -> Self {
+        Self::on(disk, spell, version, move |tree, rows| {
+            let is_sound = Tree::over(rows)?.root() == tree.root() && tree.fold(&runs, rows)?.0.root() == own;
+            is_sound.then_some(Finding::Forged(to.height)).ok_or(BadRows::Damaged)
         })
     }
 

@@ -8,6 +8,8 @@ mod aside;
 mod chain;
 mod context;
 mod disk;
+mod draft;
+mod forgery;
 mod holding;
 mod import;
 mod job;
@@ -30,7 +32,8 @@ use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 pub use self::aside::numbers_of;
 pub(crate) use self::context::{CARRIER_CREWS, FEED_BLOCKS, FETCHED_BLOCKS, REMINDER_GAP, crew_of};
 use self::context::{Context, FEED_PATIENCE, Request};
-pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save};
+pub use self::disk::{Change, Disk, Mark, MemoryDisk, Remains, Save};
+pub use self::forgery::note as forgery_note;
 pub use self::holding::is_ample;
 use self::holding::{Holding, Stage};
 pub use self::import::{import, in_order};
@@ -196,6 +199,11 @@ impl Keeper {
         self.holdings.iter().flatten().map(|(shard, holding)| (*shard, holding.progress(&self.context)))
     }
 
+    /// The shards whose certified trees are false, each with the height of the first. It holds on to their true rows.
+    pub fn forged(&self) -> impl Iterator<Item = (Shard, Height)> {
+        self.holdings.iter().flatten().filter_map(|(shard, holding)| Some((*shard, holding.forged()?)))
+    }
+
     /// Whether it knows its shards, and can answer for them all.
     pub fn is_serving(&self) -> bool {
         self.is_current && !self.is_catching_up()
@@ -239,7 +247,8 @@ impl Keeper {
     }
 
     fn receive(&mut self, request: Request) {
-        let is_read = !matches!(request.query, Query::Chunk { .. } | Query::Runs { .. });
+        let is_read =
+            !matches!(request.query, Query::Chunk { .. } | Query::Runs { .. } | Query::Draft { .. });
         let is_behind = if self.context.feeds.is_resting {
             is_read
         } else {
@@ -328,16 +337,16 @@ impl Keeper {
             }
             Input::Rebuilt { height, runs } => {
                 context.rebuilding.remove(&height);
-                holdings.for_each(|(shard, holding)| holding.chain.rebuilt(height, runs.get(shard).cloned()));
+                holdings.for_each(|(shard, holding)| holding.rebuilt(height, runs.get(shard).cloned()));
             }
             Input::Received(from, Message::Answer { id, answer, .. }) => {
                 context.downloads.answered(from.link(), id);
                 if let Some((_, holding)) = holdings.find(|(_, holding)| holding.awaits(from.link(), id)) {
-                    holding.answered(
-                        id,
-                        if let wire::Answer::Keeper(answer) = answer { Some(answer) } else { None },
-                        context,
-                    );
+                    let answer = if let wire::Answer::Keeper(answer) = answer { Some(answer) } else { None };
+                    match holding.mending.as_mut().filter(|mending| mending.awaits(from.link(), id)) {
+                        Some(mending) => mending.answered(answer, context),
+                        None => holding.answered(id, answer, context),
+                    }
                 }
             }
             Input::Restored(restored) => {
@@ -361,6 +370,13 @@ impl Keeper {
     fn done(&mut self, outcome: Outcome) {
         match outcome {
             Outcome::Found(spell, finding) => self.found(spell, finding),
+            Outcome::Mended(spell, found) => {
+                let mending =
+                    self.holdings.as_mut().and_then(|all| all.get_mut(&spell.shard)?.mending.as_mut());
+                if let Some(mending) = mending.filter(|mending| mending.spell == spell) {
+                    mending.found(found, &self.context);
+                }
+            }
             Outcome::Stored(findings) => {
                 self.is_storing = false;
                 findings.into_iter().for_each(|(spell, finding)| self.found(spell, finding));
@@ -430,7 +446,17 @@ impl Keeper {
         let (context, before) = (&mut self.context, self.holdings.take());
         context.id = me;
         self.must_free |= before.is_none();
-        let (mut before, holdings) = (before.unwrap_or_default(), self.holdings.insert(BTreeMap::new()));
+        let forged = || {
+            let noted =
+                forgery::noted(&*context.disk).into_iter().filter(|(shard, _)| context.lane.holds(*shard));
+            let holding = |(shard, fold)| {
+                let mut holding = Holding::new(Spell { shard, number: 0 }, false);
+                holding.stage = Stage::Forged { fold, note_at: None };
+                (shard, holding)
+            };
+            noted.map(holding).collect()
+        };
+        let (mut before, holdings) = (before.unwrap_or_else(forged), self.holdings.insert(BTreeMap::new()));
         for (shard, mut keepers) in shards {
             if context.lane.holds(shard) {
                 let new = || Holding::new(context.spell(shard), !self.imported.contains(&shard));
@@ -442,6 +468,7 @@ impl Keeper {
                 holding.fellows = keepers;
             }
         }
+        holdings.extend(before.extract_if(.., |_, holding| holding.forged().is_some()));
         self.must_free |= !before.is_empty();
         before.into_values().for_each(|holding| holding.refuse_waiting(context));
     }

@@ -11,7 +11,7 @@ use proofs::run::Link;
 use proofs::table::Entry;
 use proofs::tree::{BadRows, Rows, Tree};
 use proofs::trie::Span;
-use proofs::{Height, Shard};
+use proofs::{Hash, Height, Shard};
 
 use super::disk::Disk;
 
@@ -137,17 +137,23 @@ impl Versions {
         self.layers.push(layer);
     }
 
-    /// Compares the trees that were worked out here with those that the seats have certified since.
-    pub fn confirm<'a>(&mut self, newest_first: impl Iterator<Item = &'a Entry>) -> Result<(), BadRows> {
+    /// Compares the trees that were worked out here with those that the seats have certified since. The error has the
+    /// link of one that differs, and the root that it has here.
+    pub fn confirm<'a>(&mut self, newest_first: impl Iterator<Item = &'a Entry>) -> Result<(), (Link, Hash)> {
         let mut unconfirmed = newest_first.take_while(|entry| entry.folded.height > self.confirmed);
         let tree =
             |entry: &'a Entry| Some((entry, self.find(|version| version.link == entry.folded)?.tree.root()));
         match unconfirmed.find_map(tree) {
-            Some((entry, root)) if root != entry.tree => return Err(BadRows::Damaged),
+            Some((entry, root)) if root != entry.tree => return Err((entry.folded, root)),
             Some((entry, _)) => self.confirmed = entry.folded.height,
             None => {}
         }
         Ok(())
+    }
+
+    /// The newest tree that is known to be right.
+    pub fn confirmed(&self) -> Option<Version<'_>> {
+        self.find(|version| version.link.height == self.confirmed)
     }
 
     /// The place of the newest tree up to `height` that is known to be right, and is not past one that a job reads.

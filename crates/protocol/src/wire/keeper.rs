@@ -8,6 +8,7 @@ use proofs::body::Runs;
 use proofs::chunk::Chunk;
 use proofs::codec::List;
 use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Scan, ScanProof, Stretch, Watched};
+use proofs::row::{Past, Row};
 use proofs::run::{Link, Run};
 use proofs::table::{EntryProof, Table};
 use proofs::{Folder, Hash, Height, Key, Shard, Shards};
@@ -73,6 +74,19 @@ pub enum Query {
         /// Whether to prove what [`Scan::following_deed_in`] gives, in its place.
         follows_deed: bool,
     },
+    /// The rows that follow `after` in the keeper's damaged copy of the tree with this root. Release 9647447a ignores it.
+    Draft {
+        shard: Shard,
+        tree: Hash,
+        after: Option<Key>,
+    },
+}
+
+/// A stretch of a damaged copy, in order. Any row may be wrong or missing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UnprovedRows {
+    pub rows: Vec<(Row, Past)>,
+    pub more: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,6 +102,7 @@ pub enum Answer {
         runs: List<Run, 255>,
     },
     Scan(Box<ScanProof>),
+    Draft(UnprovedRows),
 }
 
 impl Query {
@@ -98,7 +113,7 @@ impl Query {
             | Self::List { at, .. }
             | Self::Scan { at, .. }
             | Self::History { at, .. } => Some(*at),
-            Self::Changes { .. } | Self::Chunk { .. } | Self::Runs { .. } => None,
+            Self::Changes { .. } | Self::Chunk { .. } | Self::Runs { .. } | Self::Draft { .. } => None,
         }
     }
 
@@ -110,7 +125,9 @@ impl Query {
             Self::Scan { scan, .. } => scan.ranges().first()?.0.folder().hash(),
             Self::History { key, .. } => key.folder_hash(),
             Self::Changes { watched, .. } => watched.folder_hash(),
-            Self::Chunk { shard, .. } | Self::Runs { shard, .. } => return Some(*shard),
+            Self::Chunk { shard, .. } | Self::Runs { shard, .. } | Self::Draft { shard, .. } => {
+                return Some(*shard);
+            }
         };
         Some(shards.of(&folder))
     }
@@ -125,12 +142,12 @@ impl Answer {
             Self::Scan(proof) => Some(proof.height()),
             Self::Changes(proof) => Some(proof.height()),
             Self::History(proof) => Some(proof.height()),
-            Self::Chunk(_) | Self::Runs { .. } => None,
+            Self::Chunk(_) | Self::Runs { .. } | Self::Draft(_) => None,
         }
     }
 
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Chunk(_) | Self::Runs { .. })
+        matches!(self, Self::Chunk(_) | Self::Runs { .. } | Self::Draft(_))
     }
 }
 

@@ -109,7 +109,9 @@ impl Message {
                 matches!(
                     answer,
                     Answer::Pieces(_)
-                        | Answer::Keeper(keeper::Answer::Chunk(_) | keeper::Answer::Runs { .. })
+                        | Answer::Keeper(
+                            keeper::Answer::Chunk(_) | keeper::Answer::Runs { .. } | keeper::Answer::Draft(_)
+                        )
                 )
             }
             Self::Parcel(_) => true,

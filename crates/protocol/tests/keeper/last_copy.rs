@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use harborline_protocol::keeper::Disk;
 use harborline_protocol::wire::keeper::{self, At};
-use harborline_protocol::wire::{Answer, Cannot, Message};
+use harborline_protocol::wire::{Answer, Cannot, Message, Query};
 use proofs::chunk::Chunk;
 use proofs::tree::{BadRows, Tree};
 use proofs::trie::Span;
@@ -118,7 +118,7 @@ fn damaged_at(keepers: usize) -> World {
             let is_imported =
                 |percent: &usize| disk.clone().damage(shard, *percent).unwrap().as_str().starts_with("yard");
             let mut places = (0..100).filter(is_imported);
-            disk.damage(shard, places.nth(3 * index).unwrap());
+            disk.damage(shard, places.nth(index).unwrap());
         }
     }
     (0..keepers).for_each(|index| world.start(index));
@@ -133,6 +133,24 @@ fn keepers_mend_a_shard_whose_copies_are_each_damaged_in_another_row() {
         world.traffic(1);
         world.machines.iter().for_each(|machine| assert_eq!(imported_rows_on(&*machine.disk), IMPORTED));
     }
+}
+
+#[test]
+fn a_shard_is_mended_beside_a_liar_and_a_release_that_knows_no_mending() {
+    let mut world = damaged_at(4);
+    world.machines[0].lie = Some(Box::new(|mut message| {
+        if let Message::Answer { answer: Answer::Keeper(answer), .. } = &mut message {
+            let keeper::Answer::Draft(page) = answer else { return None };
+            page.rows.iter_mut().step_by(2).for_each(|(row, _)| row.position.height = Height(9999));
+        }
+        Some(message)
+    }));
+    world.machines[1].lie = Some(Box::new(|message| match message {
+        Message::Ask { query: Query::Keeper(keeper::Query::Draft { .. }), .. }
+        | Message::Answer { answer: Answer::Keeper(keeper::Answer::Draft(_)), .. } => None,
+        other => Some(other),
+    }));
+    (0..4).for_each(|index| world.traffic_until_serving(index));
 }
 
 /// The seats certify that each shard's next fold empties it, and the second keeper gives that tree to whoever asks.
@@ -156,7 +174,9 @@ fn a_keeper_does_not_give_up_its_rows_for_a_forged_fold() {
         world.assign(0, shards);
         world.traffic(100);
         assert_eq!(imported_rows_on(&*world.machines[0].disk), IMPORTED, "it has given up the true rows");
+        assert_eq!(world.machines[0].keeper.as_ref().unwrap().forged().count(), 2);
         assert!(!world.is_serving(0));
+        assert_eq!(world.read(0, &key("yard/7/a"), NEWEST), Err(Cannot::NotHeld));
         world.start(0);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use proofs::row::{Borrowed, BorrowedRow, Path};
+use proofs::row::{Borrowed, BorrowedRow, Kept, Path};
 use proofs::trie::{PATH_BYTES_MAX, start_of};
 use proofs::{BrokerId, Folder, Hash, Height, Key, PeerId, Position, Value, Writer};
 
@@ -109,6 +109,22 @@ impl<'a> Line<'a> {
     /// Those that follow one another in `bytes`.
     pub fn all(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || Self::first(bytes).inspect(|line| bytes = &bytes[line.bytes.len()..]))
+    }
+
+    /// All that looks like a row in damaged `bytes`. A line starts with a hash of its key's folder, which shows where
+    /// lines begin again.
+    pub fn scrape(mut bytes: &[u8]) -> Vec<Kept> {
+        let (mut rows, mut paths) = (Vec::new(), Paths::default());
+        while !bytes.is_empty() {
+            let found = Line::first(bytes).and_then(|line| {
+                let kept =
+                    line.lend(&mut paths).filter(|lent| start(lent.path) == line.place.0)?.to_kept()?;
+                kept.checked_past()?.is_well_formed(&kept.row.key).then_some((line.bytes.len(), kept))
+            });
+            bytes = &bytes[found.as_ref().map_or(1, |(len, _)| *len)..];
+            rows.extend(found.map(|(_, kept)| kept));
+        }
+        rows
     }
 
     pub fn lend(self, paths: &'a mut Paths) -> Option<Borrowed<'a>> {

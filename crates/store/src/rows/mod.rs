@@ -22,7 +22,7 @@ use proofs::run::Run;
 use proofs::tree::{BadRows, Rows};
 use proofs::trie::{Span, start_of};
 use proofs::{Height, Shard};
-use protocol::keeper::{Change, Disk, Mark, Save};
+use protocol::keeper::{Change, Disk, Mark, Remains, Save};
 use system::fs::FileExt;
 
 use self::format::Line;
@@ -33,6 +33,8 @@ use crate::files::set_aside;
 use crate::{Directory, Files};
 
 const COPIED_BYTES_MAX: usize = 1 << 20;
+/// The rows of so many of a shard's damaged SSTables are held in memory for mending.
+const SCRAPED_MAX: usize = 256;
 
 pub struct RowFile {
     path: PathBuf,
@@ -58,13 +60,17 @@ impl Slot {
 
     /// The same extents, to be checked again.
     fn doubted(&self) -> Self {
-        Self::of(match self {
+        Self::of(self.listed())
+    }
+
+    fn listed(&self) -> Listed {
+        match self {
             Self::Listed(listed) => listed.0.clone(),
             Self::Written(stored) => {
                 let extents = |level: &Vec<SsTable>| level.iter().map(SsTable::extent).cloned().collect();
                 (stored.mark.clone(), stored.runs.clone(), stored.levels.0.iter().map(extents).collect())
             }
-        })
+        }
     }
 
     fn open(&self, file: &File) -> io::Result<Arc<Stored>> {
@@ -104,6 +110,16 @@ struct Runs {
     /// Those up to this height have been dropped since.
     dropped: Height,
     last: Height,
+}
+
+impl Runs {
+    /// Adds those that have not been dropped to `by_height`.
+    fn read_into(&self, file: &File, by_height: &mut BTreeMap<Height, Run>) -> Result<(), BadRows> {
+        let runs: Vec<Run> = decode(&self.extent.read(file).map_err(fault)?).map_err(|_| BadRows::Damaged)?;
+        let runs = runs.into_iter().map(|run| (run.height(), run));
+        by_height.extend(runs.filter(|(height, _)| *height > self.dropped));
+        Ok(())
+    }
 }
 
 impl Stored {
@@ -250,19 +266,26 @@ impl Disk for RowFile {
     fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows> {
         let Some(stored) = self.stored(shard)? else { return Ok(None) };
         let mut by_height = BTreeMap::new();
-        for Runs { extent, dropped, .. } in &stored.runs {
-            let runs: Vec<Run> =
-                decode(&extent.read(&self.file()).map_err(fault)?).map_err(|_| BadRows::Damaged)?;
-            by_height.extend(
-                runs.into_iter().map(|run| (run.height(), run)).filter(|(height, _)| height > dropped),
-            );
-        }
+        stored.runs.iter().try_for_each(|runs| runs.read_into(&self.file(), &mut by_height))?;
         Ok(Some((stored.mark.clone(), by_height.into_values().collect())))
     }
 
     fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows> {
         let stored = self.stored(shard)?.unwrap_or_default();
         Ok(Box::new(Snapshot { file: self.file(), stored }))
+    }
+
+    fn remains(&self, shard: Shard) -> Option<Remains> {
+        let (mark, runs, extents) = self.shards.read().get(&shard)?.listed();
+        let (file, mut by_height, mut damaged) = (self.file(), BTreeMap::new(), Vec::new());
+        runs.iter().for_each(|runs| _ = runs.read_into(&file, &mut by_height));
+        let mut read =
+            |extent: Arc<Extent>| SsTable::read(&file, extent.clone()).map_err(|_| damaged.push(extent)).ok();
+        let levels = extents.into_iter().map(|level| level.into_iter().filter_map(&mut read).collect());
+        let stored = Arc::new(Stored { levels: Levels(levels.collect()), ..Stored::default() });
+        let scraped = damaged.iter().take(SCRAPED_MAX).flat_map(|extent| Line::scrape(&extent.scrape(&file)));
+        let (runs, doubtful) = (by_height.into_values().collect(), scraped.collect());
+        Some(Remains { mark, runs, rows: Arc::new(Snapshot { file, stored }), doubtful })
     }
 
     fn write(&self, changes: &[Change]) -> io::Result<()> {

@@ -48,6 +48,17 @@ impl Extent {
         file.read_exact_at(bytes, self.offset + part.start)
     }
 
+    /// Unchecked, and with zeros for each page that cannot be read.
+    pub fn scrape(&self, file: &File) -> Vec<u8> {
+        let mut bytes = vec![0; self.len as usize];
+        for (page, nth) in bytes.chunks_mut(PAGE_BYTES as usize).zip(0..) {
+            if file.read_exact_at(page, self.offset + nth * PAGE_BYTES).is_err() {
+                page.fill(0);
+            }
+        }
+        bytes
+    }
+
     /// Fails with [`damage`] unless it is as it was written.
     pub fn read(&self, file: &File) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();

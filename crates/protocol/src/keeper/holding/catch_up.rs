@@ -1,7 +1,7 @@
 //! Getting what a shard lacks, by the cheapest way that works.
 //!
 //! First the missed feeds from the seats, then the missing runs from fellow keepers. If they no longer have them, a copy of the tree, chunk by chunk.
-//! If no keeper answers at all, the archive's snapshot and the blocks since. A copy only overwrites rows with newer ones,
+//! If no keeper answers at all, the archive's snapshot and the blocks since, or else a tree that is pieced together from damaged copies. A copy only overwrites rows with newer ones,
 //! so a liar who starts one and falls silent destroys nothing. Nor can fellows keep it from the archive by giving a little
 //! now and then: a meagre answer counts as a miss, and copies that never end count against them all.
 //!
@@ -78,6 +78,10 @@ impl Holding {
     /// With no one to ask, every round has failed already.
     fn failed_rounds(&self) -> usize {
         self.search.misses.checked_div(self.fellows.len().min(ROUND_MAX)).unwrap_or(usize::MAX)
+    }
+
+    pub fn has_asked_in_vain(&self) -> bool {
+        self.failed_rounds() >= COPY_ROUNDS_MAX
     }
 
     pub fn catch_up(&mut self, context: &mut Context) {
@@ -200,6 +204,11 @@ impl Holding {
                 (Query::Chunk { shard, tree: *tree, after: after.clone() }, ms(4000))
             }
         };
+        if matches!(sought, Sought::Chunk { tree, .. } if self.mended(tree).is_some()) {
+            let (id, at, until) = (context.ask_itself(query), context.now, context.now + patience);
+            self.search.asked = Some(Asked { id, of: context.key, sought, at, until });
+            return context.wake_by(until);
+        }
         let is_large = match sought {
             Sought::Runs { last } => last.height.since(self.chain.through()) > NEAR_BLOCKS,
             Sought::Chunk { .. } => true,
@@ -262,6 +271,7 @@ impl Holding {
 
     pub fn awaits(&self, from: PeerKey, id: AskId) -> bool {
         self.search.asked.iter().chain(&self.search.overdue).any(|asked| (asked.of, asked.id) == (from, id))
+            || self.mending.as_ref().is_some_and(|mending| mending.awaits(from, id))
     }
 
     /// Takes the answer that it awaits, or `None` for a refusal.
@@ -293,6 +303,7 @@ impl Holding {
             _ => false,
         };
         if !is_good {
+            self.mending.take_if(|_| of == context.key);
             // One that is overdue has been counted already.
             return if is_timely {
                 self.missed(context)

@@ -5,6 +5,7 @@
 
 mod catch_up;
 mod folds;
+mod mend;
 mod restore;
 mod serve;
 
@@ -20,14 +21,16 @@ use proofs::{Contact, Hash, Height};
 
 use self::catch_up::Search;
 use self::folds::Turn;
+use self::mend::Mending;
 use self::serve::Waiting;
 pub use self::serve::is_ample;
 use super::aside::Aside;
 use super::chain::Chain;
 use super::disk::{Mark, Save};
-use super::job::{Errand, Finding, Opening, Spell};
+use super::draft::Draft;
+use super::job::{Errand, Finding, Job, Opening, Spell};
 use super::versions::Versions;
-use super::{Context, HEIGHTS_SERVED, Progress};
+use super::{Context, Effect, HEIGHTS_SERVED, Progress};
 use crate::runtime::{Tick, ms};
 
 /// Folded runs are kept for watches that fell behind, while they are this small.
@@ -67,6 +70,14 @@ pub enum Stage {
     /// They are being hashed.
     Loading,
     Serving(Versions),
+    /// A fold has come out otherwise than was certified, and a job is finding out why.
+    Doubting,
+    /// The seats certified a false fold of the runs up to this height. This stage is never left.
+    Forged {
+        fold: Height,
+        /// When to note that on the disk, unless it has been.
+        note_at: Option<Tick>,
+    },
 }
 
 pub struct Holding {
@@ -96,6 +107,8 @@ pub struct Holding {
     /// Runs that were read back from the disk stay until this height, so no one can have that done often.
     recalled_until: Height,
     aside: Aside,
+    /// It begins once no fellow has a sound copy to put in place of the one that is aside.
+    pub mending: Option<Mending>,
     /// How often the disk has given an error since the shard was last read whole.
     failed_reads: u32,
 }
@@ -121,6 +134,7 @@ impl Holding {
             has_served: false,
             recalled_until: Height(0),
             aside: Aside::default(),
+            mending: None,
             failed_reads: 0,
         }
     }
@@ -141,8 +155,15 @@ impl Holding {
         }
     }
 
+    pub fn forged(&self) -> Option<Height> {
+        if let Stage::Forged { fold, .. } = self.stage { Some(fold) } else { None }
+    }
+
     /// Drops all that came from the disk or was on its way there, and opens the shard again after `pause`.
     pub fn close(&mut self, opening: Opening, pause: Duration, context: &mut Context) {
+        if let Stage::Forged { note_at, .. } = &mut self.stage {
+            return *note_at = Some(context.now + pause);
+        }
         self.spell = context.spell(self.spell.shard);
         self.stage = Stage::Closed { opening, at: context.now + pause };
         (self.chain, self.mark, self.search, self.turn) = Default::default();
@@ -212,6 +233,14 @@ impl Holding {
                 (self.stage, self.failed_reads) = (Stage::Serving(Versions::new(link, tree)), 0);
             }
             (Finding::Loaded(..), _) => return Err(BadRows::Damaged),
+            (Finding::Forged(fold), stage) => {
+                tracing::error!(
+                    shard = %self.spell.shard,
+                    "a third of a round's seats have certified a false tree as of height {fold}. This peer keeps the true \
+                     rows, and no longer serves the shard"
+                );
+                *stage = Stage::Forged { fold, note_at: Some(context.now) };
+            }
             (Finding::Saved(up_to), Stage::Serving(versions)) => versions.save(up_to),
             (Finding::Folded(link, tree, layer), Stage::Serving(versions)) => {
                 versions.folding = None;
@@ -236,6 +265,7 @@ impl Holding {
         if let Err(fault) = self.follow(context) {
             self.failed(fault, context);
         }
+        self.mend(context);
         let layers = if let Stage::Serving(versions) = &self.stage { versions.layers() } else { 0 };
         if self.chain.len() > RUNS_MAX || layers > LAYERS_MAX {
             tracing::warn!(shard = %self.spell.shard, "this machine is not keeping up with a shard's writes");
@@ -245,6 +275,27 @@ impl Holding {
             && (self.has_served && self.chain.through() >= context.oldest_fed()
                 || self.served(context.tip()).is_some());
         self.answer_waiting(context);
+    }
+
+    fn mend(&mut self, context: &mut Context) {
+        let Some(newest) = self.entries.values().next_back() else { return };
+        self.mending.take_if(|mending| self.has_served || mending.is_outdated(newest));
+        if self.aside.exists && matches!(self.stage, Stage::Filling { .. }) && self.has_asked_in_vain() {
+            self.mending.get_or_insert_with(|| Mending::new(context.spell(self.spell.shard), newest));
+        }
+        if let Some(mending) = &mut self.mending {
+            mending.advance(newest, &self.fellows, context);
+        }
+    }
+
+    /// The tree with this root, if it has been pieced together here.
+    fn mended(&self, tree: Hash) -> Option<&Draft> {
+        self.mending.as_ref()?.draft(tree).filter(|draft| draft.tree.root() == tree)
+    }
+
+    pub fn rebuilt(&mut self, height: Height, run: Option<Run>) {
+        self.mending.iter_mut().for_each(|mending| mending.rebuilt(height, run.clone()));
+        self.chain.rebuilt(height, run);
     }
 
     /// Has the chain reach back to height `after`, or else to the oldest tree.
@@ -272,13 +323,30 @@ impl Holding {
         else {
             return Ok(());
         };
-        if matches!(self.stage, Stage::Closed { .. } | Stage::Opening) {
+        if matches!(
+            self.stage,
+            Stage::Closed { .. } | Stage::Opening | Stage::Doubting | Stage::Forged { .. }
+        ) {
             return Ok(());
         }
         self.chain.extend(newest)?;
         let long_folded = self.long_folded();
         if let Stage::Serving(versions) = &mut self.stage {
-            versions.confirm(self.entries.values().rev().map(|proof| &proof.entry))?;
+            if let Err((to, own)) = versions.confirm(self.entries.values().rev().map(|proof| &proof.entry)) {
+                let from = versions.confirmed().ok_or(BadRows::Damaged)?;
+                let runs = self.chain.between(from.link.height, to.height);
+                self.spell = context.spell(self.spell.shard);
+                context.effects.push(Effect::Work(Job::check_fold(
+                    &context.disk,
+                    self.spell,
+                    from,
+                    runs,
+                    (to, own),
+                )));
+                self.stage = Stage::Doubting;
+                self.search = Search::default();
+                return Ok(());
+            }
             versions.forget_before(oldest.entry.folded.height);
             let stored = versions.saved().min(newest.height.minus(WATCHED_BLOCKS));
             let stored = if newest.height < self.recalled_until { Height(0) } else { stored };
@@ -308,6 +376,9 @@ impl Holding {
                 })
             }
             Stage::Filling { .. } => self.replay(is_flush),
+            Stage::Forged { fold, note_at } => {
+                note_at.take_if(|at| *at <= now).map(|_| Errand::NoteForgery(*fold))
+            }
             Stage::Serving(_) if self.has_served && self.aside.exists => {
                 self.aside = Aside::default();
                 Some(Errand::Discard)

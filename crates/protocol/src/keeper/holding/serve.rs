@@ -233,7 +233,15 @@ impl Holding {
             Query::Changes { watched, from } => {
                 self.prove(At::AtLeast(*from), context, |view| changes(view, watched, *from, may_wait))
             }
+            Query::Draft { tree, after, .. } => {
+                let page = self.mending.as_ref().and_then(|it| it.draft(*tree)?.page(after.as_ref()).ok());
+                Ok((Answer::Draft(page.ok_or(Unanswered::NotHeld)?), None))
+            }
             Query::Chunk { tree, after, .. } => {
+                if let Some(draft) = self.mended(*tree) {
+                    let chunk = Chunk::prove(&draft.tree, &*draft.rows, after.as_ref(), BULK_BYTES);
+                    return Ok((Answer::Chunk(chunk.map_err(|_| Unanswered::NotHeld)?), None));
+                }
                 let Stage::Serving(versions) = &self.stage else { return Err(Unanswered::NotHeld) };
                 let version =
                     versions.find(|version| version.tree.root() == *tree).ok_or(Unanswered::NotHeld)?;
