@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use protocol::keeper::Disk;
+use proofs::{Height, Shard};
+use protocol::keeper::{Disk, forgery_note};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use store::rows::RowFile;
@@ -23,14 +24,27 @@ fn write_all(peer: &Peer, value: &str) -> Value {
 
 #[test]
 fn offices_go_on_serving_the_shards_that_laptops_displace_them_from() {
-    let federation =
-        Federation::start("--protocol 2 --peers 1 --shards 8 --keepers 1 --epoch-blocks 4 --keys 200");
+    an_office_serves_every_shard_beside_its_laptops(2, |kept| kept < 6);
+}
+
+#[test]
+fn under_version_3_laptops_displace_an_office_from_no_shard() {
+    an_office_serves_every_shard_beside_its_laptops(3, |kept| kept == 8);
+}
+
+/// `is_settled` is told how many shards the log has the office keep, once any keeper may be let go.
+fn an_office_serves_every_shard_beside_its_laptops(protocol: u8, is_settled: impl Fn(usize) -> bool) {
+    let federation = Federation::start(&format!(
+        "--protocol {protocol} --peers 1 --shards 8 --keepers 1 --epoch-blocks 4 --keys 200"
+    ));
     let (code, office) = (federation.out("invite --laptops 2 --broker b0"), &federation.peers[0]);
     let laptops =
         ["ann", "bob"].map(|name| federation.serving(&format!("join {code} --dir {name} --name {name}")));
-    eventually("the laptops have displaced the office", || {
+    eventually("the keepers have settled", || {
         write_all(office, "by day");
-        (office.get("/v1/status")["shards"].as_array().unwrap().len() < 6).then_some(())
+        let status = office.get("/v1/status");
+        let may_let_go = protocol == 2 || status["archive"]["snapshots"] == 8;
+        (may_let_go && is_settled(status["shards"].as_array().unwrap().len())).then_some(())
     });
     let assert_serves_all = || {
         office.wait_until_serving();
@@ -57,8 +71,18 @@ fn shards_on_disk(federation: &Federation, name: &str) -> BTreeSet<u16> {
 
 #[test]
 fn outside_the_pool_a_laptop_frees_shards_and_an_office_that_was_away_does_not() {
+    a_laptop_frees_shards_and_no_office_does("--protocol 2 --keepers 1", 1);
+}
+
+/// Under version 3 a laptop gets a place only once each firm's office has one.
+#[test]
+fn under_version_3_a_laptop_frees_shards_and_an_office_that_was_away_does_not() {
+    a_laptop_frees_shards_and_no_office_does("--protocol 3 --keepers 5", 4);
+}
+
+fn a_laptop_frees_shards_and_no_office_does(flags: &str, offices_a_shard: usize) {
     let federation =
-        Federation::start("--protocol 2 --peers 4 --shards 64 --keepers 1 --epoch-blocks 10 --keys 2000");
+        Federation::start(&format!("{flags} --peers 4 --shards 64 --epoch-blocks 10 --keys 2000"));
     let (office, other) = (&federation.peers[0], &federation.peers[1]);
     let pass = |blocks: u64| {
         let end = other.height() + blocks;
@@ -84,8 +108,12 @@ fn outside_the_pool_a_laptop_frees_shards_and_an_office_that_was_away_does_not()
     pass(40);
     let _office = office.restart();
     pass(40);
-    let kept = ["p0", "p1", "p2", "p3"].into_iter().flat_map(|name| shards_on_disk(&federation, name));
-    assert_eq!(BTreeSet::from_iter(kept), (0..64).collect(), "only laptops have some shards");
+    let kept = ["p0", "p1", "p2", "p3"].map(|name| shards_on_disk(&federation, name));
+    for shard in 0..64 {
+        let offices = kept.iter().filter(|own| own.contains(&shard)).count();
+        assert!(offices >= offices_a_shard, "only {offices} offices have shard {shard}");
+    }
+    assert!(kept.iter().flatten().all(|shard| *shard < 64), "a copy has been set aside");
 }
 
 #[test]
@@ -135,7 +163,8 @@ fn a_keeper_reads_its_own_shards_while_no_voter_is_in_reach() {
 #[test]
 fn imported_rows_are_served_again_after_damage_to_another_row_on_every_disk() {
     let (folder, rows) = (tempfile::tempdir().unwrap(), 0..400);
-    let line = |nth| json!({"key": format!("dock/yard/{nth:03}"), "value": format!("load {nth:03}")}).to_string();
+    let line =
+        |nth| json!({"key": format!("dock/yard/{nth:03}"), "value": format!("load {nth:03}")}).to_string();
     let import = folder.path().join("rows.jsonl");
     std::fs::write(&import, Vec::from_iter(rows.clone().map(line)).join("\n")).unwrap();
     let mut federation =
@@ -161,4 +190,18 @@ fn imported_rows_are_served_again_after_damage_to_another_row_on_every_disk() {
         let read = peers[nth % 4].read(&format!("dock/yard/{nth:03}"), &booked);
         has(&read, json!({"value": format!("load {nth:03}")}));
     }
+}
+
+#[test]
+fn status_and_health_tell_of_a_forged_fold_that_a_keeper_has_noted() {
+    let mut federation = Federation::start("--peers 1 --shards 2");
+    let peer = federation.peers[0].clone();
+    federation.stop(Signal::TERM);
+    RowFile::open(peer.data.join("rows")).unwrap().write(&[forgery_note(Shard(1), Height(7))]).unwrap();
+    let (_running, alarm) = (peer.restart(), "false rows for shard 1 as of height 7");
+    eventually("health fails, and says why", || {
+        let (code, health) = peer.is_up().then(|| peer.ask("GET /v1/health", &[], ""))?;
+        (code == 503 && health["error"].as_str()?.contains(alarm)).then_some(())
+    });
+    assert!(federation.run("status --dir p0").out.contains(alarm));
 }

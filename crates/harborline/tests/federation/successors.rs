@@ -9,7 +9,7 @@ use proofs::registry::{BrokerOp, Card, NewRoot};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Federation, Ran, SLOT, eventually, run};
+use crate::harness::{Federation, Ran, SLOT, eventually, run, signal};
 
 /// Makes a facility, and returns a command that books one of its two doors under a request key.
 fn keyed_booking(old: &Federation) -> String {
@@ -193,4 +193,44 @@ fn a_new_root_key_remembers_every_later_log_that_the_old_one_signed() {
         .says(1, old.peers[0].get("/v1/status")["federation"].as_str().unwrap());
     fs::copy(old.path("new.root"), old.path("roots")).unwrap();
     old.run("sign west --root roots").says(1, "goes on from the same past");
+}
+
+/// A lost block may have any transaction, so the ticket of one that was never sent looks like that of one which was saved.
+#[test]
+fn after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window_shows_that() {
+    for (survivors, fates) in [(4, ["committed", "failed"]), (2, ["unknown", "unknown"])] {
+        let mut federation = Federation::start("--peers 5 --shards 2 --epoch-blocks 1000");
+        let peers = federation.peers.clone();
+        // It gets no piece of the next block, and one peer of five has too few.
+        signal(peers[1].pid, Signal::STOP);
+        let saved: client::Ticket =
+            peers[4].book(SLOT, "load L1")["ticket"].as_str().unwrap().parse().unwrap();
+        peers.iter().for_each(|peer| signal(peer.pid, Signal::KILL));
+        federation.stop(Signal::TERM);
+
+        let left = &peers[..survivors];
+        let said = left.iter().map(|peer| federation.out(&format!("recover salvage --dir {}", peer.name)));
+        let said = Vec::from_iter(said).join(" ");
+        let salvages =
+            Vec::from_iter(said.split_whitespace().filter(|word| word.ends_with(".salvage"))).join(" ");
+        let gone = Vec::from_iter(peers[survivors..].iter().map(|peer| peer.name.as_str())).join(",");
+        let lacking = format!("--drop-peer {gone} --accept-loss unproved,unseen,notarized,blocks,shards");
+        let draft = federation.out(&format!("recover draft {salvages} {lacking} --dir p0 --out new"));
+        assert_eq!(draft.contains("These confirmed blocks"), survivors == 2, "{draft}");
+        (0..5).for_each(|broker| _ = federation.out(&format!("sign new --broker b{broker}")));
+        left.iter().for_each(|peer| {
+            _ = federation.out(&format!("accept new --blocks new.blocks --dir {}", peer.name))
+        });
+        let _running = Vec::from_iter(left.iter().map(|peer| peer.restart()));
+        eventually("the new log moves", || {
+            (left[0].is_up() && left[0].get("/v1/status")["epoch"] != 0).then_some(())
+        });
+
+        let id = proofs::transaction::TransactionId(proofs::Hash::ZERO);
+        let tickets = [saved.to_string(), client::Ticket { id, ..saved }.to_string()];
+        for (ticket, fate) in tickets.iter().zip(fates) {
+            let told = left[0].get(&format!("/v1/outcomes/{ticket}"));
+            assert_eq!(told[if fate == "committed" { "outcome" } else { "result" }], fate, "{told}");
+        }
+    }
 }

@@ -88,6 +88,8 @@ pub struct Reader {
     last_share: AtomicU64,
     /// The least lengths that each file and its index should have. It is held while they are measured.
     lens: Mutex<BTreeMap<String, [u64; 2]>>,
+    /// The lengths that each was left with when it was last found too short.
+    cuts: Mutex<BTreeMap<String, [u64; 2]>>,
     has_lost: AtomicBool,
     scrub: Mutex<scrub::Scrub>,
     archive: Volumes,
@@ -109,15 +111,10 @@ impl Reader {
                 "{file} or its index has gone or was cut short, so this peer fetches what it held again"
             );
             *least = lens;
+            self.cuts.lock().insert(file.to_owned(), lens);
             self.has_lost.store(true, Ordering::Release);
         }
         Ok(lens)
-    }
-
-    fn measure_all(&self) {
-        let all = Vec::from_iter(self.lens.lock().keys().cloned());
-        // An error shows no loss, and the file is measured again next time.
-        all.iter().for_each(|file| _ = self.measure(file));
     }
 
     /// The items of `file` whose lines are `wanted`, newest first and still sealed.
@@ -172,7 +169,9 @@ impl BlockStore for Reader {
     }
 
     fn take_stock(&self) {
-        self.measure_all();
+        let all = Vec::from_iter(self.lens.lock().keys().cloned());
+        // An error shows no loss, and the file is measured again next time.
+        all.iter().for_each(|file| _ = self.measure(file));
         _ = self.scrub.lock().step(self);
         self.archive.take_stock();
     }
@@ -241,6 +240,7 @@ impl Writer {
             tip: AtomicU64::new(0),
             last_share: AtomicU64::new(0),
             lens: Mutex::default(),
+            cuts: Mutex::default(),
             has_lost: AtomicBool::new(false),
             scrub: Mutex::default(),
             archive,
@@ -334,6 +334,7 @@ impl Writer {
         };
         self.unsynced.retain(|name| !is_old(name));
         self.reader.lens.lock().retain(|name, _| !is_old(name));
+        self.reader.cuts.lock().retain(|name, _| !is_old(name));
         let files = &self.reader.files;
         files.names()?.into_iter().filter(is_old).try_for_each(|name| files.remove(&name))
     }
@@ -376,9 +377,15 @@ mod tests {
 
     #[test]
     fn a_lost_file_is_reported_once_whatever_comes_upon_it_and_a_pruned_one_never() {
-        let put = |writer: &mut Writer, height| writer.put(Title::Header(Height(height)), vec![7]).unwrap();
+        let log = fixtures::Log::busy(1);
+        let put = |writer: &mut Writer, height| {
+            let mut sealed = log.sealed(1);
+            sealed.leaf.header.height = Height(height);
+            let header = BlockStoreItem::Header(sealed.into());
+            writer.put(Title::of(&header), codec::encode(&header)).unwrap()
+        };
         let finders: [&dyn Fn(&mut Writer); 2] =
-            [&|writer| writer.reader.measure_all(), &|writer| put(writer, 2)];
+            [&|writer| writer.reader.take_stock(), &|writer| put(writer, 2)];
         for (find, name) in finders.into_iter().flat_map(|it| [(it, "blocks-0"), (it, "blocks-0.index")]) {
             let disk = Simulated::default();
             let open =
@@ -392,7 +399,7 @@ mod tests {
                 assert_eq!(writer.reader.take_loss(), expected);
             }
             writer.prune(Height(0)..Height(2000), Epoch(0)..Epoch(0)).unwrap();
-            writer.reader.measure_all();
+            writer.reader.take_stock();
             assert_eq!((disk.len("blocks-0").unwrap(), writer.reader.take_loss()), (0, None));
         }
     }

@@ -41,11 +41,19 @@ impl Scrub {
     /// Returns whether it has reached the file's end.
     fn check(&mut self, reader: &Reader, index_len: u64) -> io::Result<bool> {
         let (index, mut read) = (reader.files.read(&index_of(&self.file), 0, index_len)?, 0);
+        let [cut_file, cut_index] = reader.cuts.lock().get(&self.file).copied().unwrap_or_default();
         for line in index.chunks_exact(PLACE_BYTES).skip(self.checked) {
             if read >= STEP_BYTES {
                 return Ok(false);
             }
+            let is_older_than_cut = ((self.checked * PLACE_BYTES) as u64) < cut_index;
             let is_sound = match codec::decode::<Place>(line) {
+                // That loss was reported when the file was measured.
+                Ok(place)
+                    if is_older_than_cut && place.offset.saturating_add(place.len.into()) > cut_file =>
+                {
+                    true
+                }
                 Ok(place)
                     if place.len <= ITEM_BYTES_MAX && place.offset < reader.files.len(&self.file)? =>
                 {

@@ -12,14 +12,10 @@ fn is_mending(world: &World, place: Place) -> bool {
 
 /// The blocks up to `last` whose header, pool or pieces the peer's disk lacks.
 fn lacked(sim: &Sim, place: Place, last: Height) -> Vec<Height> {
-    lacked_after(sim, place, last, |_| ())
-}
-
-/// The same for a copy of that disk, after some `damage`.
-fn lacked_after(sim: &Sim, place: Place, last: Height, damage: impl Fn(&dyn Files)) -> Vec<Height> {
     let stored = sim.with(|World { hosts, outside, .. }| {
         let files = hosts[place].disks.files.copy();
-        damage(&files);
+        // Opening the store would put back the WAL's copies, which a peer that runs on does not read.
+        files.remove("journal").unwrap();
         let (store, _) = Store::open(Arc::new(files), outside.genesis.id()).unwrap();
         Stored::new(&outside.genesis, store.block_store())
     });
@@ -69,15 +65,6 @@ fn a_running_peer_says_that_it_is_mending_until_it_has_the_blocks_that_it_lost()
         reach(sim, 350).await;
         for name in ["blocks-0", "blocks-0.index"] {
             for spoil in [delete, halve] {
-                // Nothing is lost while the WAL still has copies of what was last mended.
-                let would_lack = || {
-                    let last = sim.oracle().saved.minus(5);
-                    lacked_after(sim, 3, last, |files| spoil(files, name).unwrap())
-                };
-                let latest = sim.oracle().saved.plus(200);
-                while sim.oracle().saved < latest && would_lack().is_empty() {
-                    seconds(1).await;
-                }
                 let saved = sim.oracle().saved;
                 assert!(!sim.with(|world| is_mending(world, 3)));
                 sim.with(|world| spoil(&world.hosts[3].disks.files, name)).unwrap();
