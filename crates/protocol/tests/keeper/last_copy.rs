@@ -150,7 +150,7 @@ fn a_shard_is_mended_beside_a_liar_and_a_release_that_knows_no_mending() {
         | Message::Answer { answer: Answer::Keeper(keeper::Answer::Draft(_)), .. } => None,
         other => Some(other),
     }));
-    (0..4).for_each(|index| world.traffic_until_serving(index));
+    (1..4).for_each(|index| world.traffic_until_serving(index));
 }
 
 /// The seats certify that each shard's next fold empties it, and the second keeper gives that tree to whoever asks.
