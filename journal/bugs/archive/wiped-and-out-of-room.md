@@ -9,10 +9,21 @@
 **A fix that was undone** (`protocol/archive/mod.rs`). While any vault has a reported bundle with no volume on the disk, no vault begins another kind. A bundle that has been sought in vain for a turn holds nothing up.
 After a plain restart that lasts only until the records of its empty vaults have been read.
 
-**Test.** `sim`: `a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` passed with that, and is again expected to fail.
-
 **Why it was undone.** In a separate test on real peers, the wiped peer still took new epochs first in four runs of five. And every real peer has a limit on its room, so under `upload_kb_per_s` one lost epoch stopped all archiving for minutes.
 
-**Cost.** A wiped peer archives no new epoch until it has begun all that it lost, even if it has room to spare. The log counts on it for the old bundles, and the new ones stay with their seats until 134 places have them.
+**The fix** (`protocol/archive/room.rs`) has the same order, with three changes.
+
+- A real peer first reads old registries, which lack its reports. So a vault that the disk has nothing of needs room until a record from after the peer's start says otherwise.
+- A reported bundle gets its volume at once, whatever the pace. A loss while the peer runs holds nothing up.
+- The wait is bounded by heights. It ends after half of the archive's patience, before the log could take the peer for stalled. A bundle that is still not safe after half an epoch and 64 blocks is taken at once.
+
+**Tests.** `sim`: `a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` was expected to fail, and passes.
+On four real peers with 2 and 16 shards, a full peer was wiped under load. Before, it lacked 18 and 10 of its epochs after 78 s. With the fix it was mended in 14 s.
+
+**Cost.** Within those bounds, a wiped peer archives nothing new until it has begun all that it lost, even if it has room to spare. New epochs stay with their seats meanwhile.
 
 **Wrong first tries.** To make all else wait with no exception let one lost bundle stop a peer's archiving for good. To make only one vault's backlog wait left new epochs and other vaults free to take the room.
+
+## What is left
+
+A refill that outlasts those bounds still loses room to other bundles. `a_wiped_peer_that_is_out_of_room_saves_it_however_long_its_refill_takes` is expected to fail. With no bound, one lost bundle would stop every wiped peer's archiving for good.

@@ -54,7 +54,7 @@ and the search grows with the number of heights to the power of the blocks gaine
 The other cures were not built. To keep the reported list on disk needs a new kind of page, and does nothing for a wiped peer. To let a revoked key amend its report would let a thief write to the log.
 
 A wiped peer takes bundles that it never reported while it refills those that it did. If it was out of room, some of those no longer fit. It then says `mending`, truly, until it has a larger `archive_megabytes`, as its warnings say.
-`a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` is expected to fail. It has 1% more room than it had used. With 10% more it is mended.
+`a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` showed that, [until a third rule narrowed it](../archive/wiped-and-out-of-room.md). It has 1% more room than it had used. With 10% more it is mended.
 
 It cannot set that room aside, since the log does not say how large a bundle is. Two rules were tried, in one vault. Each passes that test, and neither was kept.
 

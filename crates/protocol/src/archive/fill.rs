@@ -184,7 +184,8 @@ impl Filling {
                 };
                 // A large stripe costs its repairer seconds of the pace. If it took no parcels meanwhile, and its word
                 // were needed, the whole vault would be no quicker than one repairer.
-                let is_awaited = from == 0 && !is_safe && !is_small;
+                // Other bundles wait until a reported one has been given room, so that is not paced either.
+                let is_awaited = from == 0 && (!is_safe && !is_small || tools.is_saving_room);
                 (is_awaited || tools.may_go(cx, is_safe)).then(|| Box::new(survey) as Work)
             }
             Stage::Receiving { .. } => self.unpack(tools).or_else(|| self.rebuild(cx, tools)),

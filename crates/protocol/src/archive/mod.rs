@@ -19,6 +19,7 @@ mod parcels;
 mod partial_repair;
 mod pre_recovery;
 mod read;
+mod room;
 mod serve;
 mod snapshot;
 mod tasks;
@@ -45,6 +46,7 @@ pub use self::pre_recovery::{
     ASKED_AT_ONCE, Inventory, Leaves, Part, Trail, all_pieces_at, has_pre_recovery_volumes, survivors,
 };
 use self::read::Reader;
+use self::room::Room;
 pub(crate) use self::serve::answer;
 use self::tasks::{Holdings, Left};
 use self::vault_task::VaultTask;
@@ -110,6 +112,8 @@ pub(crate) struct Tools {
     free_at: [Tick; 2],
     /// How many more extra bundles may be begun.
     room: usize,
+    /// Whether bundles that this peer has not reported are to wait for those that it has.
+    is_saving_room: bool,
 }
 
 /// Whether a large pool is in the first sixteenth of a busy epoch. The block that files the last epoch calls 200 archivists,
@@ -164,8 +168,15 @@ struct Standing {
     is_listed: bool,
     /// Its disk has not been seen, since this peer started or last suspected a loss, to have all that the log says that it holds.
     is_in_doubt: bool,
+    room: Room,
     rest_until: Tick,
     held: Holdings,
+}
+
+impl Standing {
+    fn needs_room(&self) -> bool {
+        self.is_in_doubt && self.room == Room::Needed
+    }
 }
 
 impl Archivist {
@@ -307,8 +318,9 @@ impl Archivist {
     fn read_duties(&mut self, cx: &Context<impl Host>, Enrolled { entry, .. }: &Enrolled) {
         if self.called.replace(entry.changed).is_none() {
             let stored = cx.chain.stored.block_store.archive().vaults().into_iter();
-            self.vaults
-                .extend(stored.map(|vault| (vault, Standing { is_listed: true, ..Standing::default() })));
+            self.vaults.extend(stored.map(|vault| {
+                (vault, Standing { is_listed: true, room: Room::Presumed, ..Standing::default() })
+            }));
             for duty in &entry.duties {
                 self.vaults.entry(duty.vault).or_default().is_in_doubt = true;
             }
@@ -324,7 +336,13 @@ impl Archivist {
         }
     }
 
-    /// Returns whether one has ended, which makes room for another.
+    fn is_saving_room(&self, cx: &Context<impl Host>, fresh: Height) -> bool {
+        cx.me.options.archive_bytes_max.is_some()
+            && room::may_save(cx.federation().settings, fresh, cx.chain.tip().height)
+            && self.vaults.values().any(Standing::needs_room)
+    }
+
+    /// Returns whether more can be begun, since a task has ended or the disk's room need no longer be saved.
     fn run_vault_tasks(
         &mut self,
         cx: &mut Context<impl Host>,
@@ -346,6 +364,7 @@ impl Archivist {
             })
             .collect();
         waiting.sort_unstable();
+        let is_crowded = waiting.len() + self.vault_tasks.len() > BACKLOGS_MAX;
         for (is_put_off, _, called, vault) in
             waiting.into_iter().take(VAULT_TASKS_MAX - self.vault_tasks.len())
         {
@@ -357,6 +376,7 @@ impl Archivist {
         let extra = EXTRA_MAX.min(EXTRA_BLOCKS_MAX / cx.federation().settings.epoch_blocks) as usize;
         self.tools.room =
             extra.saturating_sub(self.vault_tasks.values().map(|vault_task| vault_task.tasks.extra()).sum());
+        self.tools.is_saving_room = self.is_saving_room(cx, fresh);
         let count = self.vault_tasks.len();
         self.vault_tasks.retain(|vault, vault_task| {
             let Some(standing) = self.vaults.get_mut(vault) else { return false };
@@ -367,11 +387,21 @@ impl Archivist {
             {
                 standing.is_in_doubt = !is_kept;
             }
+            if let Some(view) = &vault_task.view {
+                standing.room.update(cx.chain.stored.block_store.archive(), (view, own.id), fresh);
+            }
+            // A task that can only wait for other vaults' bundles must not keep their tasks from running.
+            let is_in_the_way = self.tools.is_saving_room
+                && is_crowded
+                && vault_task.view.is_some()
+                && vault_task.tasks.is_empty()
+                && !standing.needs_room();
+            let patience = if is_in_the_way { STUCK / 20 } else { STUCK * pace::slowness(&cx.me.options) };
             match left {
                 _ if vault_task.is_working() => return true,
                 Left::Nothing => (standing.called, standing.answered) = (None, Some(vault_task.called)),
                 Left::Backlog if !vault_task.has_turn => standing.put_off = Some(vault_task.called),
-                _ if cx.is_time(vault_task.progressed + STUCK * pace::slowness(&cx.me.options)) => {
+                _ if cx.is_time(vault_task.progressed + patience) => {
                     standing.rest_until = cx.now.tick + STUCK / 4
                 }
                 _ => return true,
@@ -379,6 +409,6 @@ impl Archivist {
             false
         });
         self.vaults.retain(|_, standing| standing.is_listed || standing.called.is_some());
-        self.vault_tasks.len() < count
+        self.vault_tasks.len() < count || self.tools.is_saving_room && !self.is_saving_room(cx, fresh)
     }
 }

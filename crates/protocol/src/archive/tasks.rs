@@ -15,6 +15,7 @@ use super::fill::Filling;
 use super::handover::Remnants;
 use super::job::{Outcome, Pass, Step, Work};
 use super::partial_repair::{PartialRepair, missing};
+use super::room::is_urgent;
 use super::view::View;
 use super::{Done, Host, STUCK, Tools};
 use crate::runtime::{Context, Tick, Urgency, ms};
@@ -282,6 +283,10 @@ impl Tasks {
         self.0.iter().any(|task| task.is_working)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// How many are under way besides the first in each queue.
     pub fn extra(&self) -> usize {
         let count = |queue| self.0.iter().filter(|task| task.queue == queue).count();
@@ -375,6 +380,11 @@ impl Tasks {
                 view.answered_by(me)
                     .any(|assignment| view.holds(assignment, bundle) && !held.has(view, assignment, bundle))
             };
+            if tools.is_saving_room && queue != Queue::Claimed {
+                wants.retain(|bundle| {
+                    is_claimed(*bundle) || is_urgent(cx.federation().settings, view, *bundle)
+                });
+            }
             wants.sort_by_cached_key(|bundle| (held.turns_wasted(*bundle), !is_claimed(*bundle)));
             wants.truncate(room);
             tools.room = tools.room.min(room - wants.len());

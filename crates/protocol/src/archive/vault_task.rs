@@ -40,7 +40,7 @@ pub struct VaultTask {
     pub has_turn: bool,
     /// It has a job out, besides those of its tasks.
     is_working: bool,
-    view: Option<Arc<View>>,
+    pub view: Option<Arc<View>>,
     swept: Height,
     pub tasks: Tasks,
     snapshot: Making,
@@ -107,7 +107,11 @@ impl VaultTask {
         held: &mut Holdings,
     ) -> Left {
         let confirmable = if self.reported.1 > 0 { self.reported.0.plus(REPORT_BLOCKS) } else { Height(0) };
-        let newest = tools.fetcher.view(cx, state, self.number, (confirmable.max(self.called), self.called));
+        // No call tells a peer that its room need no longer be saved, or that a bundle is waiting for its word.
+        let lately =
+            if tools.is_saving_room { cx.chain.tip().height.minus(REPORT_BLOCKS) } else { Height(0) };
+        let least = confirmable.max(lately).max(self.called);
+        let newest = tools.fetcher.view(cx, state, self.number, (least, self.called));
         let is_current = newest.is_some();
         // A call is not kept waiting until the last report can be confirmed. On an idle log that takes seconds.
         let newer = self.view.take().map(|old| match old.height < self.called {

@@ -1,8 +1,9 @@
 //! A disk that is lost while its peer's places are passing to others.
 
 use proofs::codec::List;
-use proofs::registry::{Action, Assignment, GovernanceOp, Resolution, Vault};
-use proofs::{BrokerId, PeerId, Shard};
+use proofs::registry::{Action, Assignment, Bundle, GovernanceOp, Resolution, Vault};
+use proofs::{BrokerId, PeerId, PeerKey, Shard};
+use protocol::wire::{Query, archive};
 
 use super::*;
 use crate::host::{Disks, Restore};
@@ -119,10 +120,19 @@ fn a_full_disk_that_has_lost_nothing_is_mended_though_it_has_no_room_for_a_secon
     });
 }
 
-/// It ran out of room long ago, so there are as many epochs that it has yet to take as it has reported.
+#[test]
+fn a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported() {
+    wipe_a_full_peer(false);
+}
+
 #[test]
 #[should_panic(expected = "it has no room left for what it reported")]
-fn a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported() {
+fn a_wiped_peer_that_is_out_of_room_saves_it_however_long_its_refill_takes() {
+    wipe_a_full_peer(true);
+}
+
+/// It ran out of room long ago, so there are as many epochs that it has yet to take as it has reported.
+fn wipe_a_full_peer(is_refill_slow: bool) {
     let mut plan = calm(4).with_rows(30);
     (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (4, u8::MAX);
     play(plan, async |sim| {
@@ -137,6 +147,22 @@ fn a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported() {
             outside.oracle.damage(0, true);
         });
         start(sim, 0);
+        if is_refill_slow {
+            let withhold = |from: Place, _: &[PeerKey], message: &Message| match message {
+                Message::Ask {
+                    query: Query::Archive(archive::Query::Manifest(Bundle::Epoch(epoch))),
+                    ..
+                } => (from == 0 && epoch.0 < 40).then(Vec::new),
+                Message::Ask { query: Query::Headers { from: first }, .. } => {
+                    (from == 0 && first.0 < 160).then(Vec::new)
+                }
+                _ => None,
+            };
+            sim.with(|world| world.outside.tap = Some(Box::new(withhold)));
+            let end = Height(500 + sim.plan.settings.archive_patience() / 2);
+            assert!(within(sim, 3000, |world| world.outside.oracle.saved >= end).await);
+            sim.with(|world| world.outside.tap = None);
+        }
         within(sim, 10, |_| false).await;
         assert!(
             within(sim, 100, |world| says_mended(world, 0)).await,
