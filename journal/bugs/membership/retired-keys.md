@@ -40,5 +40,5 @@ flash disk keeps of a block that was written over. Keys that change each epoch w
 A reading of the journal proposed that a verifier refuse to go on from so old a header without a new pin or a flag. It was not built, since it cannot be had without stranding honest sleepers.
 
 A verifier sees the same in the two worlds above, and its header is as old in both. So a rule by age refuses in the second only if it refuses in the first, where all are honest. That is every laptop that was shut for those weeks, every restored backup,
-and every program that connects with only the genesis file, as release 9647447a's guide has it do, once its federation is that old. After a long stop of the whole federation, no one would be left to give a pin.
+and every program that connects with only the genesis file, as release 9647447a allows, once its federation is that old. After a long stop of the whole federation, no one would be left to give a pin.
 To spare those whose pool is unchanged spares the forgery too, whose branch keeps its pool. To ask several contacts helps only if an honest one answers, and the forgery needs that none does.

@@ -22,4 +22,4 @@ Clients still believe the false tree if a liar serves it, and no tool yet founds
 A keeper that was off during the forgery replays the runs into its rows, and hashes only the result. It cannot tell the difference from damage, since its disk does not have the root of the tree that it started from, and after 64 blocks no seat can prove that root.
 `a_keeper_that_was_off_does_not_give_up_its_rows_for_a_forged_fold` is expected to fail. One keeper that was running is enough for the alarm.
 
-To ask for 134 signatures was not built. It doubles what a carrier uploads, which [already stalls shards](../consensus/large-folds.md), and 67 faulty seats in a round break the log's own safety too.
+To ask for 134 signatures was not built. It doubles what a carrier uploads, which [already stalls shards](../consensus/large-folds.md), and one more faulty seat in that round could fork the log anyway.
