@@ -25,3 +25,8 @@ class FailsAt:
 def test_a_batch_says_that_nothing_changed_only_before_its_first_step(offset, ending):
     with pytest.raises(ending):
         Freight.book_batch(FailsAt(offset), "a sheet", progress=lambda ended, total: None)
+
+
+def test_a_batch_whose_steps_answer_twice_for_one_row_is_not_called_finished() -> None:
+    with pytest.raises(Undecided, match="left out"):
+        Freight.book_batch(FailsAt(None), "a sheet", progress=lambda ended, total: None)

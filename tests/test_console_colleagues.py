@@ -218,14 +218,84 @@ def test_a_long_number_in_a_loads_details_is_shown_whole(federation, desk, facil
     assert "106141411234567897" in page.locator("#panel").inner_text()
 
 
-def test_a_door_that_a_colleague_books_for_the_same_load_at_that_moment_is_told_of(federation, desk, facility) -> None:
+def test_a_door_that_a_colleague_books_for_the_same_load_at_that_moment_is_asked_about(federation, desk, facility) -> None:
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
     book(page, "08:00", "1", "Raced")
     request()
-    federation.book("b0", facility, at("08:00"), "Raced", door="2")
+    federation.book("b0", facility, at("08:30"), "RACED", door="2")
     request().continue_()
-    expect(page.locator("#notices")).to_contain_text("Raced now has two doors")
+    settled(page)
+    assert [each["door"] for each in ours(federation, "b0", facility)] == ["2"]
+    expect(page.locator("#panel .wary")).to_contain_text(re.compile("already has appointment .* at door 2, 08:30"))
+    button(page, "Book it all the same").click()
+    expect(result(page)).to_contain_text("Booked Raced")
+    assert len(ours(federation, "b0", facility)) == 2
+
+
+def test_pallets_that_are_entered_again_in_another_browser_are_asked_about(federation, desk, facility, browser) -> None:
+    run = f"/v1/trailers/{facility}/{DAY}"
+    federation.ask("b3", f"PUT {run}", {"pallets": 20})
+    with browser.new_context() as elsewhere:
+        ann, bob = desk("b0"), elsewhere.new_page()
+        bob.goto(federation.run("console", "--broker", "b0", "--facility", facility, "--day", DAY))
+        ann.route("**/space", lambda route: (route.fetch(), route.abort()))
+        for page in [ann, bob]:
+            go(page, "Trailers")
+            button(page, re.compile(f"^{facility}")).click()
+            field(page, "Pallets").fill("3")
+            field(page, "Load").fill("AGAIN")
+            page.keyboard.press("Enter")
+            settled(page)
+        expect(result(ann)).to_contain_text("Not confirmed yet")
+        ann.unroute_all(behavior="wait")
+        assert federation.ask("b0", f"GET {run}")["free"] == 17
+        expect(bob.locator("#panel .wary")).to_contain_text("already has 3 pallets")
+        button(bob, "Book 3 pallets for AGAIN all the same").click()
+        expect(result(bob)).to_contain_text("Booked 3 pallets for AGAIN")
+    assert federation.ask("b0", f"GET {run}")["free"] == 14
+
+
+def test_a_trip_asks_about_pallets_that_a_colleague_books_at_that_moment(federation, desk, facility) -> None:
+    run = f"/v1/trailers/{facility}/{DAY}"
+    federation.ask("b3", f"PUT {run}", {"pallets": 20})
+    page = desk("b0")
+    go(page, "Our day")
+    button(page, "Book a trip…").click()
+    field(page, "Load").fill("TOUR")
+    field(page, "Time").last.select_option(label="06:30")
+    field(page, "Trailer").select_option(facility)
+    expect(page.locator("#panel")).to_contain_text("Free at 06:00")
+    button(page, "Book the trip").click()
+    # To accept another doubt is not to accept this one.
+    expect(page.locator("#panel .wary")).to_contain_text("Stop 2 may start before")
+    request = hold(page, "**/v1/trips")
+    button(page, "Book it all the same").press("Space")
+    request()
+    federation.ask("b0", f"POST {run}/space", {"pallets": 2, "load": "tour"})
+    request().continue_()
+    settled(page)
+    assert ours(federation, "b0", facility) == []
+    expect(page.locator("#panel .wary")).to_contain_text("already has 2 pallets")
+    button(page, "Book it all the same").press("Space")
+    expect(result(page)).to_contain_text("Booked 2 stops and 1 pallet")
+
+
+def test_an_edit_asks_about_a_door_that_a_colleague_books_at_that_moment(federation, desk, facility) -> None:
+    federation.book("b0", facility, at("08:00"), "BEFORE", door="1")
+    page = desk("b0")
+    cell(page, "08:00", "1").get_by_text("BEFORE").click()
+    button(page, "Edit load…").click()
+    field(page, "Load").fill("AFTER")
+    request = hold(page, "**/v1/appointments/*", "PATCH")
+    page.keyboard.press("Enter")
+    request()
+    federation.book("b0", facility, at("08:00"), "AFTER", door="2")
+    request().continue_()
+    settled(page)
+    assert sorted(each["load"] for each in ours(federation, "b0", facility)) == ["AFTER", "BEFORE"]
+    button(page, "Save it all the same").click()
+    expect(result(page)).to_contain_text("Saved AFTER")
 
 
 def test_a_form_books_what_it_shows(federation, desk, facility):

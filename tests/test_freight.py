@@ -128,6 +128,14 @@ def test_a_dispatcher_holds_edits_and_books_trips_and_batches(brokers, dock):
     assert [(row.row, row.result) for row in acme.book_batch(sheet, dry_run=True)] == [(2, "free")]
 
 
+def test_a_trip_takes_none_for_minutes_and_a_search_says_why_nothing_is_free(brokers, dock) -> None:
+    owner, acme = brokers[3].freight, brokers[2].freight
+    owner.put_facility(dock, **PLAN, limit_per_day=1, load_types={"dry": {"minutes": 60}})
+    acme.book_trip([{"facility": dock, "start": at(8), "minutes": None, "load": "L", "load_type": "dry"}])
+    assert "reached the limit" in acme.free(dock, DAY).refusal
+    assert owner.free(dock, DAY).refusal is None
+
+
 def test_an_owner_marks_evicts_bars_and_reports(brokers, dock):
     owner, acme = brokers[3].freight, brokers[1].freight
     assert owner.put_facility(dock, **PLAN, limit_per_day=2).limit_per_day == 2

@@ -123,3 +123,66 @@ async fn a_move_that_only_shortens_an_appointment_at_the_horizon_breaks_no_rule(
         assert_eq!(Vec::from_iter(holdings.into_iter().map(|it| it.breaks)), [None]);
     }
 }
+
+/// Each row's result, door and start, from a run in steps of `limit`.
+async fn run_in_steps(dock: &Dock, rows: &[AppointmentRequest], dry_run: bool, limit: usize) -> Vec<String> {
+    let mut ended = Vec::new();
+    for offset in (0..rows.len()).step_by(limit) {
+        let (appointments, limit) = (rows.to_vec(), Some(limit));
+        let step = BatchRequest { appointments, dry_run, offset, limit, ..Default::default() };
+        ended.extend(Box::pin(dock.desks[1].book_batch(&step, None)).await.unwrap().rows);
+    }
+    ended.sort_by_key(|it| it.row);
+    let gist = |row: freight::BatchRow| match row.appointment {
+        Some(it) => format!("{} {}", it.door, it.start),
+        None => row.result.to_string(),
+    };
+    ended.into_iter().map(gist).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_window_leaves_its_door_to_a_short_one_of_a_later_step() {
+    let dock = Dock::with_plan(json!({"doors": ["A"]})).await;
+    let rows = [stop("long", 480, Some(960), None), stop("short", 480, Some(510), None)];
+    let foreseen = run_in_steps(&dock, &rows, true, 2).await;
+    assert_eq!(foreseen, [540, 480].map(|start| format!("A {}", time(start))));
+    assert_eq!(run_in_steps(&dock, &rows, false, 1).await, foreseen);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_gets_the_doors_and_starts_of_its_dry_run_whatever_its_steps() {
+    use rand::{RngExt, SeedableRng};
+    let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    for (limit_per_day, step) in [(None, 30), (None, 7), (None, 1), (Some(12), 30), (Some(12), 4)] {
+        let dock = Dock::with_plan(types()).await;
+        dock.patch(json!({"limit_per_day": limit_per_day})).await;
+        let rows = Vec::from_iter((0..30).map(|nth| {
+            let start = 480 + 30 * random.random_range(0..16);
+            let latest = start + 30 * random.random_range(0..9);
+            stop(&format!("L{nth}"), start, Some(latest), random.random_bool(0.2).then_some("frozen"))
+        }));
+        let foreseen = run_in_steps(&dock, &rows, true, rows.len()).await;
+        assert!((10..25).contains(&foreseen.iter().filter(|it| it.contains(DAY)).count()), "{foreseen:?}");
+        assert_eq!(run_in_steps(&dock, &rows, false, step).await, foreseen, "in steps of {step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trip_is_booked_though_few_arrangements_keep_to_the_daily_limit() {
+    let hours = json!({"mon": ["06:00", "09:00"], "tue": ["06:00", "09:00"], "wed": ["06:00", "09:00"]});
+    let at = |hour: u32| format!("1970-01-{:02}T{:02}:00:00Z", 5 + hour / 24, hour % 24);
+    // Each stop's first start, its last and its length, in hours.
+    for stops in [
+        [(30, 54, 1), (30, 55, 2), (32, 54, 1), (6, 55, 3), (7, 32, 1)],
+        [(31, 54, 2), (8, 55, 1), (30, 30, 1), (7, 54, 1), (7, 30, 2)],
+        [(6, 56, 3), (7, 54, 1), (32, 56, 2), (8, 30, 1), (8, 32, 1)],
+    ] {
+        let dock = Dock::with_plan(json!({"doors": ["A"], "hours": hours, "slot_minutes": 60})).await;
+        dock.patch(json!({"limit_per_day": 2})).await;
+        let appointments = Vec::from(stops.map(|(first, last, hours)| AppointmentRequest {
+            latest_start: Some(at(last)),
+            ..AppointmentRequest::new("F", &at(first), 60 * hours, "L")
+        }));
+        dock.desks[1].book_trip(&TripRequest { appointments, space: None }, None).await.unwrap();
+    }
+}

@@ -176,3 +176,84 @@ async fn a_load_whose_block_cannot_be_fetched_is_not_taken_for_none() {
     wire.tamper(|_, message| vec![message]);
     assert_eq!(Box::pin(desk.search(&search)).await.unwrap().appointments.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_trip_names_its_own_stops_and_pallets_though_others_of_its_load_fit_too() {
+    let dock = dock().await;
+    dock.desks[0].put_trailer("T", DAY, 99, Default::default(), None).await.unwrap();
+    let desk = &dock.desks[1];
+    for hour in 8..20 {
+        let load = format!("L{hour}");
+        let stop = AppointmentRequest::new("F", &time(60 * hour), 60, &load);
+        Box::pin(desk.book(&stop, None)).await.unwrap();
+        let pallets = freight::SpaceRequest { pallets: 2, load, details: None };
+        Box::pin(desk.book_space("T", DAY, &pallets, None)).await.unwrap();
+        let trip = serde_json::json!({"appointments": [stop, stop], "space": {"trailer": "T", "day": DAY, "pallets": 2}});
+        let trip = &serde_json::from_value(trip).unwrap();
+        let first = Box::pin(desk.book_trip(trip, Some(&stop.load))).await.unwrap().value;
+        let again = Box::pin(desk.book_trip(trip, None)).await.unwrap().value;
+        assert_eq!(serde_json::json!(again), serde_json::json!(first));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_first_bookings_of_one_load_that_race_through_two_gateways_one_is_saved() {
+    let dock = dock().await;
+    dock.desks[0].put_trailer("T", DAY, 99, Default::default(), None).await.unwrap();
+    let desks = [dock.desks[1].clone(), desk_of(&dock.federation.client().0, 1).await];
+    let book = async |nth: usize, kind: &str, hour: u32| {
+        let (desk, load, key) = (&desks[nth], format!("L{hour}"), format!("harborline-first:{nth} {hour}"));
+        let mut stop = AppointmentRequest::new("F", &time(60 * hour + 30 * nth as u32), 60, &load);
+        stop.door = Some(["A", "B"][nth].into());
+        let pallets = freight::SpaceRequest { pallets: 1 + nth as u16, load, details: None };
+        let trip = TripRequest { appointments: vec![stop.clone()], space: None };
+        let batch = BatchRequest { appointments: vec![stop.clone()], ..Default::default() };
+        let refusal = match kind {
+            "door" => Box::pin(desk.book(&stop, Some(&key))).await.err(),
+            "trip" => Box::pin(desk.book_trip(&trip, Some(&key))).await.err(),
+            "pallets" => Box::pin(desk.book_space("T", DAY, &pallets, Some(&key))).await.err(),
+            _ => return Box::pin(desk.book_batch(&batch, None)).await.unwrap().rows.remove(0).message,
+        };
+        refusal.map(|it| it.to_string()).unwrap_or_default()
+    };
+    let pairs = [("door", "door", 0), ("door", "trip", 0), ("trip", "trip", 0), ("pallets", "pallets", 0)];
+    // A batch reads more before it books.
+    let beside_a_row = (0..14).map(|nth| ("door", "row", 50 * nth));
+    for (hour, (one, other, delay_ms)) in (2..).zip(pairs.into_iter().chain(beside_a_row)) {
+        let later = async {
+            tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+            book(0, one, hour).await
+        };
+        let mut refusals = <[_; 2]>::from(tokio::join!(later, book(1, other, hour)));
+        refusals.sort();
+        assert!(
+            refusals[0].is_empty() && refusals[1].contains("this load already has"),
+            "{one} and {other}: {refusals:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one load has two doors")]
+async fn two_versions_of_a_sheet_that_race_give_no_load_two_doors() {
+    let dock = dock().await;
+    let (one, other) = tokio::join!(
+        run(&dock, sheet(&["8:00,A,L1,Sam"]), None),
+        run(&dock, sheet(&["8:00,B,L1,Sam"]), None)
+    );
+    assert_ne!([one, other].concat(), [Booked; 2], "one load has two doors");
+}
+
+/// With no key, that release knows a row's appointment by an id that follows from its own reading, in which `Door #` is a detail.
+#[tokio::test(start_paused = true)]
+async fn a_row_has_the_id_by_which_release_9647447a_finds_it() {
+    let dock = dock().await;
+    let csv = Some(format!("facility,start,minutes,load,Door #\nF,{DAY} 8:00,60,L1,B\n"));
+    let batch = BatchRequest { csv, ..Default::default() };
+    let booked = dock.desks[1].book_batch(&batch, None).await.unwrap().rows.remove(0).appointment.unwrap();
+    let misread = r##"["book","f",[6240,60,null],{"details":{"Door #":"B"},"load":"L1"}]"##;
+    let secret = freight::SealingKey::of_root(&crate::harness::root_of(1).seed());
+    let id = proofs::Hash::of("unnamed booking id", &(secret.seed(), misread, 0u32)).to_string();
+    assert_eq!((&*booked.id, &*booked.door), (&id[..20], "B"));
+    assert_eq!(run(&dock, batch, None).await, [Already]);
+}

@@ -65,3 +65,21 @@ fn a_dry_run_denies_no_row_on_the_word_of_a_peer_that_is_cut_off() {
     dry_run.kill().unwrap();
     assert_eq!(String::from_utf8(dry_run.wait_with_output().unwrap().stdout).unwrap(), "");
 }
+
+#[test]
+fn a_dry_run_denies_what_a_kiosk_or_a_closed_log_would() {
+    let federation = Federation::start("");
+    federation.out("facility put F --time-zone UTC --doors 1 --hours daily=00:00-24:00");
+    fs::write(federation.path("keys.csv"), format!("key,value\n{SLOT},L1\n")).unwrap();
+    fs::write(federation.path("doors.csv"), "facility,start,minutes,load\nF,2100-01-04 8:00,60,L1\n")
+        .unwrap();
+    let codes = |flags: &str| {
+        ["book-csv keys.csv", "appointment import doors.csv"]
+            .map(|command| federation.run(&format!("{command} --dry-run {flags}")).code.unwrap())
+    };
+    let _kiosk = federation.join("kiosk", "--kiosk");
+    federation.out("grant kiosk");
+    let (at_an_office, at_a_kiosk) = (codes(""), codes("--dir kiosk"));
+    federation.close();
+    assert_eq!([at_an_office, at_a_kiosk, codes("")], [[0; 2], [5; 2], [5; 2]]);
+}

@@ -72,20 +72,45 @@ fn steps_with_no_key_leave_no_row_out_though_a_facility_is_made_and_the_gateway_
     assert_eq!([1, 0, 1].map(step), [1, 1, 2]);
 }
 
-/// A batch of two rows takes `steps` while a facility is missing. Once that is made, this gives the row that another run's second
-/// step books. That run's first step is left out, since at release 9647447a it would find row 1 booked and leave no trace.
+impl Peer {
+    /// The row that one step answers for, of a batch with a row at F and a row at G, or else the status of its refusal.
+    fn step(&self, offset: usize, key: Option<&str>) -> Value {
+        let rows = [wish("F", "08:00", 60, "L1"), wish("G", "08:00", 60, "L2")];
+        let body = json!({"appointments": rows, "offset": offset, "limit": 1}).to_string();
+        match self.ask(BATCH, key.map(|key| ("idempotency-key", key)).as_slice(), &body) {
+            (200, answer) => answer["rows"][0]["row"].clone(),
+            (status, _) => status.into(),
+        }
+    }
+}
+
+#[test]
+fn steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each() {
+    for keys in [[None; 2], [Some("one"), Some("two")]] {
+        let federation = federation();
+        let [owner, acme] = &federation.peers[..] else { panic!() };
+        assert_eq!(acme.step(0, keys[0]), 2);
+        owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
+        federation.until_it_waits("rekey --sealing-only --broker b1");
+        acme.kill();
+        let _running = acme.restart();
+        acme.wait_until_serving();
+        assert_eq!(acme.step(1, keys[1]), 1);
+    }
+}
+
+/// A batch of two rows takes `steps` while a facility is missing. Once that is made, this gives another run's second step. A
+/// single row stands in for that run's first step, which at release 9647447a would book row 1 and leave no other trace.
 fn second_step_of_a_rerun(steps: usize) -> Value {
     let federation = Federation::start("--protocol 2 --peers 2 --shards 2");
     let [owner, acme] = &federation.peers[..] else { panic!() };
-    let rows = [wish("F", "08:00", 60, "L1"), wish("G", "08:00", 60, "L2")];
-    let step = |offset: usize| {
-        acme.expect(200, BATCH, json!({"appointments": rows, "offset": offset, "limit": 1}))["rows"][0]["row"]
-            .take()
-    };
     owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    assert_eq!(Vec::from_iter((0..steps).map(step)), [2, 1][..steps]);
+    assert_eq!(Vec::from_iter((0..steps).map(|offset| acme.step(offset, None))), [2, 1][..steps]);
     owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
-    step(1)
+    acme.row(wish("F", "08:00", 60, "L1"));
+    let second = acme.step(1, None);
+    assert_eq!([0, 1].map(|offset| acme.step(offset, None)), [1, 2]);
+    second
 }
 
 #[test]
@@ -94,9 +119,22 @@ fn a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_a_run_that
 }
 
 #[test]
-#[should_panic(expected = "a row is left out")]
 fn a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_an_unfinished_run() {
-    assert_eq!(second_step_of_a_rerun(1), 2, "a row is left out");
+    assert_eq!(second_step_of_a_rerun(1), 409);
+}
+
+/// The first step is left out, since at release 9647447a it would refuse row 2 and leave no trace.
+#[test]
+fn a_run_that_began_at_release_9647447a_before_a_facility_was_made_is_refused() {
+    let federation = Federation::start("--protocol 2 --peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    for facility in ["F", "G"] {
+        owner.expect(200, &format!("PUT /v1/facilities/{facility}"), plan(&["A"]));
+    }
+    assert_eq!([1, 1].map(|offset| acme.step(offset, None)), [409; 2]);
+    // Had G been there, that step would have booked row 1.
+    acme.row(wish("F", "08:00", 60, "L1"));
+    assert_eq!(acme.step(1, None), 2);
 }
 
 #[test]

@@ -181,3 +181,14 @@ fn a_key_that_booked_a_batch_under_release_9647447a_takes_no_other_rows() {
     }
     assert_eq!(ids(&old.repeat("paged").1), ids(old.answer("paged")));
 }
+
+#[test]
+#[should_panic(expected = "the key has taken other rows")]
+fn a_key_that_booked_a_batch_under_release_9647447a_takes_no_rows_of_another_year() {
+    let old = Version2::open();
+    let made = &old.made["requests"]["paged"];
+    let body = json!({"csv": made["body"]["csv"].as_str().unwrap().replace("2100-", "2106-")}).to_string();
+    let (_, answer) =
+        peer_of(&old, made).ask("POST /v1/appointment-batches", &[("idempotency-key", "paged")], &body);
+    assert_ne!(answer["rows"][0]["result"], "booked", "the key has taken other rows");
+}
