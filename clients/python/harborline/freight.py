@@ -170,6 +170,13 @@ class Appointments(Listed[Appointment]):
     """The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any."""
 
 
+class FreeDoors(Listed[DoorSlot]):
+    """Where an appointment could start."""
+
+    refusal: str | None = None
+    """Why this broker can book nothing there on that day, whatever doors are empty."""
+
+
 class Revisions(Listed[Revision]):
     """One step of a feed. It may have only `stranded_spaces`, of which a new feed tells again."""
 
@@ -356,9 +363,12 @@ class Freight:
         """Who holds the facility's doors on that day, in order of start."""
         return _all(Holding, self._core.day(facility, str(day)), "holdings")
 
-    def free(self, facility: str, day: Day, minutes: int | None = None) -> Listed[DoorSlot]:
+    def free(self, facility: str, day: Day, minutes: int | None = None) -> FreeDoors:
         """Where an appointment of `minutes`, or of one slot, could start. Earliest first."""
-        return _all(DoorSlot, self._core.free(facility, str(day), minutes), "free")
+        found = json.loads(self._core.free(facility, str(day), minutes))
+        free = FreeDoors(_make(DoorSlot, each) for each in found["free"])
+        free.refusal = found.get("refusal")
+        return dated(free, found.get("block_time"))
 
     def book(
         self,
@@ -432,6 +442,9 @@ class Freight:
             if progress:
                 progress(len(ended), batch["total"])
             if len(ended) >= batch["total"]:
+                if len({(each.row, each.week) for each in ended}) < batch["total"]:
+                    words = "Not confirmed: a facility was made between two steps, so some rows were left out."
+                    raise Undecided(f"{words} Run it again to book only what is missing.", None)
                 return sorted(ended, key=lambda each: (each.row, each.week))
 
     def confirm(self, id: str, *, request_key: str | None = None) -> None:

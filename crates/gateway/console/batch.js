@@ -76,7 +76,9 @@ function batchRunner(name, batch, unit) {
     }
     running.abort();
     announce(session.height);
-    const outcome = rows.length < total ? `Stopped after ${number(rows.length)} of ${number(total)}. Some of the rest may be booked.` : "Finished.";
+    // A facility that is made between two steps may change their order.
+    const done = new Set(rows.map(({ row, week }) => `${row} ${week}`)).size;
+    const outcome = done < total ? `Stopped after ${number(done)} of ${number(total)}. Some of the rest may be booked.` : "Finished.";
     fill(box, h("p", { role: "status" }, h("b", outcome), " Running it again books only what is missing."), h("div.row", again), results(rows, unit));
   }
 

@@ -56,7 +56,8 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
 
   const draft = () => ({ ...finder.draft(), load: load.value, notes: notes.value, hold_seconds: Number(hold.value), weeks: weeks.value });
 
-  async function book(mayRepeat) {
+  /** Only to have `accepted` a door that the load has `here` lets it have a second. */
+  async function book(accepted) {
     const isEarly = !finder.isReady() && load.value && weeks.value === "1";
     if (isSent || !(isEarly || content.reportValidity())) return;
     let body = isEarly ? null : entered();
@@ -69,17 +70,17 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
         body = entered();
       }
       usualMinutes = body.minutes;
-      const { doubt, warning } = mayRepeat ? {} : await findTwin(body);
-      if (doubt) return { doubt };
+      const { doubt, here, warning } = accepted ? {} : await findTwin(body);
+      if (doubt) return { doubt, here };
       const words = { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning, load: body.load, hasNotice: true };
-      return { answer: await send("POST", "/v1/appointments", body, words) };
+      const answer = await send("POST", "/v1/appointments", body, { ...words, mustBeFirst: !accepted?.here });
+      return { answer, doubt: answer?.twin, here: answer?.twin };
     }
     // Keys that are pressed from here on are for the next booking.
     isSent = true;
     $("panel").focus();
     fill(asked);
-    const { answer, doubt } = await inTurn(`Booking ${load.value}`, attempt, content);
-    if (answer?.isSaved && !mayRepeat) warnOfTwin(answer.appointment);
+    const { answer, doubt, here } = await inTurn(`Booking ${load.value}`, attempt, content);
     if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
 
     isSent = false;
@@ -88,13 +89,13 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
       const words = answer || doubt ? " was not booked. " : " is not confirmed. Look for it before you book it again.";
       return notify("wary", [h("b", load.value), words, doubt], { open });
     }
-    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), body && h("div.row", actButton("Book it all the same", () => book(true))));
+    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), body && h("div.row", actButton("Book it all the same", () => book({ here }))));
     if (document.activeElement === $("panel")) offerAgain();
     asked.scrollIntoView({ block: "nearest" });
   }
 
   const content = form(
-    () => book(false),
+    () => book(),
     heading("Book a door"),
     field("Load", load),
     finder.fields,
@@ -125,12 +126,6 @@ export async function findTwin({ id, facility, start, latest_start: latest = sta
   const here = twins.find((each) => isSame(each.facility, facility));
   if (here) return { here, doubt: `${here.load} already has an appointment at ${where(here)}.` };
   return { warning: twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.` };
-}
-
-/** A colleague may have booked the same load after this page looked. Whichever of the two was saved later sees the other now. */
-async function warnOfTwin(booked) {
-  const { here } = await findTwin(booked);
-  if (here) notify("wary", [h("b", booked.load), ` now has two doors: ${where(booked)}, and ${where(here)}. Cancel one, unless it needs both.`], { open: () => openAppointment(booked) });
 }
 
 export function openMove(appointment) {

@@ -20,15 +20,19 @@ export function openEdit(appointment) {
   const fields = texts.map(([, value]) => input(null, value)).map((control, at) => ({ name: texts[at][0], control, first: control.value }));
   const asked = h("div.stack", { role: "alert" });
 
-  async function save(mayRepeat) {
+  async function save(accepted) {
     const changed = new Map(fields.filter(({ control, first }) => control.value !== first).map(({ name, control }) => [name, control.value]));
     const kept = [...Object.entries(details ?? {}), ...changed].filter(([name]) => changed.get(name) !== "");
     const changes = { load: load.value, ...(changed.size && { details: Object.fromEntries(kept) }) };
     const words = { doing: `Saving ${load.value}`, done: `Saved ${load.value}` };
     async function attempt(send) {
-      const { doubt, warning } = mayRepeat || isSame(appointment.load, changes.load) ? {} : await findTwin({ ...appointment, ...changes });
-      if (!doubt) return send("PATCH", url`/v1/appointments/${id}`, { ...changes, replaces: version ?? 0 }, { ...words, warning });
-      if (content.isConnected) fill(asked, h("p.note.wary", `Not saved yet. ${doubt}`), h("div.row", actButton("Save it all the same", () => save(true)))).scrollIntoView({ block: "nearest" });
+      let { doubt, here, warning } = accepted || isSame(appointment.load, changes.load) ? {} : await findTwin({ ...appointment, ...changes });
+      if (!doubt) {
+        const answer = await send("PATCH", url`/v1/appointments/${id}`, { ...changes, replaces: version ?? 0 }, { ...words, warning, mustBeFirst: !accepted?.here });
+        if (!answer?.twin) return answer;
+        doubt = here = answer.twin;
+      }
+      if (content.isConnected) fill(asked, h("p.note.wary", `Not saved yet. ${doubt}`), h("div.row", actButton("Save it all the same", () => save({ here })))).scrollIntoView({ block: "nearest" });
       else notify("wary", `${appointment.load} was not changed to ${changes.load}. ${doubt}`, {});
     }
     fill(asked);
@@ -36,7 +40,7 @@ export function openEdit(appointment) {
     if (answer?.isSaved && content.isConnected) openAppointment(answer.appointment ?? { ...appointment, ...changes }, { keepsResult: true });
   }
   const content = form(
-    () => save(false),
+    () => save(),
     heading("Edit the load", where(appointment)),
     field("Load", load),
     fields.map(({ name, control }) => field(capital(name), control)),

@@ -6,7 +6,7 @@
 // One that is no longer asked for is set aside with its name. It holds up only the bookings of its own load.
 
 import { $, count, fill, h, number, whileLocked } from "./dom.js";
-import { Refusal, explain, get, parse, pause, token, url, write } from "./gateway.js";
+import { Refusal, explain, get, parse, pause, token, url, withoutLead, write } from "./gateway.js";
 import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { notify } from "./notices.js";
 import { actButton, session } from "./session.js";
@@ -84,9 +84,10 @@ export function request(method, path, body, words, form) {
 /**
  * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. With `hasNotice`, the caller gives notice of a
  * failure. A booking names its `load`. Returns the answer, with `isSaved`, or nothing if the result is not known.
+ * One that `mustBeFirst` is not saved if its load has a door then or pallets there, and the answer's `twin` says what it has.
  */
 async function send(method, path, body, words) {
-  const sent = { method, path, body, words, scope: session.scope, name: crypto.randomUUID() };
+  const sent = { method, path, body, words, scope: session.scope, name: (words.mustBeFirst ? "harborline-first:" : "") + crypto.randomUUID() };
   const earlier = words.load && asides().find((each) => isSame(each.words.load, words.load));
   if (earlier && JSON.stringify([earlier.path, earlier.body]) === JSON.stringify([path, body])) return takeUp(earlier);
   if (earlier) {
@@ -238,7 +239,9 @@ function conclude(answer, { path, words }) {
     else if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });
     announce(height ?? 0, appointment);
   } else {
-    say(result === "taken" ? "wary" : "bad", inFormsWords(answer.message));
+    const twin = words.mustBeFirst && answer.message.includes("this load already has") ? withoutLead(inFormsWords(answer.message)) : undefined;
+    say(result === "taken" || twin ? "wary" : "bad", inFormsWords(answer.message));
+    answer = { ...answer, twin };
   }
   return { ...answer, appointment: answer.current ?? appointment, isSaved };
 }

@@ -1,12 +1,12 @@
 // One day's trailer runs: the space that is left on each, and who has the rest.
 
-import { arrowKeys, count, field, fill, form, h } from "./dom.js";
+import { arrowKeys, button, count, field, fill, form, h } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, drawView, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { dayTools, drawTools, newButton, place } from "./place.js";
 import { request } from "./request.js";
-import { session, writeButton } from "./session.js";
+import { actButton, session, writeButton } from "./session.js";
 import { dayInWords } from "./time.js";
 
 /** The space that is left takes a read for each run, so the list shows it only for this many. */
@@ -58,14 +58,28 @@ function openRun(trailer, day, how) {
   const path = url`/v1/trailers/${trailer}/${day}`;
   const [standing, owners] = [h("div.stack", h("p.quiet", "Reading…")), h("div")];
 
-  async function book({ load, wanted }) {
-    const sent = load.value;
+  const asked = h("div.stack", { role: "alert" });
+
+  function book({ load, wanted }) {
     // The next load may be typed before this one is saved, and must replace it.
     load.select();
     wanted.defaultValue = wanted.value;
-    const what = `${count(Number(wanted.value), "pallet")} for ${sent}`;
-    const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: sent }, { doing: `Booking ${what}`, done: `Booked ${what}`, load: sent });
-    if (answer?.isSaved && load.value === sent) load.value = "";
+    send({ pallets: Number(wanted.value), load: load.value }, true);
+  }
+
+  /** Several loads may be on their way, so each has its own question. */
+  const questions = new Map();
+  async function send(body, mustBeFirst) {
+    const what = `${count(body.pallets, "pallet")} for ${body.load}`;
+    const withdraw = () => questions.get(body.load)?.remove();
+    withdraw();
+    const answer = await request("POST", `${path}/space`, body, { doing: `Booking ${what}`, done: `Booked ${what}`, load: body.load, mustBeFirst });
+    if (answer?.isSaved && load.value === body.load) load.value = "";
+    if (!answer?.twin) return;
+    withdraw();
+    const choices = h("div.row", button("Leave it", withdraw), actButton(`Book ${what} all the same`, () => send(body, false)));
+    questions.set(body.load, asked.appendChild(h("div.stack", h("p.note.wary", `Not booked yet. ${answer.twin}`), choices)));
+    asked.scrollIntoView({ block: "nearest" });
   }
 
   let newest = null;
@@ -102,5 +116,5 @@ function openRun(trailer, day, how) {
   const load = h("input", { name: "load", required: "", autocomplete: "off", autofocus: "" });
   const booker = session.mayWrite && form(book, h("h3", "Book space"), h("div.pair", field("Load", load), field("Pallets", pallets("wanted", 1, 1))), h("div.row", writeButton("Book space")));
   const run = (signal) => follow(signal, { read: (signal) => get(path, signal), draw, refused: (why) => fill(standing, h("p", why)), everyMs: POLLED_MS });
-  openPanel(h("div.stack", heading(`Trailer ${trailer}`, dayInWords(day)), standing, booker, owners), run, how);
+  openPanel(h("div.stack", heading(`Trailer ${trailer}`, dayInWords(day)), standing, booker, asked, owners), run, how);
 }

@@ -8,10 +8,19 @@ import { follow } from "./live.js";
 import { notify } from "./notices.js";
 import { closePanel, heading, openPanel, rerunPanel } from "./panel.js";
 import { inTurn } from "./request.js";
-import { actButton, writeButton } from "./session.js";
+import { actButton, session, writeButton } from "./session.js";
+import { isSame } from "./states.js";
 import { dayInWords, ends } from "./time.js";
 
 const STOPS_MAX = 10;
+
+/** As `findTwin`, for pallets. A run that cannot be read is left to the gateway's own check. */
+async function findPallets({ trailer, day }, load) {
+  const { bookings } = await get(url`/v1/trailers/${trailer}/${day}`).catch(() => ({ bookings: [] }));
+  const own = bookings.filter((each) => each.holder === session.broker && !each.stranded && isSame(each.load, load));
+  const pallets = own.reduce((sum, each) => sum + each.pallets, 0);
+  return pallets ? { here: own[0], doubt: `${load} already has ${count(pallets, "pallet")} on ${trailer}.` } : {};
+}
 
 export function openTrip({ facility, day }) {
   const [load, notes] = [input(null, "", { required: "", autofocus: "" }), input(null, "")];
@@ -62,20 +71,26 @@ export function openTrip({ facility, day }) {
     else notify("wary", `The trip of ${load.value} was not booked. ${why}`, {});
   }
 
-  /** Books what the form has now, unless there are doubts other than those `accepted`. */
-  async function book(accepted = []) {
+  /** Books what the form has now, unless there are doubts other than those `accepted`. It `mayRepeat` once a twin has been accepted. */
+  async function book(accepted = [], mayRepeat = false) {
     if (!content.reportValidity()) return;
     if (![...finders].every((finder) => finder.isReady())) return object("The facilities have not been read yet. Try again.");
     const appointments = [...finders].map((finder) => ({ facility: finder.facility(), ...finder.chosen(), load: load.value, ...(notes.value && { details: { notes: notes.value } }) }));
     const space = trailer.value ? { trailer: trailer.value, day: runDay.value, pallets: Number(pallets.value) } : undefined;
     const what = `${count(appointments.length, "stop")}${space ? ` and ${count(space.pallets, "pallet")} on ${space.trailer}` : ""} for ${load.value}`;
     const words = { doing: `Booking ${what}`, done: `Booked ${what}${space ? `, on the run of ${dayInWords(space.day)}` : ""}`, load: load.value };
-    async function attempt(send) {
-      const doubts = (await Promise.all(appointments.map(findTwin))).map(({ doubt, warning }) => doubt ?? warning).filter(Boolean);
+    async function attempt(send, refusal) {
+      const found = await Promise.all([...appointments.map(findTwin), space ? findPallets(space, load.value) : {}]);
+      const doubts = found.map(({ doubt, warning }) => doubt ?? warning).filter(Boolean);
       const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
       if (early > 0) doubts.push(`Stop ${early + 1} may start before stop ${early} has ended.`);
-      if (doubts.every((doubt) => accepted.includes(doubt))) return send("POST", "/v1/trips", { appointments, space }, words);
-      object(doubts.join(" "), actButton("Book it all the same", () => book(doubts)));
+      if (!refusal && doubts.every((doubt) => accepted.includes(doubt))) {
+        const answer = await send("POST", "/v1/trips", { appointments, space }, { ...words, mustBeFirst: !mayRepeat });
+        // The gateway names only the first twin that it finds.
+        return answer?.twin ? attempt(send, answer.twin) : answer;
+      }
+      const isNamed = found.some(({ here }) => here);
+      object([!isNamed && refusal, ...doubts].filter(Boolean).join(" "), actButton("Book it all the same", () => book(doubts, isNamed || Boolean(refusal))));
     }
     fill(asked);
     const answer = await inTurn(words.doing, attempt, content);

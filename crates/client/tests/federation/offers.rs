@@ -135,7 +135,9 @@ async fn run_in_steps(dock: &Dock, rows: &[AppointmentRequest], dry_run: bool, l
     ended.sort_by_key(|it| it.row);
     let gist = |row: freight::BatchRow| match row.appointment {
         Some(it) => format!("{} {}", it.door, it.start),
-        None => row.result.to_string(),
+        // Both may be true of a row.
+        None if row.result == RowResult::Taken || row.message.contains("the limit") => "no room".into(),
+        None => row.message,
     };
     ended.into_iter().map(gist).collect()
 }

@@ -37,9 +37,15 @@ pub fn old_days(broker: &str) -> Key {
     key(format!("@{broker}/.freight/old-days"))
 }
 
-/// Which facilities were usable when a batch with no request key last began.
+/// Which facilities were usable when a batch last began.
 pub fn batch(broker: &str, digest: proofs::Hash) -> Key {
     key(format!("@{broker}/.freight/batches/{digest}"))
+}
+
+/// Written by each booking that must be its load's first, so that a batch's rows in that page conflict with it.
+pub fn first_bookings(broker: &str, facility: &Name, page: proofs::claims::Page) -> Key {
+    let digest = Id::of(proofs::Hash::of("first bookings", &(facility.folded(), page.day())));
+    key(format!("@{broker}/.freight/firsts/{digest}"))
 }
 
 /// Where version 1 kept a sealed load.

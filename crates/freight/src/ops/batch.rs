@@ -1,39 +1,41 @@
 //! Many appointments at once: the rows of a spreadsheet, or a weekly series. Each is a booking of its own, with its own result.
 
+mod foresight;
 mod former;
 mod key;
 mod steps;
 mod unbound;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use client::{Ending, Kind, Tx};
+use client::{Ending, Kind};
 use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::tz::TimeZone;
-use proofs::Hash;
 use proofs::claims::Label;
+use proofs::{Hash, Protocol};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::ToSchema;
 
+use self::foresight::Step;
 use self::key::{BatchKey, Zones};
 use self::steps::Steps;
 use crate::error::require;
 use crate::json::json;
 use crate::model::name::Name;
+use crate::model::site::Site;
 use crate::model::zone;
 pub(crate) use crate::ops::batch_row::weeks_later;
-use crate::ops::batch_row::{
-    AT_ONCE, BOOKINGS_MAX, Outcome, Row, Typed, ask_of_row, key_of_row, outwait_overload,
-};
+use crate::ops::batch_row::{AT_ONCE, BOOKINGS_MAX, Outcome, Row, Typed, key_of_row, outwait_overload};
 use crate::ops::booking::twin::introduce;
-use crate::ops::booking::{Booking, Order, Source};
-use crate::ops::doors::Placing;
+use crate::ops::booking::{Forecast, Order, Source, ask_of_row};
 use crate::ops::limited::Limited;
 use crate::ops::sheet::read_sheet;
 use crate::ops::site::no_facility;
-use crate::ops::write::{Ask, Decision, Written, key_of_part};
+use crate::ops::turns::{limited_reach, neighbours, rank};
+use crate::ops::write::key_of_part;
 use crate::typed::Reading;
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
@@ -130,6 +132,33 @@ type Origin<'a> = (&'a Row, u32);
 /// Each facility that a batch names.
 type Facilities = BTreeMap<Label, (Name, Zones)>;
 
+/// Those of a batch's facilities that exist.
+type Sites = BTreeMap<Label, Arc<Site>>;
+
+fn site_of<'a>(sites: &'a Sites, order: &Order) -> Option<&'a Site> {
+    sites.get(&order.facility.label()).map(|site| &**site)
+}
+
+fn is_limited(sites: &Sites, order: &Order) -> bool {
+    site_of(sites, order).and_then(|site| site.published.as_ref()?.schedule.plan.limit_per_day).is_some()
+}
+
+/// Those of `rows` that compete with others, as far as that bears on this step. They are in the order in which they choose.
+fn contested<'a>(rows: &'a mut [(Step, Origin, Order)], sites: &Sites) -> Vec<(Step, &'a mut Order)> {
+    let reach = |order: &Order| match is_limited(sites, order) {
+        true => limited_reach(order),
+        false => order.wanted.sized(site_of(sites, order).and_then(|site| site.published.as_ref())).window(),
+    };
+    let mut numbers = BTreeSet::new();
+    for group in neighbours(rows.iter().map(|(.., order)| order).enumerate().collect(), reach) {
+        if let Some(last @ 1..) = group.iter().rposition(|(nth, _)| rows[*nth].0 == Step::This) {
+            numbers.extend(group[..=last].iter().map(|(nth, _)| *nth));
+        }
+    }
+    let rows = rows.iter_mut().enumerate().filter(|(nth, _)| numbers.contains(nth));
+    rows.map(|(_, (step, _, order))| (*step, order)).collect()
+}
+
 /// Each of `rows` in each week, by the clocks that `zone_of` gives it.
 fn each_week<'a>(
     rows: &'a [Row],
@@ -148,6 +177,10 @@ fn each_week<'a>(
     };
     let origins = rows.iter().flat_map(move |row| (1..=weeks).map(move |week| (row, week)));
     origins.map(move |(row, week)| ((row, week), order(row, week - 1)))
+}
+
+fn yields(order: &Order) -> bool {
+    matches!(order.forecast, Some(Forecast::Yields(_)))
 }
 
 fn present_zone(zones: &Zones) -> Result<TimeZone, Error> {
@@ -224,18 +257,21 @@ impl Freight {
         let (sheet, digest) = self.rows_of(batch, weeks, request_key).boxed().await?;
         let mut steps = Steps::new(batch, weeks, &sheet);
         let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
-        let (facilities, limited) = read.map_err(|it| it.under_key(request_key))?;
+        let (facilities, sites) = read.map_err(|it| it.under_key(request_key))?;
         let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
         let begun = &self.known().batches;
         let mut usable = steps.usable(begun, digest, &facilities);
+        // Release 9647447a may have taken other steps. Under one key, its marker then has the last word.
+        let may_be_mixed = self.client().tip().protocol < Protocol::V3;
+        if !(batch.dry_run || may_be_mixed && key.is_some()) {
+            let shared = steps.share(self, digest, &facilities, usable).boxed().await;
+            usable = shared.map_err(|it| it.of_one_part().under_key(request_key))?;
+        }
         if let Some(key) = key {
             usable = key.bind((&sheet, digest), &facilities, usable).boxed().await?;
-        } else if !batch.dry_run {
-            usable = steps.share(self, digest, &facilities, usable).boxed().await?;
         }
         let mut orders = Self::orders(&sheet, weeks, &facilities, key).boxed().await;
         steps.sort(&mut orders, &facilities, &usable);
-        steps.note(begun, digest, usable);
         let source = match batch.dry_run {
             true if batch.alone => Source::DryRunAlone,
             true => Source::DryRun,
@@ -244,73 +280,95 @@ impl Freight {
         orders.iter_mut().flat_map(|(_, order)| order).for_each(|order| order.source = source);
         introduce(orders.iter_mut().flat_map(|(_, order)| order));
 
+        if may_be_mixed && key.is_none() && !batch.dry_run {
+            let earlier = orders.iter().take(batch.offset).flat_map(|(_, order)| order).collect();
+            steps.check_none_left_out(self, digest, &sites, earlier).boxed().await?;
+        }
+        steps.note(begun, digest, usable);
+
         let (total, mut rows, mut valid) = (orders.len(), Vec::new(), Vec::new());
-        orders.truncate(batch.offset + batch.limit.unwrap_or(total));
-        let asked =
-            BTreeSet::from_iter(orders.iter().skip(batch.offset).map(|((row, week), _)| (row.number, *week)));
+        let asked = batch.offset..batch.offset + batch.limit.unwrap_or(total);
         // Nothing of a dry run is in the log, so the bookings before its offset are foreseen again.
-        for (origin, order) in orders.into_iter().skip(if batch.dry_run { 0 } else { batch.offset }) {
+        for (nth, (origin, order)) in
+            orders.into_iter().enumerate().skip(if batch.dry_run { 0 } else { asked.start })
+        {
+            let step = if asked.contains(&nth) { Step::This } else { Step::Other };
             match order {
-                Ok(order) => valid.push((origin, order)),
-                Err(why) => rows.push(BatchRow::new(origin, Err(why))),
+                Ok(order) => valid.push((step, origin, order)),
+                Err(why) => rows.extend((step == Step::This).then(|| BatchRow::new(origin, Err(why)))),
             }
         }
-        let recent = &if batch.dry_run { self.proved().await?.at_tip() } else { self.clone() };
-        let mut planned = BTreeMap::<_, Vec<_>>::new();
-        for wave in &self.waves(valid) {
-            let sharing = wave.iter().map(|(_, order)| order).enumerate();
-            let sharing = sharing.filter(|(_, it)| !batch.dry_run && limited.contains(&it.facility.label()));
-            let sharing = Vec::from_iter(sharing);
-            let mut shared =
-                Limited { freight: self, request_key, gives_up_at: &gives_up_at }.book(sharing).boxed().await;
-            let mut bookings = Vec::new();
-            for (index, (_, order)) in wave.iter().enumerate() {
-                if let Some(outcome) = shared.remove(&index) {
-                    bookings.push(ready(outcome).boxed());
-                    continue;
-                }
-                let row = move || match batch.dry_run {
-                    true => async move { recent.foresee_alone(order, own_key).await }.boxed(),
-                    false => async move { self.book_row(order, request_key).boxed().await }.boxed(),
-                };
-                bookings.push(outwait_overload(&gives_up_at, row).boxed());
-            }
-            let outcomes: Vec<_> = stream::iter(bookings).buffered(AT_ONCE).collect().await;
-            for ((origin, order), mut outcome) in wave.iter().zip(outcomes) {
-                // What is free by itself may be wanted by an earlier row.
-                if source == Source::DryRun && outcome.as_ref().is_ok_and(|it| !it.is_repeat) {
-                    outcome =
-                        recent.foresee(order, None, planned.entry(order.facility.label()).or_default()).await;
-                }
-                rows.push(BatchRow::new(*origin, outcome));
-            }
+        valid.sort_by_cached_key(|(_, (row, week), order)| {
+            (rank(order, site_of(&sites, order)), row.number, *week)
+        });
+        valid.truncate(valid.iter().rposition(|(step, ..)| *step == Step::This).map_or(0, |last| last + 1));
+        if !batch.dry_run {
+            self.forecast(contested(&mut valid, &sites))
+                .boxed()
+                .await
+                .map_err(|it| it.under_key(request_key))?;
+            valid.retain(|(step, ..)| *step == Step::This);
+            valid.sort_by_key(|(.., order)| yields(order));
         }
+        let orders = &Vec::from_iter(valid.iter().map(|(.., order)| order));
+        let outcomes = match batch.dry_run {
+            true => self.dry_run(orders, own_key).boxed().await?,
+            false => self.book_rows(orders, &sites, request_key, &gives_up_at).boxed().await,
+        };
+        let ended = valid.iter().zip(outcomes).filter(|((step, ..), _)| *step == Step::This);
+        rows.extend(ended.map(|((_, origin, _), outcome)| BatchRow::new(*origin, outcome)));
         // The rows have their results, whatever becomes of this write.
         _ = steps.finish(self, total).boxed().await;
-        rows.retain(|it| asked.contains(&(it.row, it.week)));
         rows.sort_by_key(|it| (it.row, it.week));
         Ok(Batch { total, rows })
     }
 
-    /// The facilities of both `readings` of a batch, and those of them that have a daily limit.
-    async fn facilities_of(&self, readings: [&[Row]; 2]) -> Result<(Facilities, BTreeSet<Label>), Error> {
+    /// Those of `orders` that yield are last, and wait for the others.
+    async fn book_rows(
+        &self,
+        orders: &[&Order],
+        sites: &Sites,
+        request_key: Option<&str>,
+        gives_up_at: &OnceLock<Instant>,
+    ) -> Vec<Outcome> {
+        let ((first, last), mut outcomes) =
+            (orders.split_at(orders.partition_point(|it| !yields(it))), Vec::new());
+        for wave in [first, last] {
+            let sharing =
+                Vec::from_iter(wave.iter().copied().enumerate().filter(|(_, it)| is_limited(sites, it)));
+            let mut shared = Limited { freight: self, request_key, gives_up_at }.book(sharing).boxed().await;
+            let mut bookings = Vec::new();
+            for (index, order) in wave.iter().enumerate() {
+                bookings.push(match shared.remove(&index) {
+                    Some(outcome) => ready(outcome).boxed(),
+                    None => outwait_overload(gives_up_at, move || self.book_row(order, request_key).boxed())
+                        .boxed(),
+                });
+            }
+            outcomes.extend(stream::iter(bookings).buffered(AT_ONCE).collect::<Vec<_>>().await);
+        }
+        outcomes
+    }
+
+    /// The facilities of both `readings` of a batch.
+    async fn facilities_of(&self, readings: [&[Row]; 2]) -> Result<(Facilities, Sites), Error> {
         let mut facilities = Facilities::new();
         for Typed { facility, .. } in readings.into_iter().flatten().flat_map(|row| &row.typed) {
             facilities
                 .entry(facility.label())
                 .or_insert_with(|| (facility.clone(), Err(no_facility(facility))));
         }
-        let (snapshot, mut limited) = (&self.snapshot().await?, BTreeSet::new());
+        let (snapshot, mut sites) = (&self.snapshot().await?, Sites::new());
         let names = Vec::from_iter(facilities.values().map(|(name, _)| name.clone()));
         let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
         for site in self.sites(snapshot, &titles).await? {
             let zones = self.published(&site).await.map(|it| {
-                limited.extend(it.schedule.plan.limit_per_day.map(|_| site.id().label()));
                 [it.earlier_clocks.time_zones(), vec![it.schedule.plan.time_zone.clone()]].concat()
             });
             facilities.entry(site.id().label()).and_modify(|facility| facility.1 = zones);
+            sites.insert(site.id().label(), site);
         }
-        Ok((facilities, limited))
+        Ok((facilities, sites))
     }
 
     /// Each row in each week.
@@ -343,42 +401,5 @@ impl Freight {
     async fn book_row(&self, order: &Order, request_key: Option<&str>) -> Outcome {
         let key = key_of_row(order, request_key)?;
         self.book_order(&ask_of_row(order, key.as_deref())?, order).await
-    }
-
-    /// What would become of `order` if it were the only row, given that seats deny a broker that is barred.
-    async fn foresee_alone(&self, order: &Order, request_key: Option<&str>) -> Outcome {
-        let foreseen = self.foresee(order, request_key, &mut Vec::new()).await?;
-        if !foreseen.is_repeat
-            && let Some(title) = self.title(&self.snapshot().await?, &order.facility, None).await?
-            && self.is_barred_by(title.resource.owner).boxed().await?
-        {
-            return Err(client::Error::ClaimDenied(proofs::claims::Refusal::Barred).into());
-        }
-        Ok(foreseen)
-    }
-
-    /// Decides `order` as a booking does, after those that are `planned`, and sends nothing.
-    async fn foresee(&self, order: &Order, request_key: Option<&str>, planned: &mut Vec<Placing>) -> Outcome {
-        let (ask, earlier) = (&Ask::of(request_key, &order.canonical())?.sealing(), &*planned);
-        let body = |tx: Tx| {
-            async move {
-                match self.decide_booking(&tx, ask, order, earlier).await {
-                    Err(trouble @ Error::Client(_)) => Err(trouble),
-                    decided => Ok(Decision::storing(decided.map(|it| it.value), &())),
-                }
-            }
-            .boxed()
-        };
-        match self.rehearse(ask, body).boxed().await? {
-            Written::Now(Err(refusal), _) => Err(refusal),
-            Written::Now(Ok(Booking::Found(found)), _) => Ok(*found),
-            Written::Now(Ok(Booking::New(placing)), _) => {
-                let foreseen = Appointment { id: String::new(), ..placing.foreseen(order.load.clone()) };
-                planned.push(*placing);
-                Ok(Saved::now(foreseen, None))
-            }
-            // A repeat sends nothing.
-            Written::Earlier(..) => self.book_order(ask, order).boxed().await,
-        }
     }
 }

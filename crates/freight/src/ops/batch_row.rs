@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::require;
 use crate::model::name::Name;
 use crate::model::time::Minute;
-use crate::ops::booking::Order;
+use crate::ops::booking::{Order, ask_of_row};
 use crate::ops::load::{LOAD_BYTES_MAX, Load};
 use crate::ops::outdated::Parsing;
 use crate::ops::write::Ask;
@@ -48,7 +48,7 @@ pub struct Typed {
     load: Load,
     /// The same for rows with the very same load and details.
     pub load_digest: Hash,
-    /// What release 9647447a makes of the row, if that differs. It names the row's markers, so that both releases find them.
+    /// What release 9647447a makes of the row, if that differs. It names the row's marker and id, so both releases find those.
     pub misread: Option<Box<Typed>>,
 }
 
@@ -167,12 +167,4 @@ pub(super) async fn outwait_overload<'a, T>(
 pub(super) fn key_of_row(order: &Order, batch_key: Option<&str>) -> Result<Option<String>, Error> {
     let (ask, batch_key) = (ask_of_row(order, None)?, batch_key.map(client::RequestKey::parse).transpose()?);
     Ok(batch_key.map(|key| Hash::of("row of a batch", &(key.as_str(), ask.as_marked())).to_string()))
-}
-
-pub(super) fn ask_of_row<'a>(order: &Order, row_key: Option<&'a str>) -> Result<Ask<'a>, Error> {
-    let mut ask = Ask::of(row_key, &order.canonical())?.booking_several();
-    if let Some(misread) = order.misread.as_deref() {
-        ask.misread = Some(Ask::of(None, misread)?.parsed);
-    }
-    Ok(ask)
 }

@@ -1,5 +1,6 @@
 //! Booking an appointment. It is one take, and one record with the sealed load.
 
+pub mod first;
 pub mod twin;
 
 use std::collections::BTreeSet;
@@ -9,11 +10,12 @@ use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
 use parking_lot::Mutex;
-use proofs::claims::{Against, Claim, Guard, Hold, Kind, Party};
+use proofs::claims::{Claim, Guard, Hold, Kind, Party};
 use proofs::{Hash, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::first::guarded;
 use self::twin::{OtherDoors, Siblings, Twin};
 use crate::error::require;
 use crate::model::booked::Booked;
@@ -24,7 +26,6 @@ use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
 use crate::ops::repeat::{self, PLACED};
 use crate::ops::survey::{Doors, Survey};
-use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision, Written};
 use crate::{Appointment, Details, Error, Freight, Saved, SealingKey};
 
@@ -83,7 +84,17 @@ pub struct Order {
     pub siblings: Option<Siblings>,
     /// The canonical form of what release 9647447a makes of the same row, if that differs.
     pub misread: Option<Arc<serde_json::Value>>,
+    pub forecast: Option<Forecast>,
     likeness: OnceLock<Hash>,
+}
+
+/// What a dry run has just said of a row that competes with others of its batch.
+#[derive(Clone)]
+pub enum Forecast {
+    /// One start and one door. If that is no longer free, the row asks for all that it wants.
+    Gets(Box<Wanted>),
+    /// It is refused, so it goes last, and leaves these places to the rows of later steps.
+    Yields(Arc<[Placing]>),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -136,6 +147,7 @@ impl Order {
             source: Source::Alone,
             siblings: None,
             misread: None,
+            forecast: None,
             likeness: OnceLock::new(),
         }
     }
@@ -156,7 +168,8 @@ impl Order {
 }
 
 pub enum Booking {
-    New(Box<Placing>),
+    /// With the times that the load could not have had instead.
+    New(Box<Placing>, OtherDoors),
     /// The request has found its twin.
     Found(Box<Saved<Appointment>>),
 }
@@ -175,10 +188,18 @@ impl Booking {
     }
 }
 
+pub(super) fn ask_of_row<'a>(order: &Order, row_key: Option<&'a str>) -> Result<Ask<'a>, Error> {
+    let mut ask = Ask::of(row_key, &order.canonical())?.booking_several();
+    if let Some(misread) = order.misread.as_deref() {
+        ask.misread = Some(Ask::of(None, misread)?.parsed);
+    }
+    Ok(ask)
+}
+
 /// The ids that `ask` may give an appointment that no key names, in order. Identical requests have the same, so of two that
-/// race, the later conflicts and then finds the earlier.
+/// race, the later conflicts and then finds the earlier. Release 9647447a finds a row that it misreads only by its id.
 pub fn unnamed_ids<'a>(ask: &'a Ask, secret: &'a SealingKey) -> impl Iterator<Item = Id> + 'a {
-    (0u32..).map(|nth| Id::of(Hash::of("unnamed booking id", &(secret.seed(), &ask.parsed, nth))))
+    (0u32..).map(|nth| Id::of(Hash::of("unnamed booking id", &(secret.seed(), ask.as_marked(), nth))))
 }
 
 impl Freight {
@@ -204,7 +225,7 @@ impl Freight {
         let body =
             |tx: Tx| async move { self.decide_booking(&tx, ask, order, &[]).await.inspect(note) }.boxed();
         match self.write(ask, &PLACED, body).await? {
-            Written::Now(Booking::New(placing), receipt) => {
+            Written::Now(Booking::New(placing, _), receipt) => {
                 if let Some((receipt, booked)) = receipt.as_ref().zip(record.lock().take()) {
                     self.known().keep_record(receipt.position(), booked);
                 }
@@ -249,7 +270,7 @@ impl Freight {
         let mut other_doors = OtherDoors::default();
         if ask.looks_for_twins() || !order.source.is_alone() {
             survey = self.widened(tx, survey, wanted.window()).await?;
-            other_doors = match Box::pin(self.twin(tx, &survey, order)).await? {
+            other_doors = match Box::pin(self.twin(tx, &survey, order, None)).await? {
                 Twin::Found(found) => {
                     if !order.source.is_dry_run() {
                         tx.require_fresh()?;
@@ -260,9 +281,10 @@ impl Freight {
             };
         }
         if order.source.is_dry_run() {
-            let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, false)).await?;
+            let placing =
+                Box::pin(self.place(tx, survey, (Id::random(), order), planned, Vec::new())).await?;
             other_doors.check(&placing)?;
-            return Ok(Decision::storing(Booking::New(placing.into()), &()));
+            return Ok(Decision::storing(Booking::New(placing.into(), other_doors), &()));
         }
         let id = match ask.naming_key() {
             Some(request_key) => secret.id_for(request_key),
@@ -281,11 +303,25 @@ impl Freight {
         // fresh read has followed a loss, or the broker's other bookings could starve this one.
         let is_racing = order.source == Source::Alone && !tx.has_lost();
         let may_have_twin = ask.looks_for_twins() && (is_racing || !tx.is_fresh());
-        let placing = self.place(tx, survey, (id, order), planned, may_have_twin).await?;
+        let window = wanted.sized(survey.site.published.as_ref()).window();
+        let mut guards = Vec::new();
+        if may_have_twin {
+            let [first, last] = wanted.window().pages();
+            guards
+                .extend(first.through(last).map(|page| self.against_own_rows(survey.site.resource(), page)));
+        } else if ask.must_be_first() {
+            guards = Box::pin(self.check_first_door(tx, ask, &survey, (load, window))).await?;
+        }
+        let placing = if order.source == Source::Batch {
+            self.yield_to_firsts(tx, &survey, window);
+            Box::pin(self.place_as_forecast(tx, survey, (id, order), planned)).await?
+        } else {
+            self.place(tx, survey, (id, order), planned, guards).await?
+        };
         other_doors.check(&placing)?;
         tx.claim(placing.claims.clone());
         let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;
-        let value = Booking::New(placing.into());
+        let value = Booking::New(placing.into(), other_doors);
         Ok(if order.source == Source::Alone {
             Decision { value, stored }
         } else {
@@ -309,14 +345,36 @@ impl Freight {
         Ok(())
     }
 
-    /// Decides the take of the new appointment `id`. If it `is_alone`, it conflicts with this broker's other rows nearby.
+    async fn place_as_forecast(
+        &self,
+        tx: &Tx,
+        survey: Survey,
+        (id, order): (Id, &Order),
+        planned: &[Placing],
+    ) -> Result<Placing, Error> {
+        let mut planned = planned.to_vec();
+        match &order.forecast {
+            Some(Forecast::Gets(place)) => {
+                let aimed = &Order { wanted: Wanted::clone(place), ..order.clone() };
+                let placed = self.place(tx, survey.clone(), (id, aimed), &planned, Vec::new()).await;
+                if matches!(placed, Ok(_) | Err(Error::Client(_))) {
+                    return placed;
+                }
+            }
+            Some(Forecast::Yields(reserved)) => planned.extend_from_slice(reserved),
+            None => {}
+        }
+        self.place(tx, survey, (id, order), &planned, Vec::new()).await
+    }
+
+    /// Decides the take of the new appointment `id`, which has `guards` besides its own.
     pub(crate) async fn place(
         &self,
         tx: &Tx,
         survey: Survey,
         (id, order): (Id, &Order),
         planned: &[Placing],
-        is_alone: bool,
+        guards: Vec<Guard>,
     ) -> Result<Placing, Error> {
         let (survey, candidates) = self.candidates_for(tx, survey, (id, &order.wanted), planned).await?;
         require!(
@@ -325,12 +383,7 @@ impl Freight {
             survey.site.id()
         );
         let space = self.space_at(&survey, &candidates, &[]).await?;
-        let mut claims = self.take_door(tx, &survey, space, &candidates, id).await?;
-        if is_alone {
-            let ([first, last], against) = (order.wanted.window().pages(), Against::RowsOf(self.broker_id()));
-            let guard = |page| Guard { resource: survey.site.resource().clone(), page, against };
-            claims.guards = list(claims.guards.into_iter().chain(first.through(last).map(guard)))?;
-        }
+        let claims = guarded(self.take_door(tx, &survey, space, &candidates, id).await?, guards)?;
         let lapse = |seconds| Time((survey.header.time.0.div_ceil(1000) + u64::from(seconds)) * 1000);
         let hold = order.hold_seconds.map(|seconds| Hold { lapse: lapse(seconds), confirmer: Party::Holder });
         Placing::new(id, candidates, claims, hold, 0)

@@ -40,6 +40,7 @@ pub struct Wanted {
 }
 
 /// The starts and the doors that the plan allows, best first. There is at least one start.
+#[derive(Clone)]
 pub struct Candidates {
     schedule: Arc<Schedule>,
     doors: Vec<(Name, Lane)>,
@@ -50,6 +51,7 @@ pub struct Candidates {
 }
 
 /// A booking or a move that has been decided, but for the start and the door that the seats will give it.
+#[derive(Clone)]
 pub struct Placing {
     pub id: Id,
     candidates: Candidates,

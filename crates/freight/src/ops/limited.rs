@@ -13,11 +13,11 @@ use proofs::claims::TAKES_MAX;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::model::time::{DAY_MINUTES, Span};
-use crate::ops::batch_row::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_overload};
-use crate::ops::booking::{Booking, Order};
+use crate::ops::batch_row::{AT_ONCE, Outcome, key_of_row, outwait_overload};
+use crate::ops::booking::{Booking, Order, ask_of_row};
 use crate::ops::doors::Placing;
 use crate::ops::taking::joined;
+use crate::ops::turns::{limited_reach, neighbours};
 use crate::ops::write::{BY_CLAIMS, Decision, Written};
 use crate::{Error, Freight};
 
@@ -32,31 +32,11 @@ pub struct Limited<'a> {
     pub gives_up_at: &'a OnceLock<Instant>,
 }
 
-/// Splits `rows` so that no two groups guard or write the same page. Each group is in order of number.
-fn neighbours(mut rows: Vec<Row>) -> Vec<Vec<Row>> {
-    // A day is longer when the clocks go back.
-    const REACH: u32 = DAY_MINUTES + 3 * 60;
-    rows.sort_by_cached_key(|(_, order)| (order.facility.label(), order.wanted.window().start));
-    let (mut groups, mut reached) = (Vec::<Vec<Row>>::new(), None);
-    for row @ (_, order) in rows {
-        let Span { start, end } = order.wanted.window();
-        let pages = Span { start: start.minus(REACH), end: end.plus(REACH) }.pages();
-        let [first, last] = pages.map(|page| Some((order.facility.label(), page)));
-        match groups.last_mut().filter(|_| first <= reached) {
-            Some(group) => group.push(row),
-            None => groups.push(vec![row]),
-        }
-        reached = reached.max(last);
-    }
-    groups.iter_mut().for_each(|group| group.sort_by_key(|(number, _)| *number));
-    groups
-}
-
 impl<'a> Limited<'a> {
     /// Books those of `rows` that are new, that fit, and that would conflict with each other. The rest get no outcome, and
     /// must be sent by themselves, which finds an earlier result or stores a refusal.
     pub async fn book(self, rows: Vec<Row<'a>>) -> BTreeMap<usize, Outcome> {
-        let groups = neighbours(rows).into_iter().filter(|group| group.len() > 1);
+        let groups = neighbours(rows, limited_reach).into_iter().filter(|group| group.len() > 1);
         // Groups differ in size, so they share one bound on their reads.
         let readers = &Semaphore::new(AT_ONCE);
         let turns = Vec::from_iter(groups.map(|group| self.book_in_turn(group, readers).boxed()));
@@ -154,7 +134,7 @@ impl<'a> Limited<'a> {
             }
         }
         match self.freight.decide_booking(tx, ask, order, planned).boxed().await {
-            Ok(Decision { value: Booking::New(placing), stored }) => {
+            Ok(Decision { value: Booking::New(placing, _), stored }) => {
                 marker.map(|marker| marker.store(tx, &stored)).transpose()?;
                 Ok(Some(*placing))
             }

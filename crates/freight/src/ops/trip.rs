@@ -152,6 +152,12 @@ impl Freight {
             );
             return Ok(Decision::storing(Decided::Found(trip.into()), &stored));
         }
+        let mut guards = Vec::new();
+        for (index, (order, (_, survey))) in legs.orders.iter().zip(&read).enumerate() {
+            let window = order.wanted.sized(survey.site.published.as_ref()).window();
+            let check = Box::pin(self.check_first_door(tx, ask, survey, (&order.load, window)));
+            guards.push(check.await.map_err(about(index))?);
+        }
         let stops = Vec::from_iter(legs.orders.iter().zip(read.iter().map(|(_, survey)| survey)));
         let turns = Box::pin(self.turns(tx, &stops)).await?;
         let mut read = Vec::from_iter(read.into_iter().enumerate());
@@ -166,8 +172,10 @@ impl Freight {
                 }
                 false => drawn[index],
             };
-            let placing =
-                self.place(tx, survey, (id, narrowed), &planned, false).await.map_err(about(index))?;
+            let placing = self
+                .place(tx, survey, (id, narrowed), &planned, guards[index].clone())
+                .await
+                .map_err(about(index))?;
             self.record(tx, ask, id, &order.load, (&title, &placing.claims)).await?;
             indexes.push(index);
             planned.push(placing);
@@ -193,22 +201,13 @@ impl Freight {
         legs: &Legs,
         read: &[(SealingKey, Survey)],
     ) -> Result<Option<Saved<Trip>>, Error> {
-        let mut twins = Vec::new();
-        for (index, (order, (_, survey))) in legs.orders.iter().zip(read).enumerate() {
-            twins.push(match self.twin(tx, survey, order).await.map_err(about(index))? {
-                Twin::Found(twin) => Some(*twin),
-                Twin::Absent(_) => None,
-            });
-        }
+        let twins = self.twins_of_stops(tx, legs, read, None).await?;
         let Some((index, first)) =
             twins.iter().enumerate().find_map(|(index, twin)| Some((index, twin.clone()?)))
         else {
             return Box::pin(self.check_no_pallets_left(tx, legs, read)).await.map(|()| None);
         };
-        let space = match &legs.pallets {
-            Some(pallets) => self.twin_space(tx, pallets, |_| true).await?,
-            None => None,
-        };
+        let space = self.twin_space(tx, legs, |_| true).await?;
         let placed = twins.into_iter().collect::<Option<Vec<_>>>();
         let Some(placed) = placed.filter(|_| space.is_some() == legs.pallets.is_some()) else {
             return Err(about(index)(Error::Conflict(format!(
@@ -217,8 +216,50 @@ impl Freight {
                 first.value.id
             ))));
         };
-        let height = first.height.unwrap_or_default();
-        Ok(Some(together(placed, space.map(|space| Saved::earlier(space, height)), height)))
+        let (placed, own_space) =
+            Box::pin(self.booked_together(tx, legs, read)).await?.unwrap_or((placed, None));
+        let height = placed[0].height.unwrap_or_default();
+        Ok(Some(together(placed, own_space.or(space).map(|space| Saved::earlier(space, height)), height)))
+    }
+
+    async fn twins_of_stops(
+        &self,
+        tx: &Tx,
+        legs: &Legs,
+        read: &[(SealingKey, Survey)],
+        made_by: Option<Position>,
+    ) -> Result<Vec<Option<Saved<Appointment>>>, Error> {
+        let mut twins = Vec::new();
+        for (index, (order, (_, survey))) in legs.orders.iter().zip(read).enumerate() {
+            twins.push(match self.twin(tx, survey, order, made_by).await.map_err(about(index))? {
+                Twin::Found(twin) => Some(*twin),
+                Twin::Absent(_) => None,
+            });
+        }
+        Ok(twins)
+    }
+
+    /// Twins of all the stops that one transaction booked, with any pallets that came with them. The load's other appointments may
+    /// fit some stops too.
+    async fn booked_together(
+        &self,
+        tx: &Tx,
+        legs: &Legs,
+        read: &[(SealingKey, Survey)],
+    ) -> Result<Option<(Vec<Saved<Appointment>>, Option<Space>)>, Error> {
+        for at in self.makers_of_twins(tx, &read[0].1, &legs.orders[0]).await? {
+            let twins = match self.twins_of_stops(tx, legs, read, Some(at)).await {
+                Err(trouble @ Error::Client(_)) => return Err(trouble),
+                twins => twins.ok().and_then(|twins| twins.into_iter().collect()),
+            };
+            if let Some(twins) = twins {
+                return Ok(Some((
+                    twins,
+                    self.twin_space(tx, legs, |claim| transaction_of(claim) == Some(at)).await?,
+                )));
+            }
+        }
+        Ok(None)
     }
 
     /// Refuses a trip whose stops have all lapsed, moved or been cancelled, while the pallets that were booked with them stand.
@@ -228,7 +269,9 @@ impl Freight {
         legs: &Legs,
         read: &[(SealingKey, Survey)],
     ) -> Result<(), Error> {
-        let Some(pallets) = &legs.pallets else { return Ok(()) };
+        if legs.pallets.is_none() {
+            return Ok(());
+        }
         let mut earlier = BTreeSet::new();
         for (order, (_, survey)) in legs.orders.iter().zip(read) {
             earlier.extend(
@@ -239,7 +282,7 @@ impl Freight {
             );
         }
         let came_with_a_stop = |claim| transaction_of(claim).is_some_and(|it| earlier.contains(&it));
-        let Some(left) = self.twin_space(tx, pallets, came_with_a_stop).await? else { return Ok(()) };
+        let Some(left) = self.twin_space(tx, legs, came_with_a_stop).await? else { return Ok(()) };
         Err(Error::Conflict(format!(
             "this trip's pallets are booked already, as {}, though its stops no longer stand. Book the stops without the \
              pallets, or send the trip under a request key",
@@ -251,26 +294,14 @@ impl Freight {
     async fn twin_space(
         &self,
         tx: &Tx,
-        (which, pallets, load): &(Which, u16, Load),
+        legs: &Legs,
         counts: impl Fn(Target) -> bool,
     ) -> Result<Option<Space>, Error> {
-        let Some(survey) = self.run_survey(&tx.snapshot(), which).await? else { return Ok(None) };
-        if self.why_stranded(&which.trailer, which.page, survey.title.resource.owner).await?.is_some() {
-            return Ok(None);
-        }
-        let own = survey.view.live().filter(|claim| claim.holder == self.broker_id() && counts(claim.target));
-        let bookings = Vec::from_iter(own.map(|claim| Some((claim.holder, Id::in_tag(claim.tag)?))));
-        let (loads, wanted) = (self.loads(&bookings, survey.header.height).await?, load.likeness());
-        let alike = bookings
-            .into_iter()
-            .zip(loads)
-            .filter(|(_, its)| its.as_ref().map(Load::likeness) == Some(wanted));
-        let found = alike.filter_map(|(booking, _)| booking).find(|(holder, id)| {
-            let its = survey.view.live().filter(|claim| (claim.holder, claim.tag) == (*holder, id.tag()));
-            BTreeSet::from_iter(its.flat_map(|claim| &claim.live).flat_map(|area| area.lanes.iter())).len()
-                == usize::from(*pallets)
-        });
-        Ok(found.map(|(_, id)| self.own_space(id, *pallets, load)))
+        let Some((which, pallets, load)) = &legs.pallets else { return Ok(None) };
+        let wanted = (usize::from(*pallets), load.likeness());
+        let mut own = self.own_pallets(tx, which).await?.into_iter();
+        let found = own.find(|it| counts(it.claim) && (it.pallets, it.load.likeness()) == wanted);
+        Ok(found.map(|it| self.own_space(it.id, *pallets, load)))
     }
 
     /// Fetches all that deciding `order` reads, if its appointment is to be `id`.

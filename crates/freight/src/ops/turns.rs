@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use client::Tx;
 use jiff::civil::Date;
-use proofs::claims::{Kind, Lane, Span};
+use proofs::claims::{Lane, Span};
 
-use crate::model::arrangement::arrange;
+use crate::model::arrangement::{TooManyWays, arrange_by_days};
 use crate::model::name::Id;
 use crate::model::site::Site;
-use crate::model::time::Minute;
+use crate::model::time::{self, DAY_MINUTES, Minute};
 use crate::ops::booking::Order;
 use crate::ops::survey::Survey;
 use crate::{Error, Freight};
@@ -41,25 +41,43 @@ fn choices(order: &Order, site: Option<&Site>) -> (i64, usize) {
     (minutes, if takes_any_door { doors.unwrap_or(usize::MAX) } else { 0 })
 }
 
-impl Freight {
-    /// Splits a batch's `rows`, whose plans have just been read, into waves. Each wave takes a block or more, so windows of about
-    /// one length share a wave, and so do different facilities.
-    pub(crate) fn waves<T>(&self, rows: Vec<(T, Order)>) -> Vec<Vec<(T, Order)>> {
-        let (mut facilities, mut waves) =
-            (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        for (nth, row) in rows.into_iter().enumerate() {
-            let facility = &row.1.facility;
-            let (minutes, doors) =
-                choices(&row.1, self.known().sites.get(&facility.of_kind(Kind::Facility)).as_deref());
-            let groups = facilities.entry(facility.label()).or_default();
-            groups.entry((minutes > 0, doors, minutes.checked_ilog2())).or_default().push((nth, row));
+/// Splits numbered `rows` so that no two groups `reach` the same time at one facility. Each group is in order of number.
+pub fn neighbours(
+    mut rows: Vec<(usize, &Order)>,
+    reach: impl Fn(&Order) -> time::Span,
+) -> Vec<Vec<(usize, &Order)>> {
+    rows.sort_by_cached_key(|(_, order)| (order.facility.label(), reach(order).start));
+    let (mut groups, mut reached) = (Vec::<Vec<_>>::new(), None);
+    for row @ (_, order) in rows {
+        let time::Span { start, end } = reach(order);
+        let [start, end] = [start, end].map(|time| Some((order.facility.label(), time)));
+        match groups.last_mut().filter(|_| start < reached) {
+            Some(group) => group.push(row),
+            None => groups.push(vec![row]),
         }
-        for (turn, rows) in facilities.into_values().flat_map(|groups| groups.into_values().enumerate()) {
-            waves.entry(turn).or_default().extend(rows);
-        }
-        waves.into_values().map(|wave| wave.into_values().collect()).collect()
+        reached = reached.max(end);
     }
+    groups.iter_mut().for_each(|group| group.sort_by_key(|(number, _)| *number));
+    groups
+}
 
+/// The whole of each page that `order` may guard or write under a daily limit.
+pub fn limited_reach(order: &Order) -> time::Span {
+    // A day is longer when the clocks go back.
+    const REACH: u32 = DAY_MINUTES + 3 * 60;
+    let time::Span { start, end } = order.wanted.window();
+    let pages = time::Span { start: start.minus(REACH), end: end.plus(REACH) }.pages();
+    let [first, last] = pages.map(|page| time::Span::of_claim(page.span()));
+    time::Span { start: first.start, end: last.end }
+}
+
+/// Of a batch's rows, those that rank lower choose first.
+pub fn rank(order: &Order, site: Option<&Site>) -> (bool, usize, i64) {
+    let (minutes, doors) = choices(order, site);
+    (minutes > 0, doors, minutes)
+}
+
+impl Freight {
     /// The places among a trip's stops, in the order in which they choose, each with what it is to ask for. A stop that finds
     /// nothing left is tried first. If that does not help and the stops do fit, each asks for one start and one door.
     pub(crate) async fn turns(
@@ -85,7 +103,11 @@ impl Freight {
         if let Some(turns) = self.turns_that_fit(&stops, first.clone()) {
             return Ok(as_asked(&turns));
         }
-        let (arranged, mut turns) = (self.arranged(&stops).unwrap_or_default(), as_asked(&first));
+        let too_many = |TooManyWays| {
+            let why = "these stops may run past midnight in too many ways to tell whether they fit. Narrow their windows";
+            Error::Conflict(why.into())
+        };
+        let (arranged, mut turns) = (self.arranged(&stops).map_err(too_many)?, as_asked(&first));
         for (nth, order) in &mut turns {
             let is_alone = stops.iter().filter(|other| other.is_beside(&stops[*nth])).count() == 1;
             if let Some((span, lane)) = arranged.get(nth).filter(|_| !is_alone) {
@@ -118,33 +140,53 @@ impl Freight {
         None
     }
 
-    /// An arrangement of all `stops` in which none could have a better start or door unless another moved.
-    fn arranged(&self, stops: &[Stop]) -> Option<Arrangement> {
-        let mut doors = BTreeMap::new();
-        for (nth, stop) in stops.iter().enumerate() {
-            let facility = stops.iter().position(|other| other.is_beside(stop));
-            for (span, _, lanes) in &stop.free {
-                for lane in lanes {
-                    doors.entry((facility, *lane)).or_insert_with(|| vec![Vec::new(); stops.len()])[nth]
-                        .push(*span);
+    /// An arrangement in which no stop could have a better start or door unless another moved. It lacks the stops of any facility at
+    /// which they do not all fit.
+    fn arranged(&self, stops: &[Stop]) -> Result<Arrangement, TooManyWays> {
+        let beside = |stop: &Stop| Vec::from_iter((0..stops.len()).filter(|nth| stops[*nth].is_beside(stop)));
+        let mut placed = Arrangement::new();
+        for here in BTreeSet::from_iter(stops.iter().map(beside)) {
+            let mut days = BTreeMap::new();
+            for (place, Stop { survey, free }) in here.iter().map(|nth| &stops[*nth]).enumerate() {
+                let is_limited =
+                    survey.site.published.iter().any(|it| it.schedule.plan.limit_per_day.is_some());
+                for (span, day, lanes) in free {
+                    let (_, doors) = days
+                        .entry(is_limited.then_some(*day))
+                        .or_insert_with(|| (self.room(survey, (*span, *day), here.len()), BTreeMap::new()));
+                    for lane in lanes {
+                        doors.entry(*lane).or_insert_with(|| vec![Vec::new(); here.len()])[place].push(*span);
+                    }
                 }
             }
+            let found = arrange_by_days(here.len(), days.into_values().collect())?.into_iter().flatten();
+            placed.extend(found.map(|(place, (lane, span))| (here[place], (span, lane))));
         }
-        let found =
-            arrange(stops.len(), &doors)?.into_iter().map(|(nth, ((_, lane), span))| (nth, (span, lane)));
-        let mut placed = Arrangement::from_iter(found);
-        // Each pass but the last improves some stop. A stop that leaves a day which is over its limit may get worse.
+        // Each pass but the last improves some stop.
         for _ in 0..ORDERS_TRIED_MAX {
             let before = placed.clone();
-            for nth in 0..stops.len() {
-                let own = placed.remove(&nth)?;
-                placed.insert(nth, self.best_beside(stops, nth, &placed).unwrap_or(own));
+            for (nth, own) in &before {
+                placed.remove(nth);
+                placed.insert(*nth, self.best_beside(stops, *nth, &placed).unwrap_or(*own));
             }
             if placed == before {
                 break;
             }
         }
-        Some(placed)
+        Ok(placed)
+    }
+
+    /// How many more appointments, up to `most`, the limit leaves this broker on the `day` of `span`.
+    fn room(&self, survey: &Survey, (span, day): (Span, Date), most: usize) -> usize {
+        let fill_it = |count: &usize| {
+            let more = || (0..*count).map(|_| (Id::random(), time::Span::of_claim(span)));
+            survey
+                .site
+                .published
+                .iter()
+                .any(|it| self.full_days(survey, &it.schedule, None, more()).contains(&day))
+        };
+        (0..most).find(fill_it).unwrap_or(most)
     }
 
     /// The earliest start, and the best door then, that those `placed` leave to stop number `nth`.
@@ -152,7 +194,7 @@ impl Freight {
         let stop @ Stop { survey, free } = &stops[nth];
         let here =
             Vec::from_iter(placed.iter().filter(|(other, _)| stops[**other].is_beside(stop)).map(|it| *it.1));
-        let planned = here.iter().map(|(span, _)| (Id::random(), crate::model::time::Span::of_claim(*span)));
+        let planned = here.iter().map(|(span, _)| (Id::random(), time::Span::of_claim(*span)));
         let full = self.full_days(survey, &survey.site.published.as_ref()?.schedule, None, planned);
         free.iter().filter(|(_, day, _)| !full.contains(day)).find_map(|(span, _, lanes)| {
             let is_left =

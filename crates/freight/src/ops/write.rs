@@ -18,6 +18,8 @@ const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under 
 
 /// How a request key starts that no caller chose.
 const GENERATED: &str = "harborline-generated:";
+/// How the key starts of a request that [must be its load's first](Ask::must_be_first).
+const FIRST: &str = "harborline-first:";
 
 /// For a result that the caller holds to the claims itself.
 pub const BY_CLAIMS: Evidence<Vec<u8>> =
@@ -133,6 +135,12 @@ impl<'a> Ask<'a> {
     /// library's own retries.
     pub fn looks_for_twins(&self) -> bool {
         self.key().is_none_or(|key| key.starts_with(GENERATED))
+    }
+
+    /// Whether it is refused if its load has a door at that facility and time already, or pallets on that run. The key says so, and
+    /// not the body, so that a gateway of any release can answer a repeat.
+    pub fn must_be_first(&self) -> bool {
+        self.key().is_some_and(|key| key.starts_with(FIRST))
     }
 
     pub fn as_marked(&self) -> &String {

@@ -12,7 +12,7 @@ use super::key::{BatchKey, digest_of};
 use crate::model::name::Name;
 use crate::model::zone;
 use crate::ops::batch_row::{AT_ONCE, Row, Typed};
-use crate::ops::booking::{Order, Source};
+use crate::ops::booking::{Booking, Order, Source};
 use crate::typed::{Reading, TypedTime};
 use crate::{BatchRequest, Error, Freight};
 
@@ -40,7 +40,7 @@ impl Freight {
         };
         let differing = Vec::from_iter(typed(&former).into_iter().filter(differs));
         let rows = present.as_deref_mut().unwrap_or_default();
-        if key.is_some() && rows.len() == former.len() {
+        if rows.len() == former.len() {
             for &(at, old) in &differing {
                 rows[at].typed.iter_mut().for_each(|new| new.misread = Some(old.clone().into()));
             }
@@ -86,8 +86,10 @@ impl Freight {
         let zones: BTreeMap<_, _> = stream::iter(reads).buffer_unordered(AT_ONCE).try_collect().await?;
         let (proved, mut looks) = (&tokio::sync::OnceCell::new(), Vec::new());
         for (at, row) in rows {
-            let new =
-                present.get(*at).and_then(|it| it.typed.as_ref().ok()).filter(|it| it.misread.is_some());
+            let new = present
+                .get(*at)
+                .and_then(|it| it.typed.as_ref().ok())
+                .filter(|it| key.is_some() && it.misread.is_some());
             for zone in &zones[&row.facility.label()] {
                 for week in (0..weeks).filter(|week| new.is_none_or(|new| new.order(*week, zone).is_err())) {
                     let look = async move {
@@ -109,9 +111,9 @@ impl Freight {
             return key.has_ended(order).await;
         }
         order.source = Source::DryRun;
-        match self.at_tip().foresee(&order, None, &mut Vec::new()).await {
+        match self.at_tip().foresee(&order, None).await {
             Err(trouble @ Error::Client(_)) => Err(trouble),
-            foreseen => Ok(foreseen.is_ok_and(|it| it.is_repeat)),
+            foreseen => Ok(matches!(foreseen, Ok(Booking::Found(_)))),
         }
     }
 

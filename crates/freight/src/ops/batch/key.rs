@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use super::Facilities;
 use crate::model::name::Name;
 use crate::model::zone;
-use crate::ops::batch_row::{AT_ONCE, Row, Typed, ask_of_row, key_of_row, outwait_overload, weeks_later};
-use crate::ops::booking::Order;
+use crate::ops::batch_row::{AT_ONCE, Row, Typed, key_of_row, outwait_overload, weeks_later};
+use crate::ops::booking::{Order, ask_of_row};
 use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Error, Freight};
 

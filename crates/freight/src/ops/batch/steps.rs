@@ -2,7 +2,8 @@
 //!
 //! Steps of one batch may go to gateways of different releases, so the order is frozen as that of release 9647447a: first the
 //! bookings that it could not make at all, and then the rest by their freedom. That depends on which facilities have a usable
-//! plan, so later steps go by what the first one found.
+//! plan, so later steps go by what the first one found. That release records none of this, so while it may serve, a step whose
+//! order is in doubt is refused.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -11,10 +12,11 @@ use jiff::tz::TimeZone;
 use proofs::{Hash, Key, Protocol, Time};
 use tokio::time::Instant;
 
-use super::{Facilities, Origin, each_week, present_zone};
+use super::{Facilities, Origin, Sites, each_week, present_zone};
 use crate::freight::to_value;
 use crate::model::keys;
 use crate::ops::batch_row::{Row, Typed};
+use crate::ops::booking::{Order, Source};
 use crate::ops::site::no_facility;
 use crate::state::known::Batches;
 use crate::typed::Reading;
@@ -22,6 +24,15 @@ use crate::{BatchRequest, Error, Freight};
 
 /// A step that comes later than this after the one before it is taken for part of another run.
 const PAUSE_MAX: Duration = Duration::from_secs(300);
+
+/// How many of the broker's newest sealing keys a run's row is looked for under.
+const KEYS_MAX: usize = 16;
+
+fn in_doubt() -> Error {
+    let why = "a facility of this batch may have been made since its first step, and this step would then leave rows out. Run the \
+        batch again from its first row, through one gateway";
+    Error::Conflict(why.into())
+}
 
 /// What a run found usable and when it began, or nothing once it is over.
 type Run = Option<(String, u64)>;
@@ -53,10 +64,7 @@ impl<'a> Steps<'a> {
 
     /// A digit for each of `facilities`, which is 1 if its plan was usable when the run began.
     pub fn usable(&self, begun: &Batches, digest: Hash, facilities: &Facilities) -> String {
-        match begun.get(&self.name(digest, self.batch.offset)) {
-            Some((usable, noted)) if noted.elapsed() < PAUSE_MAX => usable,
-            _ => usable_now(facilities),
-        }
+        self.remembered(begun, digest).unwrap_or_else(|| usable_now(facilities))
     }
 
     /// What the run's first step found [usable](Self::usable), through whichever gateway. That step leaves a row in the log if it
@@ -71,12 +79,13 @@ impl<'a> Steps<'a> {
         if self.former.is_none() {
             return Ok(usable);
         }
-        let (keyring, BatchRequest { offset, limit, .. }) = (freight.refresh_keyring().await?, self.batch);
-        let name =
-            keyring.keys().last().expect("a keyring has a key").digest(&self.name(digest, 0).to_string());
-        let (place, now) = (keys::batch(freight.broker_name(), name), freight.client().tip().time);
-        let row = freight.at_tip().snapshot().await?.rows(std::slice::from_ref(&place)).await?.remove(0);
-        let value = row.and_then(|row| row.value);
+        let (keyring, BatchRequest { offset, .. }) = (freight.refresh_keyring().await?, self.batch);
+        let name = self.name(digest, 0).to_string();
+        let newest = keyring.keys().iter().rev().take(KEYS_MAX);
+        let places = Vec::from_iter(newest.map(|key| keys::batch(freight.broker_name(), key.digest(&name))));
+        let (place, now) = (places[0].clone(), freight.client().tip().time);
+        let rows = freight.at_tip().snapshot().await?.rows(&places).await?;
+        let value = rows.into_iter().flatten().max_by_key(|row| row.position).and_then(|row| row.value);
         let noted = value.and_then(|value| serde_json::from_slice::<Run>(value.as_bytes()).ok());
         let must_write = match noted {
             Some(None) => {
@@ -84,8 +93,7 @@ impl<'a> Steps<'a> {
                 true
             }
             Some(Some((first, began))) if *offset > 0 => {
-                let age_max = PAUSE_MAX * offset.div_ceil(limit.unwrap_or(1)) as u32;
-                if first.len() == usable.len() && now.since(Time(began)) < age_max {
+                if first.len() == usable.len() && now.since(Time(began)) < self.age_max() {
                     usable = first;
                 }
                 false
@@ -93,12 +101,65 @@ impl<'a> Steps<'a> {
             Some(Some((first, _))) => usable.contains('0') || first != usable,
             None => usable.contains('0') && *offset == 0,
         };
+        // This may as well be a step of a later run, which began at release 9647447a.
+        if freight.client().tip().protocol < Protocol::V3 && usable != usable_now(facilities) {
+            return Err(in_doubt());
+        }
         if must_write {
             let run: Run = Some((usable.clone(), now.0));
-            freight.broker().request().put(&[(place.clone(), Some(to_value(&run)?))]).await?;
+            match freight.broker().request().put(&[(place.clone(), Some(to_value(&run)?))]).await {
+                // A closed log gets no new facility.
+                Ok(_) | Err(client::Error::Closed) => {}
+                Err(trouble) => return Err(trouble.into()),
+            }
         }
         self.shared_at = usable.contains('0').then_some(place);
         Ok(usable)
+    }
+
+    /// Fails if the run may have begun at release 9647447a while a facility was missing: this gateway did not take the step before,
+    /// a plan is newer than the run may be, and one of the bookings that count as `earlier` has yet to be made.
+    pub async fn check_none_left_out(
+        &self,
+        freight: &Freight,
+        digest: Hash,
+        sites: &Sites,
+        earlier: Vec<&Order>,
+    ) -> Result<(), Error> {
+        let is_known =
+            self.shared_at.is_some() || self.remembered(&freight.known().batches, digest).is_some();
+        let saved = sites.values().filter_map(|site| Some(site.plan.as_ref()?.position.height)).max();
+        let Some(saved) = saved.filter(|height| height.0 > 0 && !is_known && !earlier.is_empty()) else {
+            return Ok(());
+        };
+        // The pool has recent headers, so one that cannot be fetched is most likely old.
+        let is_recent = |time| freight.client().tip().time.since(time) < self.age_max();
+        if !freight.client().header(saved).await.is_ok_and(|header| is_recent(header.time)) {
+            return Ok(());
+        }
+        let mut dry = Vec::from_iter(earlier.into_iter().cloned());
+        dry.iter_mut().for_each(|order| order.source = Source::DryRun);
+        for outcome in freight.dry_run(&Vec::from_iter(&dry), None).await? {
+            match outcome {
+                Ok(free) if !free.is_repeat => return Err(in_doubt()),
+                Err(Error::Client(trouble)) if trouble.ending() != client::Ending::Denied => {
+                    return Err(trouble.into());
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// How long ago the run may have begun.
+    fn age_max(&self) -> Duration {
+        PAUSE_MAX * self.batch.offset.div_ceil(self.batch.limit.unwrap_or(1)) as u32
+    }
+
+    /// What this gateway went by, if it has just taken the step before.
+    fn remembered(&self, begun: &Batches, digest: Hash) -> Option<String> {
+        let (usable, noted) = begun.get(&self.name(digest, self.batch.offset))?;
+        (noted.elapsed() < PAUSE_MAX).then_some(usable)
     }
 
     /// Once the last of `total` bookings has been tried, says in the [shared](Self::share) row that the run is over. The next may begin

@@ -9,19 +9,18 @@ use std::sync::Arc;
 
 use client::Tx;
 use proofs::Hash;
-use proofs::claims::{Copies, Entry, Fact, Target};
+use proofs::claims::{Copies, Entry, Fact, Position, Target};
 
 use crate::model::name::Id;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
-use crate::ops::booking::{Order, Source, unnamed_ids};
+use crate::ops::booking::{Order, Source, ask_of_row, unnamed_ids};
 use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
 use crate::ops::story::Placed;
 use crate::ops::survey::{Doors, Survey};
-use crate::ops::write::Ask;
 use crate::{Appointment, Error, Freight, Saved, State};
 
 /// How many of a part's ids are compared with a twin that several parts fit.
@@ -38,7 +37,7 @@ pub type Siblings = (Arc<[Order]>, usize);
 pub struct Trace {
     pub id: Id,
     pub claim: Target,
-    span: Span,
+    pub span: Span,
 }
 
 /// What the search for an order's twin came to.
@@ -118,6 +117,14 @@ impl Revision {
             .map(|later| shifted(*span, -later))
             .collect();
         Self { likeness: load.as_ref().map(Load::likeness), spans, placed, load }
+    }
+
+    /// The order in which first revisions were booked. Of a trip's identical stops, an earlier one got the better start and door.
+    fn seniority(&self) -> impl Ord + use<> {
+        let Placed { moment, span, door, site, id, .. } = &self.placed;
+        let rank =
+            site.published.as_ref().and_then(|plan| plan.schedule.doors.iter().position(|it| it == door));
+        (*moment, span.start, rank, *id)
     }
 
     fn is_placed_for(&self, order: &Order) -> bool {
@@ -220,8 +227,14 @@ fn augment(
 
 impl Freight {
     /// The twin of `order`, if it has one. It is refused if that twin is of no use. So is a row whose load has a door then that
-    /// is no row's twin.
-    pub(crate) async fn twin(&self, tx: &Tx, survey: &Survey, order: &Order) -> Result<Twin, Error> {
+    /// is no row's twin. With `made_by`, only what that transaction booked counts.
+    pub(crate) async fn twin(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        order: &Order,
+        made_by: Option<Position>,
+    ) -> Result<Twin, Error> {
         let (parts, own) =
             order.siblings.as_ref().map_or((std::slice::from_ref(order), 0), |(all, own)| (all, *own));
         let (mut found, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
@@ -237,8 +250,10 @@ impl Freight {
                 unsearched.extend(claimants.iter().filter(|nth| rivals.insert(**nth)));
             }
         }
-        found.sort_by_cached_key(|(_, it)| {
-            (it.flaw(now).is_some(), it.newest.placed.sequence > 0, it.newest.placed.id)
+        found.retain(|(_, it)| made_by.is_none_or(|at| it.first.placed.moment.position == Some(at)));
+        found.sort_by_cached_key(|(claimants, it)| {
+            let is_anothers = !claimants.iter().any(|nth| self.has_made(&parts[*nth], &it.first));
+            (it.flaw(now).is_some(), is_anothers, it.newest.placed.sequence > 0, it.first.seniority())
         });
         let (mut standing, mut twins, mut owners) =
             (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
@@ -299,6 +314,18 @@ impl Freight {
         })))
     }
 
+    /// The transactions that booked an appointment which could be the twin of `order`.
+    pub(crate) async fn makers_of_twins(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        order: &Order,
+    ) -> Result<BTreeSet<Position>, Error> {
+        let near = self.standing_near(tx, survey, order, &mut BTreeSet::new()).await?;
+        let twins = near.iter().filter(|it| it.is_twin_of(order, self.now()));
+        Ok(twins.filter_map(|it| it.first.placed.moment.position).collect())
+    }
+
     /// Those of `parts` that may have `it` as their twin.
     fn claimants(&self, it: &Standing, parts: &[Order], now: Minute) -> Vec<usize> {
         let mut fitting = Vec::from_iter((0..parts.len()).filter(|nth| it.is_twin_of(&parts[*nth], now)));
@@ -320,7 +347,7 @@ impl Freight {
     }
 
     fn gives_id(&self, order: &Order, id: Id) -> bool {
-        let (Ok(ask), keyring) = (Ask::of(None, &order.canonical()), self.keyring()) else { return false };
+        let (Ok(ask), keyring) = (ask_of_row(order, None), self.keyring()) else { return false };
         keyring
             .keys()
             .iter()

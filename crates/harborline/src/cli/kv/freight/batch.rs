@@ -1,6 +1,6 @@
 //! `harborline appointment import`, and `book` for several weeks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::stdout;
 use std::process::ExitCode;
 
@@ -70,7 +70,10 @@ fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<Ex
             Ok(Ok(batch)) => {
                 rows.extend(batch.rows);
                 if rows.len() >= batch.total {
-                    break Ok(());
+                    let answered =
+                        BTreeSet::from_iter(rows.iter().map(|it: &BatchRow| (it.row, it.week))).len();
+                    let why = "a facility was made between two steps, so some rows were left out";
+                    break if answered < batch.total { Err(why.into()) } else { Ok(()) };
                 }
                 warn!("{} of {} done", rows.len(), batch.total);
                 request.offset = rows.len();

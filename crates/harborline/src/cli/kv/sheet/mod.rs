@@ -55,13 +55,20 @@ struct Clerk<'a> {
     gateway: &'a Remote,
     broker: String,
     /// Only a dry run has to work out for itself what would be denied.
-    dry_run: Option<(Registry, BrokerId)>,
+    dry_run: Option<Rights>,
+}
+
+struct Rights {
+    registry: Registry,
+    broker: BrokerId,
+    /// Why nothing at all can be booked.
+    denial: Option<client::Error>,
 }
 
 pub fn run(gateway: &Remote, file: &File, how: &How) -> Result<ExitCode> {
     let rows = file.read(table::read)?;
     let Status { broker, .. } = gateway.get("/v1/status", &[])?;
-    let dry_run = file.dry_run.then(|| rights(&how.whose.dir, &broker)).transpose()?;
+    let dry_run = file.dry_run.then(|| rights(&how.whose.dir, &broker, gateway)).transpose()?;
     let clerk = Clerk { gateway, broker, dry_run };
     let judge = |row: &SheetRow| {
         let (result, message) = match &row.booking {
@@ -112,12 +119,15 @@ pub fn text_cell(text: &str) -> String {
     format!("{}{}", if is_formula { "'" } else { "" }, printable(text))
 }
 
-fn rights(dir: &Path, broker: &str) -> Result<(Registry, BrokerId)> {
+fn rights(dir: &Path, broker: &str, gateway: &Remote) -> Result<Rights> {
     let read = async { anyhow::Ok(operator::connect(dir)?.0.registry(Topic::Brokers).await?) };
     let registry = tokio::runtime::Runtime::new()?.block_on(read)?;
     let (id, _) =
         registry.brokers().find(|(_, each)| *each.name == *broker).context("this peer is not enrolled")?;
-    Ok((Registry::clone(&registry), id))
+    let me: serde_json::Value = gateway.get("/v1/me", &[])?;
+    let denial = (me["may_write"] == false).then_some(client::Error::SignerDenied);
+    let denial = denial.or(registry.closed_at().map(|_| client::Error::Closed));
+    Ok(Rights { registry, broker: id, denial })
 }
 
 impl Clerk<'_> {
@@ -127,7 +137,7 @@ impl Clerk<'_> {
             let is_own = row.writer.as_ref() == Some(&self.broker) && row.value.as_ref() == Some(&value);
             (if is_own { Verdict::Already } else { Verdict::Taken }, row.to_string())
         };
-        if let Some((registry, broker)) = &self.dry_run {
+        if let Some(Rights { registry, broker, denial }) = &self.dry_run {
             if registry.right(*broker, key.as_str().as_bytes()) == Right::None
                 || registry.has_frozen(key.as_str().as_bytes())
             {
@@ -136,6 +146,8 @@ impl Clerk<'_> {
             let Reading { row, height, .. } = self.gateway.get(&format!("/v1/keys/{key}"), &[])?;
             return Ok(if row.value.is_some() {
                 held(&row)
+            } else if let Some(denial) = denial {
+                (Verdict::Denied, denial.to_string())
             } else {
                 (Verdict::Free, format!("It is free at height {height}."))
             });
