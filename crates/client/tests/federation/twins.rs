@@ -234,14 +234,45 @@ async fn of_first_bookings_of_one_load_that_race_through_two_gateways_one_is_sav
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one load has two doors")]
 async fn two_versions_of_a_sheet_that_race_give_no_load_two_doors() {
     let dock = dock().await;
     let (one, other) = tokio::join!(
         run(&dock, sheet(&["8:00,A,L1,Sam"]), None),
         run(&dock, sheet(&["8:00,B,L1,Sam"]), None)
     );
-    assert_ne!([one, other].concat(), [Booked; 2], "one load has two doors");
+    let mut results = [one, other].concat();
+    results.sort();
+    assert_eq!(results, [Booked, Invalid]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_booking_is_not_starved_by_its_brokers_other_loads() {
+    let dock = dock().await;
+    dock.desks[0].put_trailer("T", DAY, 1000, Default::default(), None).await.unwrap();
+    let book = async |load: &str, key: Option<&str>| {
+        let pallets = freight::SpaceRequest { pallets: 1, load: load.into(), details: None };
+        Box::pin(dock.desks[1].book_space("T", DAY, &pallets, key)).await.unwrap()
+    };
+    let pause = |ms| tokio::time::sleep(std::time::Duration::from_millis(ms));
+    let others = (0..16).map(async |nth| {
+        pause(50 * nth).await;
+        loop {
+            let id = book("other", None).await.value.id.unwrap();
+            Box::pin(dock.desks[1].release_space("T", DAY, &id, None)).await.unwrap();
+        }
+    });
+    let firsts = async {
+        pause(1000).await;
+        for load in ["L1", "L2", "L3", "L4"] {
+            let before = dock.brokers[1].client().tip().height.0;
+            let saved = book(load, Some(&format!("harborline-first:{load}"))).await.height.unwrap().0;
+            assert!(saved < before + 10, "from {before} to {saved}");
+        }
+    };
+    tokio::select! {
+        () = firsts => {}
+        _ = futures::future::join_all(others) => unreachable!(),
+    }
 }
 
 /// With no key, that release knows a row's appointment by an id that follows from its own reading, in which `Door #` is a detail.

@@ -42,10 +42,10 @@ pub fn batch(broker: &str, digest: proofs::Hash) -> Key {
     key(format!("@{broker}/.freight/batches/{digest}"))
 }
 
-/// Written by each booking that must be its load's first, so that a batch's rows in that page conflict with it.
-pub fn first_bookings(broker: &str, facility: &Name, page: proofs::claims::Page) -> Key {
-    let digest = Id::of(proofs::Hash::of("first bookings", &(facility.folded(), page.day())));
-    key(format!("@{broker}/.freight/firsts/{digest}"))
+/// An empty row, on which the bookings of one load in one page conflict.
+pub fn lock(broker: &str, digest: proofs::Hash) -> Key {
+    let id = Id::of(digest).to_string();
+    key(format!("@{broker}/.freight/locks/{}/{}", &id[..2], &id[2..]))
 }
 
 /// Where version 1 kept a sealed load.

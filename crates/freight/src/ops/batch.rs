@@ -26,15 +26,17 @@ use crate::error::require;
 use crate::json::json;
 use crate::model::name::Name;
 use crate::model::site::Site;
+use crate::model::time::Span;
 use crate::model::zone;
 pub(crate) use crate::ops::batch_row::weeks_later;
 use crate::ops::batch_row::{AT_ONCE, BOOKINGS_MAX, Outcome, Row, Typed, key_of_row, outwait_overload};
+use crate::ops::booking::first::bare;
 use crate::ops::booking::twin::introduce;
 use crate::ops::booking::{Forecast, Order, Source, ask_of_row};
 use crate::ops::limited::Limited;
 use crate::ops::sheet::read_sheet;
 use crate::ops::site::no_facility;
-use crate::ops::turns::{limited_reach, neighbours, rank};
+use crate::ops::turns::{limited_reach, neighbours, rank, whole_pages};
 use crate::ops::write::key_of_part;
 use crate::typed::Reading;
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
@@ -143,12 +145,27 @@ fn is_limited(sites: &Sites, order: &Order) -> bool {
     site_of(sites, order).and_then(|site| site.published.as_ref()?.schedule.plan.limit_per_day).is_some()
 }
 
+fn window(sites: &Sites, order: &Order) -> Span {
+    order.wanted.sized(site_of(sites, order).and_then(|site| site.published.as_ref())).window()
+}
+
+/// Numbers `orders`, and splits them so that the transactions of different groups cannot conflict by a guard or a lock.
+fn conflicting<'a>(orders: &[&'a Order], sites: &Sites) -> Vec<Vec<(usize, &'a Order)>> {
+    let mut by_load = BTreeMap::<_, Vec<_>>::new();
+    for row @ (_, order) in orders.iter().copied().enumerate() {
+        by_load.entry((!is_limited(sites, order)).then(|| bare(&order.load))).or_default().push(row);
+    }
+    let split = |(load, rows): (Option<_>, _)| match load {
+        Some(_) => neighbours(rows, |order| whole_pages(window(sites, order))),
+        None => neighbours(rows, limited_reach),
+    };
+    by_load.into_iter().flat_map(split).collect()
+}
+
 /// Those of `rows` that compete with others, as far as that bears on this step. They are in the order in which they choose.
 fn contested<'a>(rows: &'a mut [(Step, Origin, Order)], sites: &Sites) -> Vec<(Step, &'a mut Order)> {
-    let reach = |order: &Order| match is_limited(sites, order) {
-        true => limited_reach(order),
-        false => order.wanted.sized(site_of(sites, order).and_then(|site| site.published.as_ref())).window(),
-    };
+    let reach =
+        |order: &Order| if is_limited(sites, order) { limited_reach(order) } else { window(sites, order) };
     let mut numbers = BTreeSet::new();
     for group in neighbours(rows.iter().map(|(.., order)| order).enumerate().collect(), reach) {
         if let Some(last @ 1..) = group.iter().rposition(|(nth, _)| rows[*nth].0 == Step::This) {
@@ -261,10 +278,10 @@ impl Freight {
         let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
         let begun = &self.known().batches;
         let mut usable = steps.usable(begun, digest, &facilities);
-        // Release 9647447a may have taken other steps. Under one key, its marker then has the last word.
-        let may_be_mixed = self.client().tip().protocol < Protocol::V3;
-        if !(batch.dry_run || may_be_mixed && key.is_some()) {
-            let shared = steps.share(self, digest, &facilities, usable).boxed().await;
+        // Release 9647447a may have taken other steps. A step that has a key may be a repeat, and is owed its first answer.
+        let is_wary = self.client().tip().protocol < Protocol::V3 && key.is_none() && !batch.dry_run;
+        if !batch.dry_run {
+            let shared = steps.share(self, digest, &facilities, usable, is_wary).boxed().await;
             usable = shared.map_err(|it| it.of_one_part().under_key(request_key))?;
         }
         if let Some(key) = key {
@@ -280,7 +297,7 @@ impl Freight {
         orders.iter_mut().flat_map(|(_, order)| order).for_each(|order| order.source = source);
         introduce(orders.iter_mut().flat_map(|(_, order)| order));
 
-        if may_be_mixed && key.is_none() && !batch.dry_run {
+        if is_wary {
             let earlier = orders.iter().take(batch.offset).flat_map(|(_, order)| order).collect();
             steps.check_none_left_out(self, digest, &sites, earlier).boxed().await?;
         }
@@ -334,8 +351,7 @@ impl Freight {
         let ((first, last), mut outcomes) =
             (orders.split_at(orders.partition_point(|it| !yields(it))), Vec::new());
         for wave in [first, last] {
-            let sharing =
-                Vec::from_iter(wave.iter().copied().enumerate().filter(|(_, it)| is_limited(sites, it)));
+            let sharing = conflicting(wave, sites);
             let mut shared = Limited { freight: self, request_key, gives_up_at }.book(sharing).boxed().await;
             let mut bookings = Vec::new();
             for (index, order) in wave.iter().enumerate() {

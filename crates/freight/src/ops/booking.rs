@@ -304,16 +304,15 @@ impl Freight {
         let is_racing = order.source == Source::Alone && !tx.has_lost();
         let may_have_twin = ask.looks_for_twins() && (is_racing || !tx.is_fresh());
         let window = wanted.sized(survey.site.published.as_ref()).window();
-        let mut guards = Vec::new();
-        if may_have_twin {
-            let [first, last] = wanted.window().pages();
-            guards
-                .extend(first.through(last).map(|page| self.against_own_rows(survey.site.resource(), page)));
-        } else if ask.must_be_first() {
-            guards = Box::pin(self.check_first_door(tx, ask, &survey, (load, window))).await?;
-        }
+        let guards = match may_have_twin {
+            true => self.against_own_rows(survey.site.resource(), wanted.window()),
+            false if ask.must_be_first() => {
+                Box::pin(self.check_first_door(tx, ask, &survey, (load, window))).await?
+            }
+            false => Vec::new(),
+        };
         let placing = if order.source == Source::Batch {
-            self.yield_to_firsts(tx, &survey, window);
+            Box::pin(self.lock_load(tx, ask, survey.site.resource(), (load, window))).await?;
             Box::pin(self.place_as_forecast(tx, survey, (id, order), planned)).await?
         } else {
             self.place(tx, survey, (id, order), planned, guards).await?

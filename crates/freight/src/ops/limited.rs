@@ -1,6 +1,6 @@
-//! The rows of a batch at facilities that have a daily limit.
+//! The rows of a batch that conflict with each other: at a facility that has a daily limit, or for one load.
 //!
-//! Such a booking conflicts with any other that its broker makes in the same pages, so only one transaction commits in each
+//! Such a booking conflicts with any other of its broker's, or of its load's, in the same pages, so only one commits in each
 //! block. Rows for neighbouring days therefore share transactions, and those go in turn. Each row still has its own id,
 //! record and marker, exactly as if it had been booked by itself.
 
@@ -17,7 +17,6 @@ use crate::ops::batch_row::{AT_ONCE, Outcome, key_of_row, outwait_overload};
 use crate::ops::booking::{Booking, Order, ask_of_row};
 use crate::ops::doors::Placing;
 use crate::ops::taking::joined;
-use crate::ops::turns::{limited_reach, neighbours};
 use crate::ops::write::{BY_CLAIMS, Decision, Written};
 use crate::{Error, Freight};
 
@@ -33,10 +32,10 @@ pub struct Limited<'a> {
 }
 
 impl<'a> Limited<'a> {
-    /// Books those of `rows` that are new, that fit, and that would conflict with each other. The rest get no outcome, and
+    /// Books those rows of `groups` that are new, that fit, and that would conflict with each other. The rest get no outcome, and
     /// must be sent by themselves, which finds an earlier result or stores a refusal.
-    pub async fn book(self, rows: Vec<Row<'a>>) -> BTreeMap<usize, Outcome> {
-        let groups = neighbours(rows, limited_reach).into_iter().filter(|group| group.len() > 1);
+    pub async fn book(self, groups: Vec<Vec<Row<'a>>>) -> BTreeMap<usize, Outcome> {
+        let groups = groups.into_iter().filter(|group| group.len() > 1);
         // Groups differ in size, so they share one bound on their reads.
         let readers = &Semaphore::new(AT_ONCE);
         let turns = Vec::from_iter(groups.map(|group| self.book_in_turn(group, readers).boxed()));

@@ -66,8 +66,11 @@ pub fn limited_reach(order: &Order) -> time::Span {
     // A day is longer when the clocks go back.
     const REACH: u32 = DAY_MINUTES + 3 * 60;
     let time::Span { start, end } = order.wanted.window();
-    let pages = time::Span { start: start.minus(REACH), end: end.plus(REACH) }.pages();
-    let [first, last] = pages.map(|page| time::Span::of_claim(page.span()));
+    whole_pages(time::Span { start: start.minus(REACH), end: end.plus(REACH) })
+}
+
+pub fn whole_pages(span: time::Span) -> time::Span {
+    let [first, last] = span.pages().map(|page| time::Span::of_claim(page.span()));
     time::Span { start: first.start, end: last.end }
 }
 

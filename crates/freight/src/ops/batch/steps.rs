@@ -68,13 +68,14 @@ impl<'a> Steps<'a> {
     }
 
     /// What the run's first step found [usable](Self::usable), through whichever gateway. That step leaves a row in the log if it
-    /// misses a facility, or if an earlier run has left one.
+    /// misses a facility, or if an earlier run has left one. A step that `is_wary` is refused if that is no longer so.
     pub async fn share(
         &mut self,
         freight: &Freight,
         digest: Hash,
         facilities: &Facilities,
         mut usable: String,
+        is_wary: bool,
     ) -> Result<String, Error> {
         if self.former.is_none() {
             return Ok(usable);
@@ -102,7 +103,7 @@ impl<'a> Steps<'a> {
             None => usable.contains('0') && *offset == 0,
         };
         // This may as well be a step of a later run, which began at release 9647447a.
-        if freight.client().tip().protocol < Protocol::V3 && usable != usable_now(facilities) {
+        if is_wary && usable != usable_now(facilities) {
             return Err(in_doubt());
         }
         if must_write {

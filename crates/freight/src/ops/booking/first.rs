@@ -1,8 +1,9 @@
 //! A request that must be [its load's first](Ask::must_be_first) is refused if that load has a door at that facility and time, or
-//! pallets on that run. The check is part of its transaction, which conflicts with all that its broker writes there meanwhile.
+//! pallets on that run. A batch's rows have [a rule of their own](super::twin).
 //!
-//! A batch's rows have a rule of their own, and no such guard, since they would trip each other's. They conflict with a key
-//! that these requests write.
+//! Both checks read fresh pages, and their transactions read and write the load's *lock*: a key for that load and page. So of two
+//! that race, the later conflicts and checks again. A guard on the whole page would do too, but the broker's other bookings would
+//! starve it, and a batch's rows would trip each other's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use proofs::Value;
 use proofs::claims::{Against, Claims, Guard, Page, Resource, Target};
 use unicode_normalization::UnicodeNormalization;
 
+use crate::json::json;
 use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::time::Span;
@@ -35,10 +37,12 @@ fn pages_of(span: Span) -> impl Iterator<Item = Page> {
     first.through(last)
 }
 
-/// Two dispatchers may type one load with other punctuation, spaces or accents.
+/// A load's letters and digits. Two dispatchers may type one load with other punctuation, spaces or accents.
+pub fn bare(load: &Load) -> String {
+    load.load.to_lowercase().nfd().filter(|each| each.is_alphanumeric()).collect()
+}
+
 pub fn is_same(one: &Load, other: &Load) -> bool {
-    let bare =
-        |it: &Load| String::from_iter(it.load.to_lowercase().nfd().filter(|each| each.is_alphanumeric()));
     bare(one) == bare(other)
 }
 
@@ -48,7 +52,7 @@ pub fn guarded(mut claims: Claims, guards: Vec<Guard>) -> Result<Claims, Error> 
 }
 
 impl Freight {
-    /// If `ask` must be first, refuses it if `load` has a door within `span`, and else gives the guards that keep that so.
+    /// If `ask` must be first, refuses it if `load` has a door within `span`, and else gives its guards.
     pub(crate) async fn check_first_door(
         &self,
         tx: &Tx,
@@ -65,7 +69,6 @@ impl Freight {
         let stories = if ids.is_empty() { Vec::new() } else { self.stories(&tx.snapshot(), &ids).await? };
         let mut standing = Vec::from_iter(stories.iter().map(|story| story.newest()));
         standing.retain(|it| it.state.holds_door() && it.span.overlaps(span));
-        let mut pages = BTreeSet::from_iter(pages_of(span));
         for (placed, its) in self.open_all(standing, survey.header.height).await? {
             let Appointment { id, facility, door, start, minutes, stranded, .. } =
                 placed.check(None, self.now());
@@ -74,14 +77,9 @@ impl Freight {
                     "this load already has appointment {id} at door {door}, {start} for {minutes} minutes, at {facility}"
                 )));
             }
-            // An edit could give it this load, by a note in any of its pages.
-            pages.extend(pages_of(placed.span));
         }
-        for page in pages_of(span) {
-            let empty = Value::new(Vec::new()).expect("it is empty");
-            tx.put(keys::first_bookings(self.broker_name(), survey.site.id(), page), empty);
-        }
-        Ok(pages.into_iter().map(|page| self.against_own_rows(survey.site.resource(), page)).collect())
+        self.lock_load(tx, ask, survey.site.resource(), (load, span)).await?;
+        Ok(self.first_guards(tx, survey.site.resource(), span))
     }
 
     /// The same for pallets on a run, which is of `resource`.
@@ -104,18 +102,38 @@ impl Freight {
                 which.title()
             )));
         }
-        Ok(vec![self.against_own_rows(resource, which.page)])
+        let span = Span::of_claim(which.page.span());
+        self.lock_load(tx, ask, resource, (load, span)).await?;
+        Ok(self.first_guards(tx, resource, span))
     }
 
-    /// Has a batch's row conflict with any request that must be first, and is saved in the pages of `span` meanwhile.
-    pub(crate) fn yield_to_firsts(&self, tx: &Tx, survey: &Survey, span: Span) {
+    /// Takes the locks of `load` in the pages of `span`. A new sealing key renames them, and conflicts with the transaction.
+    pub(crate) async fn lock_load(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        resource: &Resource,
+        (load, span): (&Load, Span),
+    ) -> Result<(), Error> {
+        tx.require_fresh()?;
+        let secret = self.present_key(tx, ask).await?;
         for page in pages_of(span) {
-            tx.depend_on_key(&keys::first_bookings(self.broker_name(), survey.site.id(), page));
+            let name = json(&("lock", resource.name.deed_key().as_str(), page.day(), bare(load)));
+            let lock = keys::lock(self.broker_name(), secret.digest(&name));
+            tx.depend_on_key(&lock);
+            tx.put(lock, Value::new(Vec::new()).expect("it is empty"));
         }
+        Ok(())
     }
 
-    pub(crate) fn against_own_rows(&self, resource: &Resource, page: Page) -> Guard {
-        Guard { resource: resource.clone(), page, against: Against::RowsOf(self.broker_id()) }
+    /// A booking that takes no lock, and races this one, may count as the later. A first attempt still gives way to it.
+    fn first_guards(&self, tx: &Tx, resource: &Resource, span: Span) -> Vec<Guard> {
+        if tx.has_lost() { Vec::new() } else { self.against_own_rows(resource, span) }
+    }
+
+    pub(crate) fn against_own_rows(&self, resource: &Resource, span: Span) -> Vec<Guard> {
+        let against = Against::RowsOf(self.broker_id());
+        pages_of(span).map(|page| Guard { resource: resource.clone(), page, against }).collect()
     }
 
     /// This broker's bookings on a run that will be carried, earliest first.

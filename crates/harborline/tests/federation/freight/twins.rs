@@ -86,9 +86,10 @@ impl Peer {
 
 #[test]
 fn steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each() {
-    for keys in [[None; 2], [Some("one"), Some("two")]] {
-        let federation = federation();
+    for (protocol, keys) in [(3, [None; 2]), (2, [Some("one"), Some("two")])] {
+        let federation = Federation::start(&format!("--protocol {protocol} --peers 2 --shards 2"));
         let [owner, acme] = &federation.peers[..] else { panic!() };
+        owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
         assert_eq!(acme.step(0, keys[0]), 2);
         owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
         federation.until_it_waits("rekey --sealing-only --broker b1");
@@ -385,4 +386,19 @@ fn two_keyless_bookings_of_one_load_that_race_and_differ_only_in_a_window_get_on
         });
         assert_eq!(one, other);
     }
+}
+
+/// At release 9647447a the second step would be row 2 if G had been made meanwhile, and row 1 if not. No first step suits both.
+#[test]
+#[should_panic(expected = "a row is left out")]
+fn a_run_that_goes_on_at_release_9647447a_after_a_facility_is_made_leaves_no_row_out() {
+    let federation = Federation::start("--protocol 2 --peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let first = acme.step(0, None);
+    owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
+    // A dry run stands in for that release, since it too counts by the facilities that there are now.
+    let rows = [wish("F", "08:00", 60, "L1"), wish("G", "08:00", 60, "L2")];
+    let second = acme.expect(200, BATCH, json!({"appointments": rows, "offset": 1, "dry_run": true}));
+    assert_ne!(first, second["rows"][0]["row"], "a row is left out");
 }
