@@ -14,4 +14,11 @@ Tests: `a_keyed_row_is_found_by_its_misreading_and_is_booked_as_it_was_meant`, `
 
 Cost: under one key, a sheet with `Door #` and the same with `Door` are different requests, as they were in 9647447a.
 
-Left: with no shared key, 9647447a does not know the appointment that a new gateway booked for such a row, and books the row as it reads it.
+## With no shared key
+
+Release 9647447a did not know the appointment that a new gateway had booked for such a row, and booked the row again as it read it. That was first taken for a fault that only its own code could mend.
+But it also knows a row's appointment by its id, whatever that carries. So the id now follows from the former reading, as the marker does.
+
+On real peers, 9647447a had booked door 1 beside the new gateway's door 2, and now says `already`. The test is `a_row_has_the_id_by_which_release_9647447a_finds_it`.
+
+Cost: such an id does not show which request made it, so another row of that load whose window spans the appointment may be refused.

@@ -23,5 +23,6 @@ Cost: the first call under a batch's key lists the broker's claims within eight 
   The log does not keep the request. A refused row leaves nothing else at all, and an appointment does not show its window, of which some 50 million fit one start.
   An unused key therefore looks just like one that booked such rows, and to refuse when in doubt would refuse every keyed batch for good.
   A wider search would find more of the rows that have no window. It would read every appointment of the broker before each keyed batch, and was not built.
+  `a_key_that_booked_a_batch_under_release_9647447a_takes_no_rows_of_another_year` is the expected failure.
 - Steps with no shared key [were mended later](steps-left-rows-out.md).
 - A gateway that still runs 9647447a refuses a generated key whose twin had been moved to the wanted time, and says that the request may have been saved. It reads only first revisions.

@@ -16,6 +16,13 @@ Each stop then asks for one start and one door. Backtracking was rejected, since
 
 Tests: `a_trip_is_booked_though_only_one_arrangement_of_its_stops_fits`, and `stops_are_arranged_just_if_trying_everything_finds_a_way`. Cost: such a trip has no fallbacks, so it reads again if it loses a race.
 
-## What is left
+## The daily limit
 
-The orders heed `limit_per_day`, and the exact search does not. If its arrangement has too many stops on one day, and none can move by itself, the trip is refused for the limit.
+Reading found that the orders heeded `limit_per_day`, and the exact search did not. A model of both, run on random trips, gave five stops on three days that fit and were refused. It found none with fewer stops.
+
+The search now finds the subsets that fit on each day and are within its room, and joins the days as it joins doors. That alone would miss a stop that runs past midnight into another's time.
+So after such an overlap it searches twice more: with that stop at that door until then, and without. If it has no answer after 2^28 steps, the trip is refused in words that say that it may fit.
+
+To branch on each day that is over its limit was rejected, since nine stops for eight days take 8! searches.
+
+Tests: `a_trip_is_booked_though_few_arrangements_keep_to_the_daily_limit` and `stops_are_arranged_under_daily_limits_just_if_trying_everything_finds_a_way`. Cost: where no order fits, a search for each day in place of one.
