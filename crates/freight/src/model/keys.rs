@@ -37,9 +37,15 @@ pub fn old_days(broker: &str) -> Key {
     key(format!("@{broker}/.freight/old-days"))
 }
 
-/// Which facilities were usable when a batch with no request key last began.
+/// Which facilities were usable when a batch last began.
 pub fn batch(broker: &str, digest: proofs::Hash) -> Key {
     key(format!("@{broker}/.freight/batches/{digest}"))
+}
+
+/// An empty row, on which the bookings of one load in one page conflict.
+pub fn lock(broker: &str, digest: proofs::Hash) -> Key {
+    let id = Id::of(digest).to_string();
+    key(format!("@{broker}/.freight/locks/{}/{}", &id[..2], &id[2..]))
 }
 
 /// Where version 1 kept a sealed load.
