@@ -1,13 +1,12 @@
-//! Seats cap neither the bytes of a page, nor a resource's namings, nor a broker's listings. A reader fetches all that
-//! count, at a megabyte for each query.
+//! What a modified client's rubbish costs other readers, who fetch a megabyte with each query.
 
-use freight::Freight;
+use freight::{EvictionRequest, Freight, Ruling, State};
 use proofs::claims::{
-    Change, Claims, Edit, Kind, Label, Lane, Name, Note, Page, Position, Publication, Target,
+    Area, Change, Claims, Edit, Kind, Label, Lane, Name, Note, Page, Position, Publication, Target,
 };
 use proofs::codec::List;
 
-use crate::doors::{DAY, Dock, desk_of, resource};
+use crate::doors::{DAY, Dock, area, desk_of, resource};
 use crate::harness::value;
 
 /// How many queries a new client makes to `read`.
@@ -34,7 +33,6 @@ async fn publish(dock: &Dock, broker: usize, plan: impl Fn(u32) -> Publication) 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rubbish is fetched")]
 async fn notes_about_no_claim_are_not_fetched() {
     let note = Change::Of(Target::Claim(Position::default()), Edit::Note(Note::first_of([9; 2048])));
     let litter = async |dock: &Dock| {
@@ -64,7 +62,6 @@ async fn namings_that_name_no_lane_are_not_fetched() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rubbish is fetched")]
 async fn listings_of_names_that_no_one_owns_are_not_fetched() {
     let plan = |nth| Publication {
         name: Name::new(Kind::Facility, &format!("x{nth}")).unwrap(),
@@ -78,4 +75,47 @@ async fn listings_of_names_that_no_one_owns_are_not_fetched() {
         async |desk| _ = desk.facilities().await.unwrap(),
     )
     .await;
+}
+
+/// Broker 2 releases a long list of lanes of no claim, again and again, on the day after [`DAY`].
+async fn release_nothing(dock: &Dock) {
+    let area = Area { lanes: Lane::all().rev().collect(), ..area(0, 1440, 30) };
+    let release = proofs::claims::Amendment {
+        resource: resource(),
+        page: Page::of(area.span.start()),
+        holder: proofs::BrokerId(2),
+        change: Change::Of(Target::Claim(Position::default()), Edit::Release(Some(area))),
+        is_guarded: false,
+    };
+    for _ in 0..30 {
+        dock.sign(2, fixtures::claims::amending(vec![release.clone(); 50])).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rubbish is fetched")]
+async fn releases_of_no_claim_are_not_fetched() {
+    assert_unread(release_nothing, async |desk| _ = desk.day("F", DAY).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_sweeps_away_the_rubbish_of_a_broker_that_holds_nothing() {
+    let litter = async |dock: &Dock| {
+        release_nothing(dock).await;
+        let broker = dock.brokers[0].client().broker_name(proofs::BrokerId(2)).await.unwrap().to_string();
+        let (owner, request) = (dock.desks[0].dock("F").unwrap(), EvictionRequest { broker, reason: None });
+        let swept = Box::pin(owner.evict_all(&request, None)).await.unwrap().value;
+        assert_eq!((swept.evicted, swept.remaining), (0, 0));
+    };
+    assert_unread(litter, async |desk| _ = desk.day("F", DAY).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_parties_read_all_of_a_long_note() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let (owner, reason) = (dock.desks[0].dock("F").unwrap(), Some("why ".repeat(49) + "not"));
+    let ruling = Ruling { state: State::Evicted, reason: reason.clone(), ..Ruling::default() };
+    Box::pin(owner.rule(&id, &ruling, None)).await.unwrap();
+    assert_eq!(Box::pin(owner.visit(&id, &Default::default())).await.unwrap().reason, reason);
+    assert_eq!(dock.desks[1].appointment(&id).await.unwrap().reason, reason);
 }

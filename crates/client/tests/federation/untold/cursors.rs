@@ -186,3 +186,22 @@ async fn a_list_and_the_feed_from_its_height_add_up_to_the_present_list() {
     }
     assert!(kinds.contains(&(ChangeKind::Lapsed, false)) && kinds.contains(&(ChangeKind::Stranded, true)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn claims_of_one_id_on_several_days_have_rising_sequences_from_any_cursor() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    let follow = async || {
+        let from = dock.brokers[0].client().fresh_height().await.unwrap();
+        dock.desks[0].feed(Some("F"), from.into()).await.unwrap()
+    };
+    let mut old = follow().await;
+    for (sequence, days_later) in (0..).zip([9, 0, 20, 5]) {
+        let (mut new, area) = (follow().await, crate::doors::area(0, days_later * 1440 + 600, 30));
+        dock.take(2, proofs::claims::Tag([7; 10]), area).await;
+        for feed in [&mut old, &mut new] {
+            let told = told(feed, 5000).await.into_iter().map(|it| it.appointment);
+            let start = format!("1970-01-{:02}T10:00:00+00:00", 5 + days_later);
+            assert_eq!(Vec::from_iter(told.map(|it| (it.sequence, it.start))), [(sequence, start)]);
+        }
+    }
+}

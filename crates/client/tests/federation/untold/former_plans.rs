@@ -13,7 +13,7 @@ use super::heard;
 use crate::doors::{DAY, Dock, desk_of};
 use crate::harness::Wire;
 
-fn lose_blocks(wire: &Wire) {
+pub fn lose_blocks(wire: &Wire) {
     wire.tamper(|_, message| match message {
         Message::Ask { query: Query::Share(_) | Query::Archive(_), .. } => Vec::new(),
         message => vec![message],
@@ -161,4 +161,30 @@ async fn an_appointment_is_not_judged_by_the_oldest_clocks_that_a_plan_still_lis
             .unwrap();
     }
     assert_eq!(dock.new_desk(1).await.appointment(&id).await.unwrap().stranded, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_says_so_while_it_cannot_read_a_former_plan() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    dock.bar_holder().await;
+    for doors in [&["A"][..], &["B"]] {
+        dock.publish_doors(doors).await;
+    }
+    let (client, wire) = dock.federation.client();
+    let mut feed = desk_of(&client, 1).await.changes(dock.brokers[0].client().tip().height);
+    let mut next = async || {
+        let batch = tokio::time::timeout(Duration::from_secs(300), feed.next()).await;
+        batch.ok().map(Result::unwrap)
+    };
+    lose_blocks(&wire);
+    let notice = next().await.expect("the feed is silent");
+    assert_eq!((notice.changes.len(), notice.unread), (0, vec!["the former plans of facility f".into()]));
+    assert!(next().await.is_none());
+    wire.tamper(|_, message| vec![message]);
+    let (mut kinds, mut unread) = (Vec::new(), None);
+    while let Some(batch) = next().await {
+        kinds.extend(batch.changes.iter().map(|change| change.kind));
+        unread = Some(batch.unread);
+    }
+    assert_eq!((kinds, unread), (vec![freight::ChangeKind::Restored], Some(Vec::new())));
 }

@@ -315,3 +315,43 @@ fn an_expelled_firms_doors_are_free_beside_an_inherited_booking_which_stays_as_i
         federation.run(&format!("verify {id} --genesis genesis")).says(0, "for 60 minutes.");
     }
 }
+
+#[test]
+fn the_board_shows_only_the_inherited_part_of_an_expelled_firms_lengthened_booking() {
+    let rows = [("b4", old_appointment("b4", '1', "A", &utc("06:00"), 4, 15))];
+    let federation = Federation::with_rows("--peers 5 --shards 2", &rows);
+    let [owner, rival, .., outcast] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 15), json!({"doors": ["A"]})));
+    let path = format!("/v1/appointments/{}/move", "1".repeat(20));
+    let moved = outcast.post(&path, json!({"start": utc("06:00"), "minutes": 120}));
+    assert_eq!(moved["appointment"]["minutes"], 120);
+    federation.resolve("--remove b4");
+    let board = || {
+        columns(&rival.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["holder", "minutes"])
+    };
+    assert_eq!(board(), json!([["b4", 60]]));
+    rival.appoint(request("A", "07:00", 60));
+    assert_eq!(board(), json!([["b4", 60], ["b1", 60]]));
+}
+
+#[test]
+fn webhooks_that_find_an_unsaved_stranding_at_different_heights_post_one_body() {
+    let federation = Federation::with_rows(
+        "--peers 2",
+        &[
+            ("b0", old_facility(always_open("UTC", 15))),
+            ("b1", old_appointment("b1", '1', "B", &utc("08:00"), 4, 15)),
+        ],
+    );
+    let acme = &federation.peers[1];
+    let posts = ["early", "late"].map(|name| {
+        let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        receiver.set_nonblocking(true).unwrap();
+        super::restoring::pass(acme, acme.height() + 3);
+        let url = format!("http://{}/", receiver.local_addr().unwrap());
+        acme.post("/v1/webhooks", json!({"name": name, "url": url}));
+        super::owners::posts(&receiver, 1).remove(0)
+    });
+    assert_eq!(posts[0].1["data"]["unsaved"], true);
+    assert_eq!(posts[0], posts[1]);
+}

@@ -634,3 +634,17 @@ fn a_visitor_that_uses_an_id_again_on_another_day_hides_nothing_from_the_owners_
     });
     assert_ne!(ids[0], ids[1]);
 }
+
+#[test]
+#[should_panic(expected = "the lapse has another sequence")]
+fn a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let peer = &federation.peers[0];
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = peer.appoint(super::with(super::wish("F", "10:00", 30, "L"), json!({"hold_seconds": 5})));
+    let path = format!("/v1/appointments/{id}");
+    crate::harness::eventually("the hold lapses", || (peer.get(&path)["state"] == "lapsed").then_some(()));
+    let restored = federation.restored();
+    assert_eq!(restored.peers[0].get(&path)["sequence"], 1);
+    assert_eq!(restored.restored().peers[0].get(&path)["sequence"], 1, "the lapse has another sequence");
+}
