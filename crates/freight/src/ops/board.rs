@@ -7,7 +7,7 @@ use futures::future::try_join;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
-use proofs::claims::View;
+use proofs::claims::{Tag, View};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -69,6 +69,19 @@ pub struct FreeDoors {
     pub refusal: Option<String>,
 }
 
+impl Survey {
+    /// Its pages without the claims of `expelled` brokers that any booking can sweep, and those of an appointment that is `moving`.
+    fn views_without(&self, expelled: &BTreeSet<BrokerId>, moving: Option<(BrokerId, Tag)>) -> Vec<View> {
+        let without = |view: &View| {
+            let is_sweepable = view.sweepable(self.header.protocol);
+            view.clone().without(|it| {
+                is_sweepable(it) && expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving
+            })
+        };
+        self.views.iter().map(without).collect()
+    }
+}
+
 impl Freight {
     /// The pages that have `day` by any clocks, and so many minutes before and after it. Also the facility's plan, and
     /// which of its owner and its holders have been expelled.
@@ -102,19 +115,12 @@ impl Freight {
             (&published.schedule, survey.site.resource().owner, survey.header.height);
         let whole = Span::of_day(day, &schedule.zone);
 
-        let mut stretches = survey.stretches();
-        let is_ours = |stretch: &Stretch| [owner, stretch.holder].contains(&self.broker_id());
-        stretches.extend(survey.late_cancellations().into_iter().filter(is_ours));
-        let can_be_swept =
-            |page| survey.page(page).is_none_or(|(_, view)| view.can_be_swept(survey.header.protocol));
-        let is_sweepable = |it: &Stretch| {
-            it.span.pages().into_iter().all(can_be_swept) && !it.claims.iter().any(|claim| claim.is_inherited)
-        };
-        stretches.retain(|it| {
-            it.span.overlaps(whole)
-                && !(expelled.contains(&it.holder) && is_sweepable(it))
-                && (it.id.is_some() || schedule.doors.contains(&it.door))
-        });
+        let mut stretches = survey.stretches_in(&survey.views_without(&expelled, None));
+        let is_shown =
+            |it: &Stretch| [owner, it.holder].contains(&self.broker_id()) && !expelled.contains(&it.holder);
+        stretches.extend(survey.late_cancellations().into_iter().filter(is_shown));
+        stretches
+            .retain(|it| it.span.overlaps(whole) && (it.id.is_some() || schedule.doors.contains(&it.door)));
         let place =
             |it: &Stretch| self.may_open(owner, it.holder, it.id).filter(|_| it.state != State::Queued);
         let (places, [mut holdings, mut queued, mut late_cancellations]) =
@@ -261,13 +267,7 @@ impl Freight {
                 ..nothing
             });
         }
-        let without = |view: View| {
-            let is_sweepable = view.sweepable(survey.header.protocol);
-            view.without(|it| {
-                is_sweepable(it) && expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving
-            })
-        };
-        let views = Vec::from_iter(survey.views.into_iter().map(without));
+        let views = survey.views_without(&expelled, moving);
         let lanes = Vec::from_iter(
             doors.into_iter().filter_map(|door| Some((door, survey.site.lanes.lane(&door.label())?))),
         );
