@@ -17,6 +17,7 @@ use crate::model::remark::Remark;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::frozen::{Era, Recorded};
+use crate::ops::long_notes;
 use crate::ops::story::{Claimed, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::swept::{rows_ever, settle};
@@ -311,6 +312,12 @@ impl Freight {
                 let found = self.claims_of(holder, snapshot, &survey, &old).await?;
                 claims.extend(found.into_iter().map(|(tag, claims)| ((holder, Id::of_tag(tag)), claims)));
             }
+            let asked = BTreeSet::from_iter(all.iter().map(|(id, _)| *id));
+            claims.retain(|id, _| asked.contains(id));
+            let amendments = Vec::from_iter(
+                claims.values_mut().flat_map(|it| &mut it.claims).flat_map(|it| &mut it.amendments),
+            );
+            long_notes::complete(snapshot, survey.site.resource(), amendments).await?;
             let lapses = claims.values().flat_map(|it| &it.claims).filter_map(lapse);
             let earliest = lapses.map(|(moment, _)| moment.time).min();
             let (waits, generation) = (Arc::default(), self.generation(earliest).await);

@@ -21,6 +21,7 @@ pub mod handover;
 pub mod holding;
 pub mod limited;
 pub mod load;
+pub mod long_notes;
 pub mod lookup;
 pub mod maker;
 pub mod moving;

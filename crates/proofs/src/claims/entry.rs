@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::keys::{COPIES, LABEL_END, Party, Position, Reading, Spelling};
-use super::{Area, Copies, Edit, Hold, Kind, Name, Page, Resource, RowName, Section, Tag, Target};
+use super::{Area, Copies, Edit, Hold, Kind, Name, Note, Page, Resource, RowName, Section, Tag, Target};
 use crate::codec::invalid;
 use crate::row::Row;
 use crate::version::extended;
@@ -82,6 +82,25 @@ pub enum Fact {
 }
 
 impl Entry {
+    /// From version 3 on, a page has only so much of a note, since every reader of the page must fetch that. The holder's copy
+    /// has all of it.
+    pub const NOTE_BYTES_IN_PAGE: usize = 64;
+
+    /// Whether this row of a page may be only the start of a note.
+    pub fn may_be_cut(&self) -> bool {
+        self.protocol >= Protocol::V3
+            && matches!(&self.fact, Fact::Amendment { edit: Edit::Note(note), .. } if note.len() == Self::NOTE_BYTES_IN_PAGE)
+    }
+
+    /// What its page has of this row, if that is not all.
+    pub(super) fn cut(&self) -> Option<Self> {
+        let Fact::Amendment { by, target, edit: Edit::Note(ref note) } = self.fact else { return None };
+        (self.protocol >= Protocol::V3 && note.len() > Self::NOTE_BYTES_IN_PAGE).then(|| {
+            let edit = Edit::Note(Note::first_of(note[..Self::NOTE_BYTES_IN_PAGE].iter().copied()));
+            Self { fact: Fact::Amendment { by, target, edit }, ..*self }
+        })
+    }
+
     /// Whose row it is.
     pub fn party(&self) -> Party {
         match self.fact {
@@ -115,8 +134,9 @@ impl Entry {
         self.copy_spelled(resource).key()
     }
 
-    /// Appends the value of the row, and of its copy.
+    /// Replaces `value` with that of the row, or of its copy.
     pub(super) fn write_value(&self, value: &mut Vec<u8>) {
+        value.clear();
         (self.time, &self.fact).serialize(value).expect("a vector takes any bytes");
         value.extend(named(self.protocol).map(|protocol| protocol.0));
     }

@@ -34,6 +34,9 @@ impl Deed {
 }
 
 impl Listing {
+    /// From version 3 on, seats write no longer listing, since everyone who lists must fetch it.
+    pub const BYTES_MAX: usize = 640;
+
     pub fn parse(row: &Row) -> Option<Self> {
         let (mut folder, (label, owner)) =
             (Reading(row.key.split().0), row.key.name().split_once(LABEL_END)?);

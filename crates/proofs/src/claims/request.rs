@@ -138,7 +138,7 @@ pub struct Publication {
     pub page: Option<Page>,
     /// Stored as it is, under [`Resource::plan_key`].
     pub plan: Value,
-    /// Stored as it is, under [`Resource::listing_key`].
+    /// Stored as it is, under [`Resource::listing_key`], unless it is [too long](super::Listing::BYTES_MAX).
     pub listing: Option<Value>,
     /// Names for lanes that have none yet.
     pub lanes: Namings,

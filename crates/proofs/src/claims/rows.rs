@@ -2,7 +2,8 @@
 
 use super::keys::{COUNTED_LANES, LANES, Party, Position, Section};
 use super::{
-    Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, LaneNames, Namings, Resource, Stamp,
+    Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, LaneNames, Listing, Namings, Resource,
+    Stamp,
 };
 use crate::codec::encode;
 use crate::{BrokerId, Key, Protocol};
@@ -51,9 +52,12 @@ impl<'a> Commit<'a> {
     pub fn rows(self, mut write: impl FnMut(&[u8], &[u8])) {
         let mut value = Vec::with_capacity(128);
         for (resource, entry) in self.entries() {
-            value.clear();
-            entry.write_value(&mut value);
+            let cut = entry.cut();
+            cut.as_ref().unwrap_or(&entry).write_value(&mut value);
             write(entry.spelled(resource).bytes(), &value);
+            if cut.is_some() {
+                entry.write_value(&mut value);
+            }
             write(entry.copy_spelled(resource).bytes(), &value);
         }
         let mut put = |key: Key, value: &[u8]| write(key.as_str().as_bytes(), value);
@@ -61,7 +65,9 @@ impl<'a> Commit<'a> {
         for (plan, row) in self.claims.plans.iter().zip(0..) {
             let resource = Resource { name: plan.name.clone(), owner: self.signer };
             put(resource.plan_key(plan.page), plan.plan.as_bytes());
-            if let Some(listing) = &plan.listing {
+            if let Some(listing) = &plan.listing
+                && (self.stamp.protocol < Protocol::V3 || listing.as_bytes().len() <= Listing::BYTES_MAX)
+            {
                 put(resource.listing_key(plan.page), listing.as_bytes());
             }
             if self.stamp.protocol >= Protocol::V3 {
