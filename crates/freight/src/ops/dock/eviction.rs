@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use client::{Snapshot, Tx};
-use proofs::claims::{Against, Claim, Copies, Entry, Fact, Old, Page};
+use proofs::claims::{Against, Claim, Entry, Fact, Old, Page};
 use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -164,20 +164,19 @@ impl Dock {
         }
         let snapshot = &self.freight.at_tip().snapshot().await?;
         let survey = self.pages(snapshot, [committed.first, Page::LAST]).await?;
-        // A page is read without the rows that were swept, but the holder's copies have them.
+        // A page is read without the rows that were swept.
         let swept = survey.sheets.iter().filter(|sheet| sheet.evicted(holder).is_some());
-        let copies =
-            Vec::from_iter(swept.flat_map(|sheet| Copies(holder).at(resource, sheet.page())).map(unsieved));
-        let copies = snapshot.scan(&copies).await?;
-        let (mut copies, mut ended, mut live) = (copies.chunks(2), BTreeSet::new(), BTreeSet::new());
+        let swept = Vec::from_iter(swept.map(|sheet| unsieved(resource.holder(sheet.page(), holder))));
+        let swept = snapshot.scan(&swept).await?;
+        let (mut swept, mut ended, mut live) = (swept.iter(), BTreeSet::new(), BTreeSet::new());
         let is_ours = |entry @ Entry { position: at, .. }: &Entry| {
             // An imported row has a height of an earlier log.
             self.freight.height_of(entry.moment()).is_some()
                 && committed.positions.contains(&Position { height: at.height, index: at.index })
         };
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
-            let whole = sheet.evicted(holder).and_then(|_| copies.next()).map(|rows| {
-                let entries = rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy);
+            let whole = sheet.evicted(holder).and_then(|_| swept.next()).map(|rows| {
+                let entries = rows.iter().filter_map(Entry::parse);
                 let old = view.claims().iter().filter(|claim| claim.time.is_none());
                 let old = old.map(|it| Old {
                     holder: it.holder,

@@ -1,15 +1,17 @@
 //! Which of one broker's claims `evict-all` ends, and how those are split into transactions.
 //!
 //! One row sweeps a whole page. A page that also has a visit which is over or marked gets a release for each other claim
-//! instead, unless readers would not count that many. Only a modified client leaves so little room.
+//! instead, unless readers would not count that many. Only a modified client leaves so little room. A page where the
+//! broker holds nothing is swept too if it is littered, since readers then skip those rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::BrokerId;
 use proofs::claims::{
-    AMENDMENTS_MAX, Against, Amendment, Change, Claim, Claims, Edit, GUARDS_MAX, Guard, Page, Party,
+    AMENDMENTS_MAX, Against, Amendment, Change, Claim, Claims, Edit, Entry, GUARDS_MAX, Guard, Page, Party,
     Resource, Tag, Target,
 };
+use proofs::codec::encoded_len;
 
 use crate::Error;
 use crate::model::time::{Minute, Span};
@@ -22,6 +24,8 @@ use crate::ops::taking::list;
 const AT_ONCE: usize = AMENDMENTS_MAX / 2;
 /// A transaction has time to read about this many rows.
 const ROWS_REREAD_MAX: usize = 20_000;
+/// A broker has littered a page if it has signed more bytes there than this.
+const LITTER_BYTES_MIN: usize = 32 << 10;
 
 /// One broker's appointments at a facility that are neither over nor marked.
 pub struct Hoard {
@@ -37,6 +41,7 @@ struct Doomed {
     /// Those of one appointment are next to each other.
     claims: Vec<(Target, Tag)>,
     is_swept: bool,
+    is_littered: bool,
     /// How many releases readers will still count.
     room: usize,
     /// How many rows the page has, of any broker.
@@ -47,7 +52,7 @@ struct Doomed {
 #[derive(Default)]
 pub struct Batch {
     /// For each page, the claim that gets the ruling too.
-    changes: BTreeMap<Page, (Target, Vec<Change>)>,
+    changes: BTreeMap<Page, (Option<Target>, Vec<Change>)>,
     /// The first page that may have more to evict.
     pub next: Option<Page>,
 }
@@ -93,7 +98,12 @@ impl Hoard {
                 && (is_flooded || view.page() > now.page());
             let is_swept =
                 view.can_be_swept(survey.header.protocol) && (is_all_doomed || claims.len() > room);
-            pages.insert(view.page(), Doomed { claims, is_swept, room, rows });
+            let swept = sheet.evicted(holder);
+            let is_its =
+                |it: &&Entry| it.holder == holder && it.party() == Party::Holder && Some(it.position) > swept;
+            let bytes: usize = sheet.counted().iter().filter(is_its).map(|it| encoded_len(&it.fact)).sum();
+            let is_littered = bytes > LITTER_BYTES_MIN;
+            pages.insert(view.page(), Doomed { claims, is_swept, is_littered, room, rows });
         }
         Self { resource, holder, appointments: tags.len(), pages }
     }
@@ -111,7 +121,8 @@ impl Hoard {
     pub fn batch(&self, from: Page, horizon: Option<Page>) -> Batch {
         let mut batch = Batch { next: horizon, ..Batch::default() };
         let (mut rows, mut guarded, mut begun) = (0, BTreeSet::new(), BTreeSet::new());
-        for (page, doomed) in self.pages.range(from..).filter(|(_, doomed)| !doomed.claims.is_empty()) {
+        let has_work = |it: &Doomed| !it.claims.is_empty() || it.is_swept && it.is_littered;
+        for (page, doomed) in self.pages.range(from..).filter(|(_, doomed)| has_work(doomed)) {
             let mut claims = doomed.claims.clone();
             guarded.extend(around(*page));
             let is_full = rows >= AT_ONCE
@@ -134,9 +145,9 @@ impl Hoard {
                 claims.truncate(fit);
                 claims.iter().map(|(target, _)| Change::Of(*target, Edit::Release(None))).collect()
             };
-            if let Some((ruled, _)) = claims.first() {
+            if !changes.is_empty() {
                 rows += changes.len() + 1;
-                batch.changes.insert(*page, (*ruled, changes));
+                batch.changes.insert(*page, (claims.first().map(|(ruled, _)| *ruled), changes));
             }
             begun.extend(claims.iter().map(|(_, tag)| *tag));
             batch.next = batch.next.into_iter().chain(has_more.then_some(*page)).min();
@@ -161,7 +172,7 @@ impl Hoard {
                 change,
                 is_guarded: false,
             };
-            changes.into_iter().chain([Change::Of(ruled, ruling.clone())]).map(amend)
+            changes.into_iter().chain(ruled.map(|ruled| Change::Of(ruled, ruling.clone()))).map(amend)
         }))?;
         Ok((!amendments.is_empty()).then(|| Claims { amendments, guards, ..Claims::default() }))
     }
