@@ -17,7 +17,7 @@ use client::Kind;
 use freight::{AppointmentChange, AppointmentChanges, StrandedSpace};
 use futures::future::Either;
 use jiff::Timestamp;
-use proofs::{BlockId, Height, Protocol};
+use proofs::{BlockId, Height, Protocol, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -412,8 +412,7 @@ impl Sender {
     }
 
     async fn timestamp(&self, height: Height) -> Result<String, Refusal> {
-        let time = self.gateway.client().await?.block_time(height).await?;
-        Ok(format!("{:.3}", Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX)))
+        Ok(in_words(self.gateway.client().await?.block_time(height).await?))
     }
 
     /// An owner leaves only once, so that post has one id at whatever height a feed finds the pallets.
@@ -434,20 +433,29 @@ impl Sender {
 
     async fn message(
         &self,
-        AppointmentChange { kind, height, appointment, unsaved, since, .. }: &AppointmentChange,
+        AppointmentChange { kind, height, appointment, unsaved, since, made, .. }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
-        let timestamp = self.timestamp(Height(*height)).await?;
+        let genesis = &self.gateway.config.genesis;
+        let origin = genesis.federation().settings.origin;
+        let timestamp = match Height(*made) {
+            // Blocks from before a recovery may be gone.
+            made if *unsaved && made <= origin => in_words(genesis.founding().time),
+            made => match self.timestamp(made).await {
+                // Nor may the loss of any other old block stop the webhook.
+                Err(_) if made.0 < *height => self.timestamp(Height(*height)).await?,
+                timestamp => timestamp?,
+            },
+        };
         let mut body = serde_json::json!({
             "type": format!("{}.{kind}", if appointment.holder.is_some() { "visit" } else { "appointment" }),
             "timestamp": timestamp,
-            "data": {"height": height, "appointment": appointment},
+            "data": {"height": made, "appointment": appointment},
         });
         if *unsaved {
             body["data"]["unsaved"] = true.into();
         }
         // The id is the same at each attempt, and from each of the broker's gateways. A change that a recovery
         // lost may have had the same sequence.
-        let genesis = &self.gateway.config.genesis;
         let tag = tag(genesis, genesis.id_at(Height(*height)));
         // An unsaved change has the sequence of the revision before it, and must not be dropped as a repeat of that.
         let protocol =
@@ -466,6 +474,10 @@ impl Sender {
             body: body.to_string(),
         })
     }
+}
+
+fn in_words(time: Time) -> String {
+    format!("{:.3}", Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX))
 }
 
 fn no_webhook(name: &str) -> Refusal {

@@ -109,6 +109,10 @@ pub struct AppointmentChange {
     /// If it is `unsaved`, the height of the plan that made it, which is the same in every feed.
     #[serde(skip)]
     pub since: u64,
+    /// The block that made it, which is `height` unless it is `unsaved`. It is then the later of that plan's and the revision's.
+    /// The state does not say when an owner left, so that too has only `height`.
+    #[serde(skip)]
+    pub made: u64,
     /// Whether it says the opposite of the revision with its sequence.
     #[serde(skip)]
     pub(crate) contradicts: bool,
@@ -127,31 +131,36 @@ impl Appointment {
             appointment: self,
             unsaved: false,
             since: 0,
+            made: height.0,
             contradicts: false,
         }
     }
 }
 
-impl Placed {
-    /// How plans have left this newest revision `since` a height, for a feed that has got to `to`.
-    pub(crate) fn unsaved_change(
+impl Freight {
+    /// How plans have left the newest revision `placed`, for a feed that has got to `to`. Former plans are read until `deadline`.
+    pub(crate) async fn unsaved_change(
         &self,
-        load: Option<Load>,
+        (placed, load): (Placed, Option<Load>),
         now: Minute,
-        [since, to]: [Height; 2],
+        to: Height,
+        deadline: Instant,
     ) -> AppointmentChange {
+        let since = self.unchanged_since(&placed, deadline).await;
+        let revised = self.height_of(placed.moment).or(placed.old.as_ref().map(|old| old.written));
+        let frozen = placed.site.title.old_plan.as_ref().map(|plan| plan.position.height);
+        let made = [revised, frozen].into_iter().flatten().fold(since, Height::max);
         AppointmentChange {
-            kind: if self.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored },
+            kind: if placed.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored },
             height: to.0,
-            appointment: self.check(load, now),
+            appointment: placed.check(load, now),
             unsaved: true,
             since: since.0,
-            contradicts: self.is_outdated(now),
+            made: if placed.is_owner_gone { to.0 } else { made.0 },
+            contradicts: placed.is_outdated(now),
         }
     }
-}
 
-impl Freight {
     /// Follows the changes after `from`, however old that is. Unless it is surely of this log, the feed gives only
     /// [`client::Error::LostPlace`].
     pub fn changes(&self, from: impl Into<Place>) -> ChangeFeed {
@@ -354,12 +363,8 @@ impl Freight {
         });
         let (opened, mut changes) = (self.open_all(found, to).await?, Vec::new());
         let deadline = archive_deadline();
-        for (placed, load) in opened {
-            changes.push(placed.unsaved_change(
-                load,
-                now,
-                [self.unchanged_since(&placed, deadline).await, to],
-            ));
+        for each in opened {
+            changes.push(self.unsaved_change(each, now, to, deadline).await);
         }
         Ok(changes)
     }
@@ -407,12 +412,16 @@ impl ChangeFeed {
             told.changes.iter().for_each(|change| remember(&mut self.unsaved, change));
             unread.into_iter().for_each(|(resource, causes)| self.set_aside(resource, causes, (from, to)));
             told.stranded_spaces.append(&mut self.stranded_spaces);
-            (told.height, told.unread) = (self.height().0, self.backlog.names());
+            (told.height, told.unread) = (self.height().0, self.unread_now());
             let was_unread = std::mem::replace(&mut self.unread, told.unread.clone());
             if !told.changes.is_empty() || !told.stranded_spaces.is_empty() || told.unread != was_unread {
                 return Ok(told);
             }
         }
+    }
+
+    fn unread_now(&self) -> Vec<String> {
+        [self.backlog.names(), self.polls.lost_plans.clone()].concat()
     }
 
     fn set_aside(&mut self, resource: Resource, causes: Causes, (from, to): (Place, Height)) {
@@ -478,7 +487,10 @@ impl ChangeFeed {
                 return Ok(Pending { to: to.height(), records: rows, ..empty });
             }
             let portfolio = self.portfolio().await?;
-            if self.suspects.values().any(|it| it.plan <= from.height()) || !self.stranded_spaces.is_empty() {
+            if self.suspects.values().any(|it| it.plan <= from.height())
+                || !self.stranded_spaces.is_empty()
+                || self.unread != self.unread_now()
+            {
                 return Ok(empty);
             }
             let followed = Arc::new(self.unsaved.keys().chain(self.suspects.keys()).copied().collect());

@@ -19,6 +19,7 @@ use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::time::{DAY_MINUTES, Minute};
 use crate::ops::abandoned::{BookedRuns, StrandedSpace};
+use crate::ops::follow::former_plans::name_of_plans;
 use crate::ops::follow::lapses::{Lapse, Lapses};
 use crate::ops::follow::recall::{RETRY_PAUSE, Recall};
 use crate::ops::frozen::Recorded;
@@ -41,6 +42,8 @@ pub struct Portfolio {
     unowned: Mutex<BTreeMap<Label, BTreeSet<Page>>>,
     owners: Mutex<Owners>,
     runs: BookedRuns,
+    /// The facilities whose last check lacked a former plan, and whether the check before it did too.
+    lacking: Mutex<BTreeMap<Resource, bool>>,
     pub lapses: Lapses,
 }
 
@@ -92,6 +95,8 @@ pub struct Polls {
     shards: BTreeSet<Option<Shard>>,
     /// At most one poll of the broker's trailer runs.
     of_runs: JoinSet<Vec<StrandedSpace>>,
+    /// Names the former plans that polls keep failing to read. The feed cannot tell what those have done.
+    pub lost_plans: Vec<String>,
 }
 
 /// A poll is cancelled only when the runtime shuts down, and has then found nothing.
@@ -103,7 +108,7 @@ fn found_by<T: Default>(poll: Result<T, JoinError>) -> T {
 }
 
 impl Polls {
-    /// Polls until there are suspects or stranded pallets. A cancelled call loses none.
+    /// Polls until there are suspects or stranded pallets, or other plans are lost than before. A cancelled call loses none.
     pub async fn next(
         &mut self,
         portfolio: &Arc<Portfolio>,
@@ -115,7 +120,8 @@ impl Polls {
                 Some(ended) = self.running.join_next() => {
                     let (shard, suspects) = found_by(ended);
                     self.shards.remove(&shard);
-                    if !suspects.is_empty() {
+                    let were_lost = std::mem::replace(&mut self.lost_plans, portfolio.lost_plans());
+                    if !suspects.is_empty() || were_lost != self.lost_plans {
                         return (suspects, Vec::new());
                     }
                 }
@@ -125,7 +131,12 @@ impl Polls {
                         return (Suspects::new(), spaces);
                     }
                 }
-                () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => self.begin(portfolio, &followed),
+                () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => {
+                    self.begin(portfolio, &followed);
+                    if self.running.is_empty() && !std::mem::take(&mut self.lost_plans).is_empty() {
+                        return Default::default();
+                    }
+                }
             }
         }
     }
@@ -170,8 +181,9 @@ impl Portfolio {
     /// The claims in the page `first` and later ones, at the height `from` or later.
     async fn read(freight: &Freight, first: Page, from: Height, lapses: Lapses) -> Result<Self, Error> {
         let owners = Owners { are_all_known: first == Page::FIRST, ..Owners::default() }.into();
-        let (facilities, unowned, runs) = Default::default();
-        let portfolio = Self { freight: freight.clone(), from, facilities, unowned, owners, runs, lapses };
+        let (facilities, unowned, runs, lacking) = Default::default();
+        let portfolio =
+            Self { freight: freight.clone(), from, facilities, unowned, owners, runs, lacking, lapses };
         let (client, height) = (freight.client(), from.max(freight.client().tip().height));
         let own = Copies(freight.broker_id()).own(first..=Page::LAST);
         let add = |row| {
@@ -328,7 +340,9 @@ impl Portfolio {
                 self.doubt(resource.clone());
                 continue;
             };
-            if found.iter().flat_map(|it| &it.site.published).any(|plan| plan.earlier_clocks.lacks_proof) {
+            let lacks_clocks =
+                found.iter().flat_map(|it| &it.site.published).any(|plan| plan.earlier_clocks.lacks_proof);
+            if lacks_clocks {
                 let retry = Some(Instant::now() + RETRY_PAUSE);
                 self.facilities.lock().entry(resource.clone()).and_modify(|held| held.retry = retry);
             }
@@ -337,6 +351,16 @@ impl Portfolio {
                 self.doubt(resource.clone());
             }
             let unsure = Box::pin(self.unsure(resource, &found)).await;
+            if lacks_clocks || self.facilities.lock().get(resource).is_some_and(|held| held.recall.is_stuck())
+            {
+                self.lacking
+                    .lock()
+                    .entry(resource.clone())
+                    .and_modify(|is_again| *is_again = true)
+                    .or_default();
+            } else {
+                self.lacking.lock().remove(resource);
+            }
             for placed in &found {
                 let is_unsure = unsure.contains(&placed.id);
                 if is_unsure || placed.is_outdated(self.freight.now()) || followed.contains(&placed.id) {
@@ -346,6 +370,14 @@ impl Portfolio {
             }
         }
         suspects
+    }
+
+    /// See [`Polls::lost_plans`]. A facility with nothing to come has none that matter.
+    fn lost_plans(&self) -> Vec<String> {
+        let (today, facilities) = (self.freight.now().page(), self.facilities.lock());
+        let lacking = &mut *self.lacking.lock();
+        lacking.retain(|it, _| facilities.get(it).is_some_and(|held| held.pages.last() >= Some(&today)));
+        lacking.iter().filter(|(_, is_again)| **is_again).map(|(it, _)| name_of_plans(it)).collect()
     }
 
     /// See [`Recall::advance`].

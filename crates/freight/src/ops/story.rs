@@ -69,6 +69,8 @@ pub struct Claimed {
 struct Step {
     moment: Moment,
     sequence: u32,
+    /// See [`Story::number_as_in`].
+    sequence_in_whole: Option<u32>,
     by_holder: bool,
     /// The hold that lapsed.
     lapsed: Option<Hold>,
@@ -319,6 +321,24 @@ impl Story {
         last.sequence.saturating_add(leaps.max(was_imported.into()).saturating_mul(LEAP).max(1))
     }
 
+    /// The pages in which it has had a claim.
+    pub fn pages(&self) -> BTreeSet<claims::Page> {
+        self.claims.iter().map(page_of).collect()
+    }
+
+    pub fn whose(&self) -> (BrokerId, Id) {
+        (self.holder, self.id)
+    }
+
+    /// Gives its revisions the sequences that they have in the `whole` story, which has further pages.
+    pub fn number_as_in(&mut self, whole: &Self) {
+        for step in &mut self.steps {
+            if let Ok(index) = whole.steps.binary_search_by_key(&step.moment, |it| it.moment) {
+                step.sequence_in_whole = Some(whole.steps[index].sequence);
+            }
+        }
+    }
+
     /// When each revision was made, oldest first.
     pub fn moments(&self) -> impl Iterator<Item = Moment> {
         self.steps.iter().map(|step| step.moment)
@@ -472,7 +492,7 @@ impl Story {
             change,
             is_declined: state == State::Evicted && self.was_requested_before(index),
             ruled: step.ruled,
-            sequence: step.sequence,
+            sequence: step.sequence_in_whole.unwrap_or(step.sequence),
             next_sequence: self
                 .steps
                 .get(index + 1)

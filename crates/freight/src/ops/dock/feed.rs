@@ -1,17 +1,23 @@
 //! Following every change to the appointments at one facility. One [`FacilityWatch`] misses no revision.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use client::{Changes, Errand, Place, Watched};
-use proofs::claims::{Entry, Fact, Target};
+use client::{Changes, Errand, Place, Snapshot, Watched};
+use proofs::claims::{Entry, Fact, Kind, Target};
 use proofs::row::Row;
 use proofs::{BrokerId, Height};
+use tokio::time::{Instant, sleep_until};
 
 use super::visits::{Dock, by_appointment};
 use crate::model::old_keys;
 use crate::ops::follow::facility::Passed;
+use crate::ops::follow::former_plans::name_of_plans;
 use crate::ops::follow::lapses::Lapse;
+use crate::ops::follow::recall::RETRY_PAUSE;
+use crate::ops::follow::tags::Tags;
 use crate::ops::frozen::Recorded;
+use crate::ops::lookup::Sighted;
+use crate::ops::story::Story;
 use crate::{Appointment, AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
 
 /// A place in the changes to a facility's appointments. An error or a cancelled call loses no change.
@@ -19,8 +25,19 @@ pub struct VisitFeed {
     dock: Dock,
     watch: FacilityWatch,
     /// What the watch has passed, and has not been told yet.
-    pending: Option<Passed>,
-    telling: Errand<Result<Vec<AppointmentChange>, Error>>,
+    pending: Option<Step>,
+    /// It also says whether it had every former plan that it needed.
+    telling: Errand<Result<(Vec<AppointmentChange>, bool), Error>>,
+    tags: Tags,
+    /// The place since which it cannot tell what plans have done, and when to try again.
+    unjudged: Option<(Place, Instant)>,
+}
+
+#[derive(Clone)]
+enum Step {
+    Passed(Passed),
+    /// Another try at the plans since this place.
+    Retry(Place),
 }
 
 /// A broker's own feed, or that of one of its facilities. Its methods are those of [`ChangeFeed`].
@@ -48,12 +65,20 @@ impl Dock {
             self.freight.client().fresh_height().await?;
         }
         is_owned().await?;
-        let watch = self.freight.watch_facility(self.id.folded(), from)?;
-        Ok(VisitFeed { dock: self.clone(), watch, pending: None, telling: Errand::default() })
+        let mut watch = self.freight.watch_facility(self.id.folded(), from)?;
+        let tags = watch.tags.insert(Tags::default()).clone();
+        Ok(VisitFeed {
+            dock: self.clone(),
+            watch,
+            pending: None,
+            telling: Errand::default(),
+            tags,
+            unjudged: None,
+        })
     }
 
-    /// The changes that some rows of the facility's folder and some lapses made.
-    async fn revisions(self, passed: Passed) -> Result<Vec<AppointmentChange>, Error> {
+    /// The changes that some rows of the facility's folder and some lapses made, and whether [those are all](Self::unnoted).
+    async fn revisions(&self, passed: Passed, tags: &Tags) -> Result<(Vec<AppointmentChange>, bool), Error> {
         let Passed { from, changes: Changes { rows, to }, lapses } = passed;
         let entries = Vec::from_iter(rows.iter().filter_map(Entry::parse).map(|(_, entry)| entry));
         let moments =
@@ -75,7 +100,8 @@ impl Dock {
         sightings.retain(|it| {
             [Some(it.target), None].iter().any(|target| touched.contains(&(it.page, it.holder, *target)))
         });
-        let stories = self.stories(snapshot, by_appointment(sightings)).await?;
+        let mut stories = self.stories(snapshot, by_appointment(sightings)).await?;
+        self.renumber(snapshot, &mut stories, tags).await?;
         let mut changes = Vec::new();
         let mut made = Box::pin(self.old_revisions(&rows, from, to.height())).await?;
         made.extend(self.freight.changes_made(&stories, &moments, [from.height(), to.height()]).await?);
@@ -85,10 +111,29 @@ impl Dock {
             changes.push(AppointmentChange { appointment, ..change });
         }
         let plan = resource.plan_key(None);
-        if rows.iter().any(|row| row.key == plan) {
-            changes.extend(Box::pin(self.unnoted(&resource, [from.height(), to.height()])).await?);
+        if rows.iter().all(|row| row.key != plan) {
+            return Ok((changes, true));
         }
-        Ok(changes)
+        let (unnoted, are_all) = Box::pin(self.unnoted(&resource, [from.height(), to.height()])).await?;
+        changes.extend(unnoted);
+        Ok((changes, are_all))
+    }
+
+    /// A modified client can use an id in pages that its record does not name. Has `stories` count the revisions there too.
+    async fn renumber(&self, snapshot: &Snapshot, stories: &mut [Story], tags: &Tags) -> Result<(), Error> {
+        let strays = Sighted::from_iter(stories.iter().filter_map(|story| {
+            let (holder, id) = story.whose();
+            let pages = tags.pages(holder, id.tag());
+            (!pages.is_subset(&story.pages())).then(|| (story.whose(), &pages | &story.pages()))
+        }));
+        if !strays.is_empty() {
+            let whole = self.stories(snapshot, strays).await?;
+            let whole = BTreeMap::from_iter(whole.iter().map(|story| (story.whose(), story)));
+            for story in stories {
+                whole.get(&story.whose()).into_iter().for_each(|whole| story.number_as_in(whole));
+            }
+        }
+        Ok(())
     }
 
     /// Version 1's revisions after a place and up to a height. They are in the records of those who wrote the cells among `rows`.
@@ -124,22 +169,51 @@ impl Dock {
 impl VisitFeed {
     /// The cursor to store: every change up to this place has been returned.
     pub fn place(&self) -> Place {
-        self.pending.as_ref().map_or(self.watch.place(), |passed| passed.from)
+        match (self.unjudged, &self.pending) {
+            (Some((from, _)), _) | (None, &Some(Step::Passed(Passed { from, .. }))) => from,
+            _ => self.watch.place(),
+        }
     }
 
-    /// Waits for at least one change.
+    /// Waits for at least one change, or a change in what is unread.
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         loop {
             if self.pending.is_none() {
-                self.pending = Some(self.watch.pass().await?);
+                self.pending = Some(self.step().await?);
             }
-            let passed = self.pending.clone().expect("the watch has given rows");
-            let height = passed.changes.to.height().0;
-            let changes = self.telling.finish(self.dock.clone().revisions(passed)).await?;
-            self.pending = None;
-            if !changes.is_empty() {
-                return Ok(AppointmentChanges { height, changes, ..Default::default() });
+            let (dock, tags, to) = (self.dock.clone(), self.tags.clone(), self.watch.place().height());
+            let resource = dock.freight.own_resource(&dock.id, Kind::Facility);
+            let (step, plans) =
+                (self.pending.clone().expect("there has been a step"), name_of_plans(&resource));
+            let tell = async move {
+                match step {
+                    Step::Passed(passed) => dock.revisions(passed, &tags).await,
+                    Step::Retry(from) => {
+                        let (changes, are_all) =
+                            Box::pin(dock.unnoted(&resource, [from.height(), to])).await?;
+                        Ok((if are_all { changes } else { Vec::new() }, are_all))
+                    }
+                }
+            };
+            let (changes, are_all) = self.telling.finish(tell).await?;
+            let (from, was_unjudged) = (self.place(), self.unjudged.is_some());
+            if matches!(self.pending.take(), Some(Step::Retry(_))) || !was_unjudged {
+                self.unjudged = (!are_all).then(|| (from, Instant::now() + RETRY_PAUSE));
             }
+            if !changes.is_empty() || was_unjudged != self.unjudged.is_some() {
+                let (height, unread) =
+                    (self.place().height().0, Vec::from_iter(self.unjudged.and(Some(plans))));
+                return Ok(AppointmentChanges { height, changes, unread, ..Default::default() });
+            }
+        }
+    }
+
+    async fn step(&mut self) -> Result<Step, Error> {
+        let Some((from, due)) = self.unjudged else { return self.watch.pass().await.map(Step::Passed) };
+        tokio::select! {
+            biased;
+            () = sleep_until(due) => Ok(Step::Retry(from)),
+            passed = self.watch.pass() => passed.map(Step::Passed),
         }
     }
 }

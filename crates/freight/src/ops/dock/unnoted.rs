@@ -18,11 +18,13 @@ const FORMER_PLANS_MAX: usize = 16;
 
 impl Dock {
     /// How the appointments on crowded pages stand, if a plan after one height and up to another has changed that with no note.
+    /// Also whether those are all, which they need not be if the plan at the first height cannot be read.
     pub(super) async fn unnoted(
         &self,
         resource: &Resource,
         [from, to]: [Height; 2],
-    ) -> Result<Vec<AppointmentChange>, Error> {
+    ) -> Result<(Vec<AppointmentChange>, bool), Error> {
+        let mut are_all = true;
         let (freight, mut changes, mut seen) = (&self.freight, Vec::new(), BTreeSet::new());
         for (page, holder) in self.crowded(resource, to).await? {
             let snapshot = &freight.at_least(to).snapshot().await?;
@@ -30,6 +32,7 @@ impl Dock {
             sightings.retain(|it| it.holder == holder && seen.insert((holder, it.id)));
             let stories = self.stories(snapshot, by_appointment(sightings)).await?;
             let ((plans, has_first), now) = (self.former_plans(&survey.site, from).await, freight.now());
+            are_all &= has_first;
             let edited = survey.site.plan.as_ref().map(|row| row.position.height);
             let mut found = Vec::from_iter(stories.iter().map(Story::newest));
             found.retain(|it: &Placed| {
@@ -39,17 +42,16 @@ impl Dock {
                 it.is_subject_to_edits(now)
                     && revised <= Some(to)
                     && (revised < edited || it.is_outdated(now))
-                    && (!has_first || plans.iter().any(differs))
+                    && (!has_first && it.is_outdated(now) || plans.iter().any(differs))
             });
             let (name, deadline) = (freight.name_of(holder).await?, archive_deadline());
-            for (placed, load) in freight.open_all(found, to).await? {
-                let change =
-                    placed.unsaved_change(load, now, [freight.unchanged_since(&placed, deadline).await, to]);
+            for opened in freight.open_all(found, to).await? {
+                let change = freight.unsaved_change(opened, now, to, deadline).await;
                 let appointment = Appointment { holder: Some(name.clone()), ..change.appointment };
                 changes.push(AppointmentChange { appointment, ..change });
             }
         }
-        Ok(changes)
+        Ok((changes, are_all))
     }
 
     /// The pages to come, each with a holder that has so many rows there that an edit may have left out a note.

@@ -1,6 +1,7 @@
 //! Following a facility's plan and doors: each row of its folder, and each hold that lapses.
 
 use client::{At, Changes, Errand, Place, Watched};
+use proofs::Time;
 use proofs::claims::{Entry, Kind, Page, Resource};
 use proofs::row::Row;
 
@@ -9,6 +10,7 @@ use crate::model::old_keys;
 use crate::model::time::{DAY_MINUTES, Minute};
 use crate::ops::follow::follower::Follower;
 use crate::ops::follow::lapses::Lapse;
+use crate::ops::follow::tags::Tags;
 use crate::{Error, Freight};
 
 /// A hold lasts 7 days at most, and is made before its appointment starts.
@@ -25,6 +27,8 @@ pub struct FacilityWatch {
     /// Rows that the watch has passed and that have not been returned yet, with a place that they follow.
     pending: Option<(Place, Changes)>,
     dating: Errand<Result<Vec<Lapse>, client::Error>>,
+    /// Kept up for a feed, from the [first page](first_page) on.
+    pub(crate) tags: Option<Tags>,
 }
 
 /// All that has happened at a facility since the place `from`.
@@ -35,8 +39,16 @@ pub struct Passed {
     pub lapses: Vec<Lapse>,
 }
 
-fn lapse_in(row: &Row) -> Option<Lapse> {
-    Entry::parse(row).and_then(|(resource, entry)| Lapse::of(&resource, &entry))
+/// The first page that a watch which has got to `time` knows of.
+fn first_page(time: Time) -> Page {
+    Minute::of_block(time).minus(HELD_MINUTES_MAX).page()
+}
+
+/// Adds the claim in `row` to any `tags`, and returns its lapse.
+fn take_in(row: &Row, tags: Option<&Tags>) -> Option<Lapse> {
+    let (resource, entry) = Entry::parse(row)?;
+    tags.into_iter().for_each(|tags| tags.add(&entry));
+    Lapse::of(&resource, &entry)
 }
 
 impl Freight {
@@ -45,13 +57,27 @@ impl Freight {
         let id = Name::new("facility", facility)?;
         let watch = Follower::new(self.client(), old_keys::facility(&id), from.into());
         let (has_holds, loading, pending, dating) = Default::default();
-        Ok(FacilityWatch { freight: self.clone(), id, watch, has_holds, loading, pending, dating })
+        Ok(FacilityWatch {
+            freight: self.clone(),
+            id,
+            watch,
+            has_holds,
+            loading,
+            pending,
+            dating,
+            tags: None,
+        })
     }
 
-    async fn lapses_after(self, resource: Resource, from: Place) -> Result<Vec<Lapse>, Error> {
+    async fn lapses_after(
+        self,
+        resource: Resource,
+        from: Place,
+        tags: Option<Tags>,
+    ) -> Result<Vec<Lapse>, Error> {
         let time = self.date_of(from).await?;
-        let pages = resource.pages(Minute::of_block(time).minus(HELD_MINUTES_MAX).page()..=Page::LAST);
-        let keep = |row| lapse_in(&row).filter(|lapse| time < lapse.time);
+        let pages = resource.pages(first_page(time)..=Page::LAST);
+        let keep = |row| take_in(&row, tags.as_ref()).filter(|lapse| time < lapse.time);
         let at = At::AtLeast(from.height().max(self.client().tip().height));
         Ok(self.client().sift(&pages.folder, Some((&pages.after, &pages.before)), at, keep).await?.0)
     }
@@ -69,7 +95,7 @@ impl FacilityWatch {
     }
 
     pub(crate) fn kept_bytes(&self) -> usize {
-        self.watch.lapses.bytes()
+        self.watch.lapses.bytes() + self.tags.as_ref().map_or(0, Tags::bytes)
     }
 
     pub(crate) async fn pass(&mut self) -> Result<Passed, Error> {
@@ -94,14 +120,21 @@ impl FacilityWatch {
         }
         let title = self.freight.title(&self.freight.at_tip().snapshot().await?, &self.id, None).await?;
         if let Some(title) = title.as_ref().filter(|_| !self.has_holds) {
-            let load = self.freight.clone().lapses_after(title.resource.clone(), self.watch.place());
+            let load = self.freight.clone().lapses_after(
+                title.resource.clone(),
+                self.watch.place(),
+                self.tags.clone(),
+            );
             self.watch.lapses.extend(self.loading.finish(load).await?);
             self.has_holds = true;
         }
         let deed = Watched::Key(self.id.of_kind(Kind::Facility).deed_key());
         let watched = title.map_or(deed, |title| Watched::Folder(title.resource.folder()));
         let changes = self.watch.next(Some(watched)).await?;
-        self.watch.lapses.extend(changes.rows.iter().filter_map(lapse_in));
+        self.watch.lapses.extend(changes.rows.iter().filter_map(|row| take_in(row, self.tags.as_ref())));
+        if let Some((tags, (_, first))) = self.tags.as_ref().zip(changes.rows.iter().find_map(Entry::parse)) {
+            tags.prune(first_page(first.time));
+        }
         Ok(changes)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{Party, Sheet};
+use proofs::claims::{Party, Resource, Sheet};
 use proofs::{Height, Time};
 use tokio::time::Instant;
 
@@ -18,6 +18,11 @@ const ALIKE_PLANS_MAX: usize = 256;
 
 /// The height at which a plan was saved. Version 1's frozen plan has none.
 pub type SavedAt = Option<Height>;
+
+/// What a feed names as unread while it lacks any.
+pub fn name_of_plans(resource: &Resource) -> String {
+    format!("the former plans of {}", resource.name)
+}
 
 impl Site {
     pub fn saved_at(&self) -> SavedAt {

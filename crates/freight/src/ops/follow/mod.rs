@@ -6,3 +6,4 @@ pub mod follower;
 pub mod former_plans;
 pub mod lapses;
 pub mod recall;
+pub mod tags;

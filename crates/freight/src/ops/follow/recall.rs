@@ -26,9 +26,17 @@ pub struct Recall {
 }
 
 impl Recall {
+    fn is_done(&self) -> bool {
+        self.plans.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    /// Whether it has tried every plan that is left, and could read none of those.
+    pub fn is_stuck(&self) -> bool {
+        !self.is_done() && self.paused_until.is_some()
+    }
+
     pub fn is_due(&self) -> bool {
-        self.plans.as_ref().is_none_or(|left| !left.is_empty())
-            && self.paused_until.is_none_or(|until| until <= Instant::now())
+        !self.is_done() && self.paused_until.is_none_or(|until| until <= Instant::now())
     }
 
     /// More of the newest revisions `found` that are no later than `from`, and that a former plan has contradicted since.
