@@ -15,3 +15,9 @@ A new count after each eviction would let a second eviction hide a release of an
 **Tests.** `an_expelled_firms_doors_are_free_beside_an_inherited_booking_which_stays_as_it_was`, and `beside_an_inherited_claim_a_bulk_eviction_counts_by_the_version_that_wrote_it`.
 
 **Cost.** A broker that has used up its rows in such a page does not get them back. An expelled firm's own inherited bookings stay, as before.
+
+## The board overstated what stayed
+
+A separate test of that fix on real peers found it. A move had lengthened an inherited booking from 60 to 120 minutes, and its firm was expelled. The board showed all 120, though a rival could book the second hour.
+The board joined claims into stretches first, and kept any stretch with an inherited claim. It now leaves out claims first, by the function that `free` uses. That costs nothing.
+The test is `the_board_shows_only_the_inherited_part_of_an_expelled_firms_lengthened_booking`.

@@ -14,4 +14,15 @@
 
 **Rejected.** Ignoring plans beyond the 256th would let an owner hide the end of a stranding.
 
-**Left.** If the only plan that stranded an appointment is lost for good, a new feed does not tell that the unsaved stranding has ended. An owner's feed that cannot read the plan at its cursor still tells how each appointment on a crowded page stands, as `stranded` or `restored`.
+## While a plan is lost
+
+A reading of that fix found two more cases. A holder's feed kept silent about a stranding that only a lost plan had made. An owner's feed that lacked the plan at its cursor called all 1,200 appointments of a crowded page `restored`, of which 40 had been stranded.
+
+**Fix.** Both name `the former plans of facility NAME` in `unread`, try again each minute, and tell the true changes once they can. An owner's feed keeps its cursor back meanwhile, since a new one looks only at the plans after its cursor.
+The notice ends by itself when the days in question have passed.
+
+**Tests.** `a_feed_says_so_while_it_cannot_read_a_former_plan`, and `an_owners_feed_that_lacks_a_former_plan_says_so_and_calls_restored_only_what_was_stranded`.
+
+**Cost.** If the archive takes over 4 s, an owner hears of an unnoted end of a stranding a minute later.
+
+**A wrong guess.** That one notice would do for an owner's feed. A webhook's receiver sees no notice, so a passing fault would have cost it true changes.

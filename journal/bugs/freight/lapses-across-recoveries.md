@@ -13,3 +13,12 @@
 **Cost.** Such a history takes up to 4 s.
 
 **Left.** An export keeps no dates of generations. So a lapse from before a restore, or from before a generation whose first header is lost, still gets a higher sequence at the next recovery or restore.
+`a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next` is expected to fail. Three rules that need no dates were worked through, and none was built:
+
+| rule | why not |
+| --- | --- |
+| A lapse never leaps, or counts in the earliest generation that it may be of | It could get the sequence of a lost confirmation, and a calendar would go on showing a door that is gone |
+| A lapse always leaps past every generation | Every ordinary lapse would get a huge sequence |
+| Later rows of the page date the generations | A past day gets no rows, and a sweep hides some |
+
+An exact fix needs a genesis that carries the dates of all earlier generations, through recoveries and restores. Until then the sequence only ever rises, and the state is right.

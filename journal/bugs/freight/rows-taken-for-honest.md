@@ -25,10 +25,7 @@ A check of the operator's tools also found that `evict-all` counted an imported 
 
 ## Still open
 
-- **Bytes of rubbish.** 100 MB of notes or listings take longer to fetch than a request may last, at 20 Mbit/s. A visitor's list then [names that facility](unread-facilities.md). `rubbish` has the tests, which are expected to fail.
-  A reader cannot skip a row that may count. [Lane names](lane-names-without-end.md) are bounded from version 3 on. Two more rules were proposed, and neither is a bound.
-  To count 4 MB of each signer's rows in a page still allows 100 MB in 25 pages. To accept only a short listing with its deed still allows any number of names, since deeds are free.
-  `evict-all` could sweep a barred broker's pages unread. That has not been tried.
+- [Bytes of rubbish](bytes-of-rubbish.md#what-is-left) other than long notes and listings.
 - A story of a swept page reads all of its bulk evictions, which seats do not cap.
 - An owner's feed shows only the earliest stretch of an id, and its calendar gives all stretches one UID.
 - `breaks` is only in the facility's day. It covers neither types of doors nor a request that lapses after its start.

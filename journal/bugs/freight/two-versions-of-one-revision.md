@@ -13,3 +13,6 @@ This is open.
 **What was done.** The refusal said that the appointment had been changed. It now says that it cannot tell, why, and what to do.
 
 **Tests.** `the_refusal_of_an_earlier_releases_version_names_its_cause`, and the expected failure `an_earlier_releases_version_names_an_appointment_that_was_edited_since_a_recovery`.
+
+**No gateway can do better.** Take two pasts. In one, 9647447a gave the version for the present revision. In the other, it gave it before the recovery, for a lost revision with another load.
+The kept log and the request are the same in both, byte for byte, and the second must be refused. The reverse refusal is made by a released program.

@@ -13,4 +13,4 @@
 
 **A wrong guess.** To mark only claims whose record looks wrong. The visitor writes that record too.
 
-**What is left.** Such a visitor's changes still each have `sequence` 0. A program that drops a change for its low sequence misses them, though the owner's lists show every claim.
+Such a visitor's changes still each had `sequence` 0, which [has a fix of its own](../freight/one-id-on-several-days.md).

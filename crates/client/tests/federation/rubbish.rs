@@ -2,9 +2,11 @@
 
 use freight::{EvictionRequest, Freight, Ruling, State};
 use proofs::claims::{
-    Area, Change, Claims, Edit, Kind, Label, Lane, Name, Note, Page, Position, Publication, Target,
+    Amendment, Area, Change, Claims, Commit, Edit, Kind, Label, Lane, Name, Note, Page, Position,
+    Publication, Stamp, Target,
 };
 use proofs::codec::List;
+use proofs::{BrokerId, Protocol};
 
 use crate::doors::{DAY, Dock, area, desk_of, resource};
 use crate::harness::value;
@@ -80,10 +82,10 @@ async fn listings_of_names_that_no_one_owns_are_not_fetched() {
 /// Broker 2 releases a long list of lanes of no claim, again and again, on the day after [`DAY`].
 async fn release_nothing(dock: &Dock) {
     let area = Area { lanes: Lane::all().rev().collect(), ..area(0, 1440, 30) };
-    let release = proofs::claims::Amendment {
+    let release = Amendment {
         resource: resource(),
         page: Page::of(area.span.start()),
-        holder: proofs::BrokerId(2),
+        holder: BrokerId(2),
         change: Change::Of(Target::Claim(Position::default()), Edit::Release(Some(area))),
         is_guarded: false,
     };
@@ -102,7 +104,7 @@ async fn releases_of_no_claim_are_not_fetched() {
 async fn an_owner_sweeps_away_the_rubbish_of_a_broker_that_holds_nothing() {
     let litter = async |dock: &Dock| {
         release_nothing(dock).await;
-        let broker = dock.brokers[0].client().broker_name(proofs::BrokerId(2)).await.unwrap().to_string();
+        let broker = dock.brokers[0].client().broker_name(BrokerId(2)).await.unwrap().to_string();
         let (owner, request) = (dock.desks[0].dock("F").unwrap(), EvictionRequest { broker, reason: None });
         let swept = Box::pin(owner.evict_all(&request, None)).await.unwrap().value;
         assert_eq!((swept.evicted, swept.remaining), (0, 0));
@@ -118,4 +120,35 @@ async fn both_parties_read_all_of_a_long_note() {
     Box::pin(owner.rule(&id, &ruling, None)).await.unwrap();
     assert_eq!(Box::pin(owner.visit(&id, &Default::default())).await.unwrap().reason, reason);
     assert_eq!(dock.desks[1].appointment(&id).await.unwrap().reason, reason);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_longest_honest_listing_is_written() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    let (id, owner) = ("ệ".repeat(48), &dock.desks[0]);
+    let changes = freight::PlanChanges {
+        name: Some("\"".repeat(200)),
+        time_zone: Some("America/Argentina/ComodRivadavia".into()),
+        doors: Some(vec!["A".into()]),
+        hours: Some(owner.facility("F").await.unwrap().hours),
+        ..Default::default()
+    };
+    owner.change_facility(&id, &changes, Default::default(), freight::Stranding::Refuse, None).await.unwrap();
+    assert!(owner.facilities().await.unwrap().facilities.iter().any(|it| it.id == id));
+}
+
+#[test]
+fn version_2_writes_long_notes_and_listings_whole() {
+    let note = Edit::Note(Note::first_of([9; 2048]));
+    let amendment = fixtures::claims::amendment(1, Target::Claim(Position::default()), note);
+    let (name, listing) = (resource().name, Some(value(&"x".repeat(3000))));
+    let plan = Publication { name, page: None, plan: value("0"), listing, lanes: List::default() };
+    let claims = &Claims { plans: List::first_of([plan]), ..fixtures::claims::amending([amendment]) };
+    let long_rows = [Protocol::V2, Protocol::V3].map(|protocol| {
+        let (stamp, position, mut count) = (Stamp { protocol, ..Stamp::default() }, Default::default(), 0);
+        Commit { claims, grants: [].into_iter().collect(), signer: BrokerId(1), position, stamp }
+            .rows(|_, value| count += usize::from(value.len() > 2048));
+        count
+    });
+    assert_eq!(long_rows, [3, 1]);
 }

@@ -127,8 +127,8 @@ async fn a_feed_finds_a_silent_change_of_time_zone_once_the_archive_is_back() {
         assert_eq!(heard(&mut feed).await, [""; 0]);
     }
     wire.tamper(|_, message| vec![message]);
-    let told = tokio::time::timeout(Duration::from_secs(180), feed.next()).await.unwrap().unwrap();
-    assert_eq!(told.changes[0].kind, freight::ChangeKind::Stranded);
+    let told = told(&mut freight::Feed::Own(feed.into()), 180_000).await;
+    assert_eq!(told[0].kind, freight::ChangeKind::Stranded);
 }
 
 #[tokio::test(start_paused = true)]
