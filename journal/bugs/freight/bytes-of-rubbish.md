@@ -16,6 +16,7 @@
 **Tests.** `rubbish` in the client's tests: `notes_about_no_claim_are_not_fetched`, `listings_of_names_that_no_one_owns_are_not_fetched` and `an_owner_sweeps_away_the_rubbish_of_a_broker_that_holds_nothing`.
 
 **Cost.** An appointment with an edited load, a reason or a long notice takes one more read, in the shard of its holder's copies. A booking takes none.
+In the script that found it, the eviction takes 12 s, the mark 4 s, and every other request under a second.
 
 **Rejected.** To count 4 MB of each signer's rows in a page still allows 100 MB in 25 pages. To skip notes about no claim would only make the rival book one. A proof that leaves out long values could hide a claim.
 
@@ -24,5 +25,6 @@
 ## What is left
 
 A row's size is bounded better, and the number of rows is not: a rival needs about 13 times as many notes as before, or 25 times as many names.
+Long notes on a claim that exists are still fetched by the owner's lists, which show that appointment.
 A claim or a release can list 1,024 lanes in over 2 KB, and decides what stands, so it cannot be cut. `releases_of_no_claim_are_not_fetched` is expected to fail.
 `evict-all` ends those only if it can read the pages once. To sweep unread would also end visits that are marked.
