@@ -200,22 +200,32 @@ impl Model {
     }
 }
 
-#[test]
-fn no_transaction_misses_a_write_before_it_in_its_block_or_its_window_across_a_recovery() {
-    let mut unraced = vec!["/planE", "/lanes", "~listed/facility/plan  ", "paul/deed", "~held/A/h", ".e."];
-    // The federation's identity orders each block, so it may take more seeds for every kind of race to come.
-    for seed in 0..600 {
-        if seed >= 60 && unraced.is_empty() {
-            break;
-        }
-        let (mut log, mut model, mut dice) = (Log::default(), Model::default(), Dice::new(seed));
+/// Every kind of race must come within so many `seeds`.
+fn check_across_a_recovery(protocol: Protocol, seeds: u64) {
+    let mut raced = BTreeSet::new();
+    for seed in 0..seeds {
+        let mut log = Log::new(found_on(protocol, &[(1, 1); 4], settings()));
+        let (mut model, mut dice) = (Model::default(), Dice::new(seed));
         (0..25).for_each(|_| model.add_block(&mut log, &mut dice));
         let kept = log.tip.clone();
         let mut log = log.recovered(&kept);
         (0..10).for_each(|_| model.add_block(&mut log, &mut dice));
-        unraced.retain(|kind| !model.raced.iter().any(|name| str::from_utf8(name).unwrap().contains(kind)));
+        assert_eq!(log.tip.header().protocol, protocol);
+        raced.extend(model.raced.into_iter().map(|name| String::from_utf8(name).unwrap()));
     }
-    assert!(unraced.is_empty(), "no race was for {unraced:?}");
+    for kind in ["/planE", "/lanes", "~listed/facility/plan  ", "paul/deed", "~held/A/h", ".e."] {
+        assert!(raced.iter().any(|name| name.contains(kind)), "no race was for {kind}: {raced:?}");
+    }
+}
+
+#[test]
+fn no_transaction_misses_a_write_before_it_in_its_block_or_its_window_across_a_recovery() {
+    check_across_a_recovery(Protocol::V2, 60);
+}
+
+#[test]
+fn version_3_gets_the_models_verdicts_across_a_recovery_too() {
+    check_across_a_recovery(Protocol::V3, 200);
 }
 
 #[test]
