@@ -72,6 +72,27 @@ async fn a_range_goes_on_past_a_whole_proof_of_tombstones_and_is_rewound_if_no_k
     assert_eq!(paged(broker.client(), &range, listing.header.height, 60).await, wanted);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_listings_pages_are_of_its_height_though_that_is_over_64_blocks_old() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let row = |name: &str, text: Option<&str>| (key(&format!("dock/d/{name}")), text.map(value));
+    broker.request().put(&[row("a", Some("x")), row("b", Some("x")), row("c", None)]).await.unwrap();
+    let height = put(&broker, "dock/d/d", "x").await;
+    broker
+        .request()
+        .put(&[row("b", None), row("c", Some("y")), row("d", Some("y")), row("e", Some("y"))])
+        .await
+        .unwrap();
+    while put(&broker, "dock/tick", "x").await.since(height) < 150 {}
+    for start in ["", "a"] {
+        assert_eq!(
+            paged(broker.client(), &range("", start, None).unwrap(), height, 2).await,
+            ["a", "b", "d"]
+        );
+    }
+}
+
 fn refuse_scans(wire: &Wire) {
     wire.tamper(|_, mut message| {
         if let Message::Answer { answer: answer @ Answer::Keeper(keeper::Answer::Scan(_)), .. } = &mut message

@@ -365,6 +365,60 @@ async fn a_new_sealing_key_is_a_conflict_only_for_a_transaction_whose_caller_has
     assert!(get(broker.client(), "@b0/.requests/third/during").await.is_some());
 }
 
+/// Broker 0 beside [`Sealed`], and its root key, which may announce sealing keys.
+async fn sealed_broker(federation: &Federation) -> (Broker, Broker) {
+    let (broker, root) = (federation.broker(0).0.beside(Sealed), federation.client().0.broker(root_of(0)));
+    let whose = (root.client().genesis().id(), BrokerId(0));
+    let card = Card::sign(whose, &root_of(0), "grant".parse().unwrap(), None, None);
+    root.order(BrokerId(0), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
+    (broker, root)
+}
+
+#[tokio::test(start_paused = true)]
+async fn freights_place_is_never_filled_under_a_sealing_key_that_has_been_replaced() {
+    let federation = Federation::start().await;
+    let (broker, root) = sealed_broker(&federation).await;
+    let read_at = put(&root, SEAL_TO, "first").await;
+    broker.client().header(put(&root, SEAL_TO, "second").await).await.unwrap();
+    let (reads, writes) = ([Read::Key(key(A))], [(key(A), Some(value("L1")))]);
+    let slow = || broker.request().key("k").think(Duration::from_secs(4)).submit(read_at, &reads, &writes);
+    let announce = async {
+        sleep(Duration::from_secs(2)).await;
+        put(&root, SEAL_TO, "third").await;
+        // Freight lists the markers of earlier keys once, now.
+        get(root.client(), "@b0/.requests/second/k").await
+    };
+    let (one, twin, listed) = tokio::join!(slow(), slow(), announce);
+    assert_ne!(one.unwrap().is_repeat, twin.unwrap().is_repeat);
+    let found = listed.or(get(root.client(), "@b0/.requests/third/k").await);
+    assert!(found.is_some(), "an appointment could take the request key");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keyed_transaction_with_1023_writes_is_saved_or_aborted_once_and_fills_freights_place() {
+    let federation = Federation::start().await;
+    let (broker, root) = sealed_broker(&federation).await;
+    let read_at = put(&root, SEAL_TO, "first").await;
+    broker.client().header(read_at).await.unwrap();
+    let writes = Vec::from_iter((0..1024).map(|nth| (key(&format!("dock/d/{nth}")), Some(value("L1")))));
+    for is_repeat in [false, true] {
+        let done = broker.request().key("put").put(&writes[1..]).await;
+        assert_eq!(done.map(|done| done.is_repeat), Ok(is_repeat));
+        let stale = broker.request().key("stale").submit(read_at, &[], &writes[1..]).await;
+        assert!(
+            matches!(&stale, Err(Error::Conflict { name, .. }) if name.starts_with("dock/")),
+            "{stale:?}"
+        );
+        let too_many = broker.request().key("too many").put(&writes).await;
+        assert!(matches!(too_many, Err(Error::BadTransaction(_))), "{too_many:?}");
+    }
+    for name in ["put", "stale", "too many"] {
+        assert!(get(broker.client(), &format!("@b0/.requests/first/{name}")).await.is_some());
+        let other = broker.request().key(name).put(&writes[..1]).await;
+        assert_eq!(other.unwrap_err().kind(), harborline_client::Kind::KeyReused);
+    }
+}
+
 /// Takes two round trips to find that it lacks the sealing key.
 struct Ungranted;
 

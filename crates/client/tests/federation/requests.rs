@@ -369,6 +369,37 @@ async fn an_add_that_version_1_saved_under_a_padded_key_is_known_by_the_bare_key
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_padded_key_is_known_though_version_1_saved_it_after_this_program_had_listed_the_markers() {
+    for is_switched in [false, true] {
+        let federation = Federation::on_version_1_with_epochs_of(12).await;
+        let ((old, _), (new, _)) = (federation.broker(0), federation.broker(0));
+        let (deltas, marker) = (&[(key(A), 1)], |name| harborline_client::marker_key("b0", name).unwrap());
+        put(&new, A, "0").await;
+        new.request().key("model").add(deltas).await.unwrap();
+        let stored = old.client().get(&[marker("model")], Height(0)).await.unwrap().rows[0].value().cloned();
+        old.request().put(&[(marker("order 7 "), stored), (key(A), Some(value("2")))]).await.unwrap();
+        federation.is_ready.store(is_switched, std::sync::atomic::Ordering::Relaxed);
+        while is_switched && new.client().latest().await.unwrap().protocol == proofs::Protocol::V1 {
+            put(&new, B, "tick").await;
+        }
+        put(&new, A, "3").await;
+        assert!(new.request().key("order 7").add(deltas).await.unwrap().is_repeat, "it took effect twice");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it took effect twice")]
+async fn a_key_that_version_1_saved_with_any_mix_of_white_space_is_known_by_the_bare_key() {
+    let federation = Federation::for_freight_on_version_1().await;
+    let ((old, _), (new, _)) = (federation.broker(0), federation.broker(0));
+    let (deltas, marker) = (&[(key(A), 1)], |name| harborline_client::marker_key("b0", name).unwrap());
+    old.request().key("model").add(deltas).await.unwrap();
+    let stored = old.client().get(&[marker("model")], Height(0)).await.unwrap().rows[0].value().cloned();
+    old.request().put(&[(marker("order 7 \t \t"), stored), (key(A), Some(value("2")))]).await.unwrap();
+    assert!(new.request().key("order 7").add(deltas).await.unwrap().is_repeat, "it took effect twice");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lengthened_booking_is_followed_through_later_moves_and_can_be_moved_once_it_is_short_again() {
     let federation = Federation::start().await;
     let ((broker, _), earlier) = (federation.broker(0), "dock/d/0700");
@@ -400,6 +431,67 @@ async fn a_booking_that_has_moved_away_and_come_back_longer_is_not_split() {
     assert_eq!(shift(A, &[B]).await, Booked::Choice(0));
     assert_eq!(shift(B, &[A, B]).await, Booked::Choice(0));
     assert_eq!(shift(A, &["dock/d/1400"]).await, Booked::Gone);
+}
+
+/// Moves L1 between slots, each of which is named by a letter.
+async fn move_slots(broker: &Broker, from: &str, to: &str) -> Booked {
+    let keys = |slots: &str| Vec::from_iter(slots.chars().map(|slot| key(&format!("dock/d/{slot}"))));
+    let from = Won { keys: keys(from), value: value("L1") };
+    broker.request().move_to(from, vec![keys(to)]).await.unwrap().value
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_that_comes_back_longer_after_many_moves_is_not_split() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    broker.request().book(&booking(&["dock/d/a"], "L1")).await.unwrap();
+    for step in Vec::from_iter("a b c d e f g h i j k l m n o p q r s t au".split(' ')).windows(2) {
+        assert_eq!(move_slots(&broker, step[0], step[1]).await, Booked::Choice(0));
+    }
+    assert_eq!(move_slots(&broker, "a", "z").await, Booked::Gone);
+    assert_eq!(move_slots(&broker, "au", "z").await, Booked::Choice(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_is_not_split_though_another_with_its_value_has_passed_through_its_first_slot() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    for to in ["b", "c"] {
+        broker.request().book(&booking(&["dock/d/a"], "L1")).await.unwrap();
+        assert_eq!(move_slots(&broker, "a", to).await, Booked::Choice(0));
+    }
+    assert_eq!(move_slots(&broker, "b", "ab").await, Booked::Choice(0));
+    assert_eq!(move_slots(&broker, "a", "z").await, Booked::Gone);
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_rows_that_are_written_with_a_booking_and_have_its_value_do_not_lengthen_it() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let index = (key("@b0/latest"), Some(value("L1")));
+    let shift = async |from, to| {
+        let moving =
+            Booking { also: vec![index.clone()], replaces: Some(won(from, "L1")), ..booking(&[to], "L1") };
+        assert_eq!(broker.request().book(&moving).await.unwrap().value, Booked::Choice(0));
+    };
+    broker.request().book(&booking(&[A], "L1")).await.unwrap();
+    for (from, to) in [(A, B), (B, A), (A, B)] {
+        shift(from, to).await;
+    }
+    broker.request().put(&[(key(B), Some(value("L1"))), index.clone()]).await.unwrap();
+    shift(B, A).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_with_32_long_choices_that_overlap_its_booking_is_not_too_large() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let slot =
+        |first: usize| Vec::from_iter((first..first + 80).map(|nth| key(&format!("dock/d/{nth:0190}"))));
+    broker.request().book(&Booking::new(vec![slot(0)], value("L1"))).await.unwrap();
+    let from = Won { keys: slot(0), value: value("L1") };
+    let moved = broker.request().move_to(from, (1..=32).map(slot).collect()).await;
+    assert_eq!(moved.map(|done| done.value), Ok(Booked::Choice(0)));
 }
 
 #[tokio::test(start_paused = true)]

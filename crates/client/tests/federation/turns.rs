@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use harborline_client::{Broker, Error, Outcome, Tx};
+use harborline_client::{Broker, Choice, Error, Evidence, Outcome, Tx};
 use proofs::transaction::Read;
 use tokio::time::{Instant, sleep};
 
@@ -57,4 +57,43 @@ async fn a_turn_is_asked_for_only_after_seconds_and_given_back_if_there_is_nothi
     sleep(Duration::from_secs(1)).await;
     assert!(!is_held_up(&rival).await);
     assert!(last_loss.get() >= Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keyed_transaction_that_gets_a_turn_stores_its_conflict_without_waiting_for_that_turn() {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _), mut attempts) = (federation.broker(0), federation.broker(1), Vec::new());
+    let (reads, writes) = ([STOCK, Read::TURN].map(key).map(Read::Key), [(key(STOCK), Some(value("9")))]);
+    let (old, new) = (put(&rival, STOCK, "1").await, put(&rival, STOCK, "2").await);
+    let lost = broker.request().key("first").record(&mut attempts).submit(old, &reads, &writes).await;
+    assert!(matches!(lost, Err(Error::Conflict { .. })), "{lost:?}");
+    broker.request().key("second").record(&mut attempts).submit(new, &reads, &writes).await.unwrap();
+    let outcomes = Vec::from_iter(attempts.iter().map(|attempt| attempt.outcome()));
+    assert_eq!(outcomes, [Outcome::Conflict, Outcome::Committed, Outcome::Committed]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was starved")]
+async fn a_rival_that_keeps_leaving_and_retaking_better_choices_starves_no_booking() {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let (slots, tries) = (["dock/d/a", "dock/d/b", "dock/d/c"], Cell::new(0));
+    put(&rival, slots[1], "L2").await;
+    let offer = async |tx: Tx| {
+        let nth = tries.replace(tries.get() + 1);
+        broker.client().header(put(&rival, slots[nth % 2], "L2").await).await?;
+        let mut free = Vec::new();
+        for slot in slots {
+            let choice = Choice { takes: vec![key(slot)], value: value("L1"), also: Vec::new() };
+            free.extend(tx.choose(choice, &[]).await?.is_none().then_some(()));
+        }
+        rival.request().put(&[(key(slots[(nth + 1) % 2]), None)]).await.unwrap();
+        Ok(free)
+    };
+    let evidence = Evidence { places: &|()| Vec::new(), is_borne_out: &|(), _| None };
+    let mut attempts = Vec::new();
+    let booked = broker.request().record(&mut attempts).offer(&(), &[], &evidence, offer).await;
+    let losses = attempts.iter().filter(|attempt| attempt.outcome() == Outcome::Conflict).count();
+    assert!(booked.is_ok() || losses < 10, "it was starved");
+    booked.unwrap();
 }

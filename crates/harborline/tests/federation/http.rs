@@ -64,6 +64,19 @@ fn a_transaction_may_be_as_large_as_promised_and_a_long_folder_is_paged() {
 }
 
 #[test]
+#[should_panic(expected = "the listing cannot go on")]
+fn a_listing_goes_on_though_its_pages_outlast_64_blocks() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let ann = &federation.peers[0];
+    ann.put(json!({"dock/d/a": "1", "dock/d/b": "2"}));
+    let height = ann.get("/v1/folders/dock/d/?limit=1")["height"].as_u64().unwrap();
+    while ann.put(json!({"dock/d/b": null}))["height"].as_u64().unwrap() <= height + 70 {}
+    let (status, page) = ann.ask(&format!("GET /v1/folders/dock/d/?after=dock/d/a&height={height}"), &[], "");
+    assert_eq!(status, 200, "the listing cannot go on: {page}");
+    assert_eq!(page["rows"][0]["value"], "2");
+}
+
+#[test]
 fn a_repeated_request_takes_effect_once_even_through_another_peer() {
     let federation = Federation::start("--brokers 2");
     let [ann, _, anns_other, _] = &federation.peers[..] else { panic!() };

@@ -3,7 +3,7 @@
 use fixtures::Log;
 use harborline_protocol::ledger::TURN_BLOCKS;
 use proofs::outcome::Verdict;
-use proofs::transaction::Read;
+use proofs::transaction::{Read, SignedTransaction};
 
 use crate::COMMITTED;
 
@@ -89,6 +89,59 @@ fn a_key_in_a_brokers_own_namespace_gets_a_turn() {
     wanting(&mut log, 0, &write, 0);
     assert_eq!(log.submit(log.sign(0, &write)), WAITS);
     assert_eq!(in_turn(&mut log, 0, &write), COMMITTED);
+}
+
+#[test]
+fn a_turn_does_not_cover_the_marker_of_a_request_key() {
+    let (mut log, name) = (Log::default(), fixtures::broker(0, 1).name);
+    let marker = format!("@{name}/.requests/00/k:=ending");
+    log.submit(log.sign(1, "dock/1=b"));
+    wanting(&mut log, 0, &format!("dock/1:=a {marker}"), 0);
+    assert_eq!(log.submit(log.sign(0, &marker)), COMMITTED);
+    assert_eq!(log.submit(log.sign(1, "dock/1:=b")), WAITS);
+}
+
+/// A transaction that shows who holds `held/1`.
+fn proved(log: &Log, broker: u32, steps: &str) -> SignedTransaction {
+    log.draft(broker, steps).showing("held/1", log.prove("held/1")).sign()
+}
+
+#[test]
+fn there_is_no_turn_at_a_held_key_that_a_rival_has_taken() {
+    for was_own in [false, true] {
+        let mut log = Log::default();
+        log.submit(proved(&log, 1, if was_own { "held/1:=a" } else { "held/1:=" }));
+        let late = proved(&log, 1, &format!("{} held/1:=a", Read::TURN));
+        if was_own {
+            log.submit(proved(&log, 1, "held/1:="));
+        }
+        assert_eq!(log.submit(proved(&log, 2, "held/1:=b")), COMMITTED);
+        assert!(matches!(log.submit(late), Some(Verdict::Conflict { .. })));
+        assert_eq!(log.submit(proved(&log, 2, "held/1:=")), COMMITTED);
+    }
+}
+
+#[test]
+fn there_is_no_turn_at_a_held_key_that_a_rival_takes_in_the_same_block() {
+    let mut log = Log::default();
+    let late = proved(&log, 1, &format!("{} held/1:=a", Read::TURN));
+    log.submit(proved(&log, 2, "held/1:="));
+    let block = log.decide(&[log.batch(&[late, proved(&log, 2, "held/1:=b")])]).block;
+    log.push(block);
+    assert_eq!(log.submit(proved(&log, 2, "held/1:=")), COMMITTED);
+}
+
+#[test]
+fn there_is_a_turn_at_a_held_key_that_is_free_again_or_still_its_brokers() {
+    for (before, broker, meanwhile) in [("held/1:=", 2, "held/1:="), ("held/1:=1", 1, "held/1:=2")] {
+        let mut log = Log::default();
+        log.submit(proved(&log, 1, before));
+        let late = proved(&log, 1, &format!("{} held/1:=a", Read::TURN));
+        assert_eq!(log.submit(proved(&log, broker, meanwhile)), COMMITTED);
+        log.submit(late);
+        assert_eq!(log.submit(proved(&log, broker, meanwhile)), WAITS);
+        assert_eq!(log.submit(proved(&log, 1, &format!("{} held/1:=a", Read::TURN))), COMMITTED);
+    }
 }
 
 #[test]

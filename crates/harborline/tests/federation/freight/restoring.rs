@@ -419,10 +419,51 @@ fn a_booking_that_was_lengthened_twice_is_not_split_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "two bookings are taken for one")]
 fn a_booking_whose_added_slot_was_booked_apart_can_be_moved_after_a_restore() {
     let result = move_after_a_restore(&[("A", "AB"), ("B", ""), ("", "B")]);
-    assert_ne!(result, "skipped", "two bookings are taken for one");
+    assert_eq!(result, "booked", "two bookings are taken for one");
+}
+
+#[test]
+fn a_new_booking_of_slots_that_another_with_its_value_has_left_can_be_moved_after_a_restore() {
+    assert_eq!(move_after_a_restore(&[("A", "B"), ("", "A")]), "booked");
+}
+
+#[test]
+fn a_booking_that_has_come_back_is_skipped_after_a_restore_only_if_it_is_longer() {
+    assert_eq!(move_after_a_restore(&[("A", "B"), ("B", "A")]), "booked");
+    assert_eq!(move_after_a_restore(&[("A", "B"), ("B", "AC")]), "skipped");
+}
+
+#[test]
+fn a_move_is_refused_if_an_export_cannot_show_how_long_its_booking_is() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let shift = |to| json!({"from": {"keys": ["dock/d/A"], "value": "L1"}, "any_of": [[to]]});
+    old.peers[0].put(json!({"dock/d/A": "L1"}));
+    old.peers[0].post("/v1/moves", shift("dock/d/B"));
+    old.peers[0]
+        .post("/v1/bookings", json!({"any_of": [["dock/d/A"]], "value": "L1", "also": {"@b0/A": "L1"}}));
+    let (ran, _peers) = restore(&old, &[]);
+    let peer = restored_peer(&old, &ran, "b0");
+    let (_, answer) = peer.ask("POST /v1/moves", &[], &shift("dock/d/Z").to_string());
+    assert_eq!(answer["kind"], "declined", "{answer}");
+    peer.put(json!({"dock/d/A": "L1"}));
+    assert_eq!(peer.post("/v1/moves", shift("dock/d/Z"))["result"], "booked");
+}
+
+#[test]
+fn an_appointment_from_before_a_restore_is_not_said_to_be_certified_at_height_0() {
+    let old = Federation::start("--peers 2 --shards 2 --seed 7");
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let book = |peer: &Peer| peer.once("k", "POST /v1/appointments", &wish("F", "08:00", 60, "L1"));
+    book(&old.peers[0]);
+    old.close().out("export snapshot");
+    let new = Federation::start(&format!(
+        "--peers 2 --shards 2 --seed 7 --import {}",
+        old.path("snapshot").display()
+    ));
+    let answer = book(&new.peers[0]);
+    assert!(answer["message"].as_str().unwrap().ends_with(", before this log began."), "{answer}");
 }
 
 #[test]
