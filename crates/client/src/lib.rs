@@ -76,9 +76,9 @@ pub use txn::idempotency::{
 };
 pub use txn::marker::{HiddenMarkers, MarkerPlace, Namer};
 pub use txn::marker_index::MarkerIndex;
+pub use txn::move_note::{MoveNote, is_move_note};
 pub use txn::offer::Choice;
 pub use txn::request::{Broker, Done, Request};
 pub use txn::request_key::RequestKey;
 pub use txn::snapshot::Snapshot;
-pub use txn::successors::is_move_note;
 pub use txn::tx::Tx;

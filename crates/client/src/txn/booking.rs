@@ -9,12 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{OptionFuture, try_join};
 use proofs::read::{ProvenRow, Watched};
 use proofs::row::Row;
-use proofs::transaction::{CHOICES_MAX, Read, WRITES_MAX};
+use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Position, Value};
 use tokio::time::timeout;
 
 use crate::read::watch::Displaced;
-use crate::txn::successors::Successors;
+use crate::txn::move_note::Replaced;
 use crate::{Broker, Done, Error, Evidence, FirstUse, Place, Request, Tx, leaves};
 
 const MAY_BE_IMPORTED: &str = "your own broker has one of these choices, with this value, from before a restore or an import, and \
@@ -72,18 +72,17 @@ impl Booking {
         tx: &Tx,
         (most, is_unproved): (usize, bool),
         holder: Option<&Broker>,
-        successors: Option<&Successors<'_>>,
+        replaced: Option<&Replaced<'_>>,
     ) -> Result<Vec<Found>, Error> {
         let held = match &self.replaces {
             Some(won) => held(tx, &won.keys, &won.value, holder).await?,
             None => Vec::new(),
         };
         // A part is not enough, since that is what an earlier move onto an overlapping slot leaves.
-        let is_gone = match self.replaces.as_ref().zip(successors) {
-            Some((won, successors)) => {
-                won.keys.len() > held.len() || Box::pin(successors.have_outgrown(tx)).await?
-            }
-            None => false,
+        let is_gone = match self.replaces.as_ref().zip(replaced) {
+            Some((won, _)) if won.keys.len() > held.len() => Ok(true),
+            Some((_, replaced)) => Box::pin(replaced.is_outgrown(tx)).await,
+            None => Ok(false),
         };
         let is_move = holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.value == self.value);
         const CLASH: &str =
@@ -113,11 +112,12 @@ impl Booking {
                 }
                 (Err(_), _) => {}
             }
-            if offered.len() == most && !is_gone {
+            if offered.len() == most && is_gone == Ok(false) {
                 break;
             }
         }
-        if is_gone {
+        // A repeat has had its answer by now, even if this is not known.
+        if is_gone? {
             // It may have been booked since the read.
             tx.withdraw_choices();
             tx.certify();
@@ -141,14 +141,8 @@ impl Booking {
                 places.for_each(|(place, _)| tx.write_with(place, key.clone(), None));
             }
         }
-        if let Some(successors) = successors.filter(|_| is_move) {
-            // Notes double an offer's size, so a very large one has them only for choices that keep a key.
-            let has_room = self.any_of.iter().flatten().count() <= WRITES_MAX;
-            for (place, keys) in offered.iter().map(|choice| &self.any_of[*choice]).enumerate() {
-                if has_room || self.replaces.iter().flat_map(|won| &won.keys).any(|key| keys.contains(key)) {
-                    successors.note(tx, place, keys)?;
-                }
-            }
+        if let Some(replaced) = replaced.filter(|_| is_move) {
+            replaced.note(tx, &self.also)?;
         }
         write_all(tx, &self.also);
         Ok(offered.into_iter().map(Found::Free).collect())
@@ -275,17 +269,17 @@ impl Request<'_> {
             any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };
         let holder = (!self.is_literal).then_some(self.broker);
-        let mut successors = None;
+        let mut replaced = None;
         if let Some((holder, won)) = holder.zip(replaces.as_ref()) {
-            let found = Box::pin(Successors::of(holder, &won.keys, &won.value))
+            let found = Box::pin(Replaced::of(holder, &won.keys, &won.value))
                 .await
                 .map_err(|error| error.under_key(self.key))?;
-            keys.push(successors.insert(found).place(&won.keys)?);
+            keys.push(replaced.insert(found).place.clone());
         }
-        let successors = successors.as_ref();
+        let replaced = replaced.as_ref();
         let offer = |tx| async move {
             any_of.iter().flatten().try_for_each(crate::check_bookable)?;
-            booking.offer(&tx, (most, is_unproved.swap(false, Relaxed)), holder, successors).await
+            booking.offer(&tx, (most, is_unproved.swap(false, Relaxed)), holder, replaced).await
         };
         let evidence = Evidence {
             places: &|found| booking.places(found),

@@ -17,7 +17,8 @@ use crate::flow::admission::OVERLOADED;
 use crate::rpc::meter::{note_refusal, note_sending};
 use crate::state::adds::{Counts, Reply, WaitingAdd};
 use crate::txn::booking::need;
-use crate::txn::idempotency::{are_unused, marker_copy, marker_keys, store_result};
+use crate::txn::idempotency::{marker_copy, marker_keys, store_result};
+use crate::txn::marker::are_unused;
 use crate::txn::plain_markers::reserve;
 use crate::{Broker, Done, Ending, Error, Evidence, Request, RequestKey, Tx, leaves, with_has_sent};
 
@@ -154,7 +155,8 @@ async fn drop_used_elsewhere(
     let mut has_secret = true;
     for (number, name) in &named {
         let name = RequestKey::parse(name)?;
-        let is_padded = old.is_some_and(|old| name.find_padded(|padded| old.has_name(padded)).is_some());
+        let is_padded =
+            old.as_ref().is_some_and(|old| name.find_padded(|padded| old.has_name(padded)).is_some());
         let hidden = if has_secret { broker.hidden_places(tx, &name).await? } else { Vec::new() };
         has_secret = !hidden.is_empty();
         found.push((number, is_padded, hidden));

@@ -18,12 +18,13 @@ use proofs::body::Body;
 use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
+use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
 use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
-use crate::txn::marker::{MarkerPlace, Refusal};
+use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
 use crate::txn::marker_index::marker_number;
-use crate::txn::plain_markers::{is_reservation, reserve};
-use crate::txn::successors::is_move_note;
+use crate::txn::move_note::is_move_note;
+use crate::txn::plain_markers::{is_reservation, is_reserved_ahead, reserve};
 use crate::{At, Broker, Client, Done, Error, FirstUse, MarkerIndex, Request, RequestKey, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
@@ -124,7 +125,7 @@ impl Request<'_> {
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let earlier = async {
                 let keys = if last.is_none() { keys } else { &[] };
-                let (markers, hidden): (Vec<_>, _) = match namer {
+                let (markers, mut hidden): (Vec<_>, _) = match namer {
                     Some(namer) => {
                         (namer(tx.clone()).await?.iter().map(MarkerPlace::marker).collect(), Vec::new())
                     }
@@ -136,9 +137,15 @@ impl Request<'_> {
                 };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
                 tx.prefetch(&hidden).await?;
-                let used = Vec::from_iter(
-                    hidden.iter().enumerate().filter_map(|(nth, key)| marker_row(&tx, nth, key)),
-                );
+                let rows = hidden.iter().enumerate().filter_map(|(nth, key)| marker_row(&tx, nth, key));
+                let (ahead, used): (Vec<_>, Vec<_>) = rows.partition(is_reserved_ahead);
+                if !ahead.is_empty() {
+                    hidden.clear();
+                }
+                // With no place to fill, it does not matter which secret would name that.
+                if namer.is_none() && hidden.is_empty() {
+                    tx.forget_reads();
+                }
                 // No keeper may learn the plain name of a hidden key. Yet a program that lacks the secret may have used both.
                 if let Some(row) = used.iter().find(|row| !is_reservation(row)) {
                     let all = MarkerIndex::default();
@@ -173,7 +180,7 @@ impl Request<'_> {
             let marker = &markers[0];
             if let Some(ended) = earlier {
                 tx.withdraw_writes();
-                return Ok(ended);
+                return Ok(Some(ended));
             }
             let copy = if namer.is_none() { marker_copy(&broker.client, broker_name, name)? } else { None };
             copy.iter().for_each(|copy| tx.depend_on_key(copy));
@@ -198,17 +205,33 @@ impl Request<'_> {
                 let ending = Marker::ending_among(&padded, &tx, broker, evidence).await?;
                 if let Some(ended @ Ended::Earlier(..)) = ending {
                     tx.withdraw_offer();
-                    return Ok(ended);
+                    return Ok(Some(ended));
                 }
+            }
+            let lacks_room = matches!(last, Some(Refusal::BadTransaction(TooManyKeys | TooLarge)));
+            if !hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material()) {
+                tx.withdraw_offer();
+                return Ok(None);
             }
             let ended = match decided {
                 Ok(results) => marker.store(&tx, copy, results),
                 Err(refusal) => marker.refuse(&tx, copy, refusal),
             };
             reserve(&tx, &hidden);
-            ended
+            ended.map(Some)
         };
-        self.run(attempt).await
+        // An attempt has no ending if its transaction cannot also fill the hiding layer's place. Another then does that first.
+        for is_reserved in [false, true] {
+            if is_reserved {
+                Box::pin(broker.reserve_ahead(name)).await?;
+                self.retries = !is_abort_final;
+            }
+            if let Done { value: Some(value), receipt, position, is_repeat } = self.run(attempt).await? {
+                return Ok(Done { value, receipt, position, is_repeat });
+            }
+            self.attempts.iter_mut().for_each(|attempts| _ = attempts.pop());
+        }
+        Err(Error::unsettled("the sealing key changed while this request key was being reserved"))
     }
 
     /// Like [`crate::Broker::transact`], with this request's options. Under a request key the result is stored,
@@ -335,8 +358,9 @@ impl Client {
         }
         // Only a layer knows what its result means. That of a batch stands for rows that other transactions save.
         let is_a_layers = |row: &Row| row.value.as_ref().and_then(stored_result::<Vec<u8>>).is_some();
+        let may_be_followed = |row: &Row| is_a_layers(row) || is_reserved_ahead(row);
         let markers = Vec::from_iter(body.rows(position.height).filter(|row| row.position == position));
-        if markers.is_empty() || markers.iter().any(is_a_layers) {
+        if markers.is_empty() || markers.iter().any(may_be_followed) {
             FirstUse::Unknown
         } else {
             FirstUse::NotSaved
@@ -403,17 +427,6 @@ pub fn stored_result<T: BorshDeserialize>(value: &Value) -> Option<T> {
 /// A value from which [`stored_result`] reads `result`, and which no request takes for its own.
 pub fn unnamed_result(result: &impl BorshSerialize) -> Result<Value, Error> {
     Ok(Value::new(codec::encode(&([0u8; DIGEST_BYTES], result)))?)
-}
-
-/// The row at `key`, which has been fetched, and is the `nth` place where a request's marker may lie.
-fn marker_row(tx: &Tx, nth: usize, key: &Key) -> Option<Row> {
-    if nth == 0 { tx.row(key) } else { tx.closed_marker(key) }
-}
-
-/// Whether none of the `places` of a request's marker, which have been fetched, was ever written. The transaction then
-/// conflicts with any other call under that request key.
-pub(crate) fn are_unused(tx: &Tx, places: &[Key]) -> bool {
-    places.iter().enumerate().all(|(nth, key)| marker_row(tx, nth, key).is_none())
 }
 
 /// Ends the request that has this `form` with `result`, if `tx` commits. The same `tx` must have found `marker` unused.

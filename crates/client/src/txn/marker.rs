@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::BoxFuture;
+use proofs::row::Row;
 use proofs::transaction::BadTransaction;
 use proofs::{Hash, Height, Key};
 
@@ -24,6 +25,17 @@ pub trait HiddenMarkers: Send + Sync {
     /// Where a new marker of `key` would go, and then wherever an earlier one may lie. There is no place if this program has not
     /// been given the secret.
     fn places<'a>(&'a self, tx: &'a Tx, key: &'a RequestKey<'a>) -> BoxFuture<'a, Result<Vec<Key>, Error>>;
+}
+
+/// The row at `key`, which has been fetched, and is the `nth` place where a request's marker may lie.
+pub(crate) fn marker_row(tx: &Tx, nth: usize, key: &Key) -> Option<Row> {
+    if nth == 0 { tx.row(key) } else { tx.closed_marker(key) }
+}
+
+/// Whether none of the `places` of a request's marker, which have been fetched, was ever written. The transaction then
+/// conflicts with any other call under that request key.
+pub(crate) fn are_unused(tx: &Tx, places: &[Key]) -> bool {
+    places.iter().enumerate().all(|(nth, key)| marker_row(tx, nth, key).is_none())
 }
 
 /// An error that is an answer to the request, and no trouble of one call's. A marker stores this, so the order is fixed.

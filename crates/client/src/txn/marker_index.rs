@@ -3,13 +3,15 @@
 use std::collections::HashSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use proofs::read::ListProof;
-use proofs::{Folder, Hash, Height, Key};
+use proofs::{Folder, Hash, Header, Height, Key, Protocol};
 use tokio::sync::OnceCell;
 
 use crate::{At, Client, Error};
 
 const FOLDERS_AT_ONCE: usize = 16;
+const BLOCKS_AT_ONCE: usize = 4;
 
 /// Each folder is kept once it is listed, so a request that gives up leaves the next one less to do.
 pub struct MarkerIndex(Vec<OnceCell<HashSet<u128>>>);
@@ -52,12 +54,56 @@ impl MarkerIndex {
         self.has_number(marker_number(name))
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.0.iter().all(OnceCell::initialized)
-    }
-
     fn has_number(&self, number: u128) -> bool {
         self.0[usize::from(number.to_be_bytes()[0])].get().is_some_and(|folder| folder.contains(&number))
+    }
+}
+
+/// Where protocol version 1's markers may lie: in an index, or in blocks that that version has decided since.
+pub(crate) struct OldMarkers {
+    /// The index is of this height or later ones.
+    pub listed_at: Height,
+    /// Whether version 1 had ended by then.
+    pub is_final: bool,
+    index: MarkerIndex,
+    /// The later blocks that have been read, and their markers.
+    later: Mutex<(HashSet<Height>, HashSet<u128>)>,
+}
+
+impl OldMarkers {
+    pub fn new(tip: &Header) -> Self {
+        let (index, later) = Default::default();
+        Self { listed_at: tip.height, is_final: tip.protocol > Protocol::V1, index, later }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_final && self.index.0.iter().all(OnceCell::initialized)
+    }
+
+    /// Those of `heights` whose markers it lacks, even once the index is full.
+    pub fn unread(&self, heights: &[Height]) -> Vec<Height> {
+        let (read, _) = &*self.later.lock();
+        heights.iter().copied().filter(|height| *height > self.listed_at && !read.contains(height)).collect()
+    }
+
+    /// Fills the index, and adds `broker`'s markers of the blocks at `heights`.
+    pub async fn fill(&self, client: &Client, broker: &str, heights: &[Height]) -> Result<(), Error> {
+        self.index.fill(client, broker, self.listed_at).await?;
+        let folders = &format!("@{broker}{}", Key::MARKERS);
+        let read = |height| async move {
+            let body = client.any_body(height).await?;
+            let own = body.rows(height).filter(|row| row.key.as_str().starts_with(folders));
+            let (read, numbers) = &mut *self.later.lock();
+            numbers.extend(own.filter_map(|row| number_of(&row.key)));
+            read.insert(height);
+            Ok(())
+        };
+        stream::iter(self.unread(heights)).map(read).buffer_unordered(BLOCKS_AT_ONCE).try_collect().await
+    }
+
+    pub fn has_name(&self, name: &str) -> bool {
+        let number = marker_number(name);
+        self.index.has_number(number) || self.later.lock().1.contains(&number)
     }
 }
 
@@ -72,7 +118,7 @@ async fn list(
     loop {
         let (_, page) =
             core.proven_page(folder, after.as_ref(), at, ListProof::ROWS_MAX, core.deadline()).await?;
-        numbers.extend(page.rows().iter().map(|row| &row.key).chain(page.deleted()).filter_map(number_of));
+        numbers.extend(page.rows().iter().chain(page.deleted()).filter_map(|row| number_of(&row.key)));
         after = page.next().cloned();
         if after.is_none() {
             return Ok(numbers);

@@ -2,9 +2,10 @@
 //! once the last is proved not to have committed. So it takes effect at most once.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use proofs::codec::List;
 use proofs::outcome::{Denial, Receipt, Verdict};
 use proofs::transaction::{Offer, Part, Read, SignedTransaction};
@@ -17,9 +18,10 @@ use crate::state::adds::AddQueues;
 use crate::ticket::PendingTransaction;
 use crate::txn::listings::Listings;
 use crate::txn::marker::{Namer, Refusal};
+use crate::txn::marker_index::OldMarkers;
 use crate::txn::signer::Pen;
 use crate::wait::RESPITE;
-use crate::{Attempt, Client, Ending, Error, Fate, HiddenMarkers, MarkerIndex, Ticket, Tx};
+use crate::{Attempt, Client, Ending, Error, Fate, HiddenMarkers, Ticket, Tx};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 /// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
@@ -44,7 +46,7 @@ pub struct Broker {
     pub(crate) adds: Arc<AddQueues>,
     pub(crate) hidden_markers: Option<Arc<dyn HiddenMarkers>>,
     /// Where protocol version 1's markers may lie.
-    pub(crate) old_markers: Arc<OnceLock<MarkerIndex>>,
+    pub(crate) old_markers: Arc<Mutex<Option<Arc<OldMarkers>>>>,
 }
 
 /// Set any options, and then say what is to be done.
@@ -64,7 +66,7 @@ pub struct Request<'a> {
     needs_lease: bool,
     /// Which of its body's choices has committed.
     pub(crate) chosen: usize,
-    attempts: Option<&'a mut Vec<Attempt>>,
+    pub(crate) attempts: Option<&'a mut Vec<Attempt>>,
     think: Duration,
 }
 
@@ -316,10 +318,10 @@ impl<'a> Request<'a> {
                 note_refusal(&error);
             }
             let pause = match error {
-                // The sealing key that named the marker has changed. That is no answer to the caller's own reads.
+                // A marker has changed, or the sealing key that named it. That is no answer to the caller's own reads.
                 Error::Conflict { ref name, changed_at }
                     if !self.retries
-                        && Key::is_key_material(name.as_bytes())
+                        && (Key::is_key_material(name.as_bytes()) || Key::is_marker(name.as_bytes()))
                         && tx.height().is_some_and(|read_at| read_at < changed_at) =>
                 {
                     self.min_height = changed_at;

@@ -500,16 +500,23 @@ impl Tx {
         (proof.as_of() >= oldest).then_some(proof)
     }
 
-    /// Has the seats judge every read as of `height`. Key material that has been read so far only named the request's marker. If it
-    /// is newer than `height`, it would conflict though it has not changed since it was read, so it goes unchecked.
+    /// Has the seats judge every read as of `height`.
     pub(crate) fn name_height(&self, height: Height) {
-        let Draft { named_height, rows, checked, .. } = &mut *self.0.draft.lock();
-        *named_height = Some(height);
-        for row in rows.values().filter_map(ProvenRow::row) {
-            if row.position.height > height && Key::is_key_material(row.key.as_str().as_bytes()) {
-                checked.remove(&Read::Key(row.key.clone()));
-            }
-        }
+        self.0.draft.lock().named_height = Some(height);
+    }
+
+    /// Whether it has read key material that is newer than its named height, and so cannot depend on that.
+    pub(crate) fn has_read_newer_key_material(&self) -> bool {
+        let draft = self.0.draft.lock();
+        draft.rows.values().filter_map(ProvenRow::row).any(|row| {
+            draft.named_height.is_some_and(|named| named < row.position.height)
+                && Key::is_key_material(row.key.as_str().as_bytes())
+        })
+    }
+
+    /// Depends on nothing that it has read so far. None of its writes may rest on that.
+    pub(crate) fn forget_reads(&self) {
+        self.0.draft.lock().checked.retain(|read| read.as_str() == Read::TURN);
     }
 
     /// Has the seats certify that the reads still hold, even if nothing is written.

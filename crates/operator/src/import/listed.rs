@@ -16,6 +16,7 @@ use proofs::row::Row;
 use proofs::{BrokerId, Height, Key, Position, Protocol, Shard, Shards};
 use protocol::keeper::in_order;
 
+use super::moves::Moves;
 use super::owners::Owners;
 use super::restore::OldLog;
 use super::{ByShard, InOrder, first_row, lines};
@@ -144,6 +145,7 @@ impl Listed {
             let [replaced, deeded] = Entry::of_history(ordered.as_ref().unwrap_or(row), writes, last.height);
             [replaced, deeded, Entry::of_trailer(row, Some(writes)).filter(|_| ran_version_1)]
         };
+        let mut moves = Moves::default();
         let add = |Row { key, value, writer, position }, writes: Writes| {
             if value.is_none() {
                 let deleted = first_row(key, None, writer.broker);
@@ -153,8 +155,9 @@ impl Listed {
                 old.brokers.get(writer.broker.0 as usize).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
             owners.note(&key, broker);
-            if owners.keeps(&key, broker)? {
-                let row = first_row(key, value, broker);
+            if owners.keeps(&key, broker)?
+                && let Some(row) = moves.keep(first_row(key, value, broker), position)
+            {
                 listed.add(history(&row, writes, position), shards)?;
                 let entries = match old.leaf.header.protocol {
                     Protocol::V1 => Entry::with_deed(row, Some((writes.first, position.height))),
@@ -165,7 +168,14 @@ impl Listed {
             anyhow::Ok(())
         };
         client::export::read_to_restore(rows, old.leaf.header.table, add).with_context(unimported)?;
-        for row in owners.missing_announcements()? {
+        let read_again = |found: &mut dyn FnMut(Row)| {
+            client::export::read_to_restore(OldLog::open(path)?.1, header.table, |row, _| {
+                found(row);
+                anyhow::Ok(())
+            })
+        };
+        let notes = moves.settle(read_again).with_context(unimported)?;
+        for row in notes.into_iter().chain(owners.missing_announcements()?) {
             listed.add([Some(Entry::Row(row, None))], shards)?;
         }
         Ok(listed)

@@ -5,6 +5,7 @@
 pub mod lines;
 mod listed;
 mod made;
+mod moves;
 pub mod owners;
 mod restore;
 mod roots;

@@ -23,7 +23,7 @@ pub struct ListProof {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProvenPage {
     rows: Vec<Row>,
-    deleted: Vec<Key>,
+    deleted: Vec<Row>,
     next: Option<Key>,
     height: Height,
     /// How many rows it had, tombstones included, and the most bytes that its keeper can have read for them.
@@ -36,8 +36,8 @@ impl ProvenPage {
         &self.rows
     }
 
-    /// The keys in this page's range whose last write deleted them.
-    pub fn deleted(&self) -> &[Key] {
+    /// The tombstones in this page's range.
+    pub fn deleted(&self) -> &[Row] {
         &self.deleted
     }
 
@@ -140,7 +140,7 @@ impl ListProof {
             self.rows.iter().map(Row::bytes).sum::<usize>() + replaced * (Value::BYTES_MAX + 2),
         );
         let rows = self.rows.iter().filter(|row| row.value.is_some()).cloned().collect();
-        let deleted = self.rows.iter().filter(|row| row.value.is_none()).map(|row| row.key.clone()).collect();
+        let deleted = self.rows.iter().filter(|row| row.value.is_none()).cloned().collect();
         Ok(ProvenPage {
             rows,
             deleted,
