@@ -258,7 +258,9 @@ impl State {
             marks.extend(outcomes.iter().map(|outcome| Fingerprint::of_id(&outcome.id.0.0)));
             marks.extend(amended.chain(claims::expulsion(pool.protocol(), removes_a_broker)));
             let decided = body.transactions.iter().map(|each| (each.writer, &each.transaction, each.verdict));
-            marks.extend(Turns::after(self).marks(decided));
+            marks.extend(Turns::after(self).marks(decided, |broker, transaction| {
+                Judge { parent: self, draft: None, transaction, broker, looked_up: &[] }.holders()
+            }));
             Changes {
                 fingerprints: Fingerprints::new(marks).with(footprints),
                 outcomes: Outcomes::new(outcomes),

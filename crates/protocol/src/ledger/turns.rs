@@ -4,12 +4,17 @@
 //! write loses every race to one that writes in each. So a transaction may ask for a turn. If it conflicts, it gets one
 //! at all of the keys that it writes, or at none, so no holder waits for another. No one else may write them until its signer
 //! has tried again, or [`TURN_BLOCKS`] have passed. Its broker then gets no turn at such a key for twice as long as it had it.
-//! All of this is kept as marks in the window.
+//! All of this is kept as marks in the window. No turn covers a request key's marker, or a key that a rival holds.
+
+use std::cell::LazyCell;
+use std::collections::HashMap;
+use std::iter::successors;
 
 use foldhash::HashSet;
 use proofs::outcome::Verdict;
+use proofs::registry::Sharing;
 use proofs::transaction::{Read, Transaction, WINDOW_BLOCKS};
-use proofs::{BrokerId, Hash, Height, Protocol, Writer};
+use proofs::{BrokerId, Hash, Height, Key, Protocol, Writer};
 
 use super::fingerprints::Fingerprint;
 use super::state::State;
@@ -73,15 +78,25 @@ impl<'a> Turns<'a> {
     }
 
     /// The marks of the turns that a block ends and gives, by what it has `decided`, in its order. A transaction leaves no more
-    /// marks than its weight allows for: two for a write, and one for a read.
+    /// marks than its weight allows for: two for a write, and one for a read. `holders` gives who held the keys that a transaction proves,
+    /// at its read height.
     pub fn marks<'t>(
         self,
-        decided: impl Iterator<Item = (Writer, &'t Transaction, Verdict)>,
+        decided: impl Iterator<Item = (Writer, &'t Transaction, Verdict)> + Clone,
+        holders: impl Fn(BrokerId, &Transaction) -> HashMap<Key, Option<BrokerId>>,
     ) -> Vec<Fingerprint> {
         let (mut given, mut marks) = (HashSet::<&[u8]>::default(), Vec::new());
         if self.parent.header().protocol < Protocol::V3 {
             return marks;
         }
+        let all = decided.clone();
+        let new_holders = LazyCell::new(|| {
+            let writes = all.flat_map(|(writer, transaction, verdict)| {
+                let writes = verdict.choice().into_iter().flat_map(|choice| transaction.writes(choice));
+                writes.map(move |write| (write.key, write.value.map(|_| writer.broker)))
+            });
+            foldhash::HashMap::from_iter(writes)
+        });
         for (writer, transaction, verdict) in decided {
             let has_lost = matches!(verdict, Verdict::Conflict { .. });
             let has_tried = !matches!(verdict, Verdict::Denied(_) | Verdict::Overdrawn { .. });
@@ -89,13 +104,24 @@ impl<'a> Turns<'a> {
                 continue;
             }
             marks.extend(self.left_unused(writer, transaction, verdict).map(unused));
-            let keys = || transaction.writes(0).map(|write| write.key);
+            let keys = || transaction.writes(0).map(|write| write.key).filter(|key| !Key::is_marker(key));
             let is_lost =
                 |key| self.parent.window.touched(Fingerprint::of(key), transaction.read_height()).is_some();
             let is_free = |key| {
                 !given.contains(key) && self.given_at(key).is_none() && self.has_rested(writer.broker, key)
             };
-            if has_lost && keys().any(is_lost) && keys().all(is_free) {
+            let old_holders = LazyCell::new(|| holders(writer.broker, transaction));
+            let was_own = |key: &Key| old_holders.get(key) == Some(&Some(writer.broker));
+            let may_be_a_rivals = |key| match self.parent.registry.sharing(key) {
+                Some(Sharing::Held { steward }) if steward != Some(writer.broker) => {
+                    match new_holders.get(key) {
+                        Some(holder) => holder.is_some_and(|holder| holder != writer.broker),
+                        None => self.was_taken(key, transaction.read_height(), was_own),
+                    }
+                }
+                _ => false,
+            };
+            if has_lost && keys().any(is_lost) && keys().all(is_free) && !keys().any(may_be_a_rivals) {
                 given.extend(keys());
                 marks.extend(keys().flat_map(|key| [turn(key, None), turn(key, Some(writer.broker))]));
                 marks.push(turn_of(writer));
@@ -103,6 +129,17 @@ impl<'a> Turns<'a> {
         }
         marks.extend((!given.is_empty()).then(any_turn));
         marks
+    }
+
+    /// Whether `key` holds a value, and has been free at some height from `since` on. `was_held` tells of `since` itself.
+    fn was_taken(self, key: &[u8], since: Height, was_held: impl Fn(&Key) -> bool) -> bool {
+        let (window, mark) = (&self.parent.window, Fingerprint::of(key));
+        let writes =
+            successors(window.touched(mark, since), |at| window.touched_by(mark, since, at.previous()));
+        let mut deletions = writes.map(|at| window.was_deleted_at(mark, at));
+        let key = str::from_utf8(key).ok().and_then(|key| Key::new(key).ok());
+        deletions.next() == Some(false)
+            && (deletions.any(|is_deleted| is_deleted) || !key.as_ref().is_some_and(was_held))
     }
 
     /// The keys, of the common part and the best choice, that `writer` has read in its turn and has not written.
