@@ -84,8 +84,8 @@ impl Client {
         self.list_in(&folder.clone().into(), min_height).await
     }
 
-    /// Up to `limit` keys that follow `after`. Ask for later pages at exactly the first one's height, which
-    /// keepers can answer for during 64 blocks.
+    /// Up to `limit` keys that follow `after`. Ask for later pages at exactly the first one's height. After
+    /// 64 blocks, each key that has changed since costs a history and a block.
     pub async fn page(
         &self,
         folder: &Folder,

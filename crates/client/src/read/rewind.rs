@@ -1,11 +1,9 @@
-//! Reading at a recent height that no keeper has any more, as after they have all restarted: a later read, less the
-//! writes since.
-
-use std::collections::BTreeSet;
+//! Reading at a height that no keeper has any more, as after they have all restarted or late in a long listing: a later
+//! read, less the writes since.
 
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use proofs::read::{ListProof, ProvenRow};
+use proofs::read::ProvenRow;
 use proofs::row::Path;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height, Key};
@@ -60,32 +58,19 @@ impl Core {
         limit: usize,
         deadline: Instant,
     ) -> Result<Listing, Error> {
-        self.check_recent(height)?;
-        let Listing { header, mut rows, mut next } =
-            self.page(folder, after, At::AtLeast(height), limit, deadline).await?;
-        self.check_recent(height)?;
-        // A page does not show the keys that have been deleted, so it takes the blocks to find those.
-        let (start, end) = (after.filter(|key| folder.holds(key)).map(Path::of), next.as_ref().map(Path::of));
-        let is_on_page = |key: &Key| {
-            folder.holds(key)
-                && start < Some(Path::of(key))
-                && end.as_ref().is_none_or(|end| Path::of(key) <= *end)
-        };
-        let (mut blocks, mut changed) =
-            (Box::pin(self.bodies(height, header.height, deadline)), BTreeSet::new());
-        while let Some((header, body)) = blocks.try_next().await? {
-            changed.extend(body.rows(header.height).map(|row| row.key).filter(is_on_page));
+        if height < self.settings().origin {
+            return Err(Error::NotHeld);
         }
-        rows.retain(|row| row.position.height <= height);
-        let earlier = stream::iter(changed).map(|key| self.rewind(key, height, deadline));
+        // A key that has been deleted leaves a tombstone, so a later page names every key that its range had.
+        let (_, page) = self.proven_page(folder, after, At::AtLeast(height), limit, deadline).await?;
+        let later = page.rows().iter().chain(page.deleted()).cloned();
+        let (mut rows, changed): (Vec<_>, Vec<_>) = later.partition(|row| row.position.height <= height);
+        let earlier = stream::iter(changed).map(|row| self.rewind(row.key, height, deadline));
         let earlier: Vec<_> = earlier.buffered(KEYS_AT_ONCE).try_collect().await?;
-        rows.extend(earlier.iter().filter_map(ProvenRow::row).filter(|row| row.value.is_some()).cloned());
+        rows.extend(earlier.iter().filter_map(ProvenRow::row).cloned());
+        rows.retain(|row| row.value.is_some());
         rows.sort_by_cached_key(|row| Path::of(&row.key));
-        let limit = limit.clamp(1, ListProof::ROWS_MAX);
-        if rows.len() > limit {
-            rows.truncate(limit);
-            next = rows.last().map(|row| row.key.clone());
-        }
+        let next = page.next().cloned();
         Ok(Listing { header: self.header(height, deadline).await?, rows, next })
     }
 
