@@ -229,6 +229,7 @@ impl FreightAnswer {
             Ok(Saved { value, height, is_repeat, current }) => {
                 let (mut answer, height) = (tell(value), height.map(|height| height.0));
                 answer.message += &match height {
+                    Some(0) => ". An earlier request did so, before this log began.".into(),
                     Some(height) if is_repeat => {
                         format!(". An earlier request did so, certified at height {height}.")
                     }
