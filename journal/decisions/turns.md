@@ -32,3 +32,6 @@ A liar can hold up writes to a key that it may write for 20 blocks in every 60, 
 ## What is left
 
 By reading: three liars can keep a key's turn among them. A rival that has several better choices can keep releasing the ones that the offer only reads. A client that needs over 20 blocks for an attempt cannot use its turn.
+
+`a_rival_that_keeps_leaving_and_retaking_better_choices_starves_no_booking` shows the second, and is expected to fail. A turn at every freed key that the offer read would need two marks for a read, whose weight pays for one.
+A turn at only the key that the conflict names fits, but the rival then leaves another. Neither was built.

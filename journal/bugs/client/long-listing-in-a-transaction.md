@@ -11,4 +11,4 @@ If the transaction had read something at an earlier height, it begins again. The
 
 **Cost.** A request holds a second copy of each listing of over a page. A later attempt may wait 4 s for the changes of a folder that has none.
 
-A caller that pages through a gateway still needs one height for all pages.
+A caller that pages through a gateway [still needs one height for all pages](old-pages.md).

@@ -12,7 +12,7 @@ For the same reason a plain request asks for its own marker by name only once fr
 
 **Tests.** `crates/harborline/tests/federation/freight/one_key.rs`, and `test_one_request_key_saves_one_request_of_whatever_kind`.
 
-**Cost.** A keyed plain request takes one more round trip and one more row, and needs two more shards to answer. 504 keyed additions share a transaction, where 1,008 did, and a keyed put has room for one key less.
+**Cost.** A keyed plain request takes one more round trip and one more row, and needs two more shards to answer. 504 keyed additions share a transaction, where 1,008 did.
 A plain request that reuses a key of freight's lists the broker's markers. So does a program's first keyed request after a change of the sealing key.
 
 ## Three bugs of this fix
@@ -21,7 +21,7 @@ A separate test of plain keys found them on real peers.
 
 **A false conflict.** After `rekey` or `revoke`, a keyed transaction with an earlier `read_height` got a final conflict on `.keys/seal-to`, which its caller had never read.
 The wrong guess was that a plain request can depend on the announcement as freight's do. Those choose their own read height and retry, and `submit` does neither.
-Now an announcement that is newer than the caller's height goes unchecked (`Tx::name_height`), and one that comes while the transaction is on its way has it sent again.
+Now an announcement that is newer than the caller's height has [the place filled ahead](#filling-the-place-ahead), and one that comes while the transaction is on its way has it sent again.
 The test is `a_new_sealing_key_is_a_conflict_only_for_a_transaction_whose_caller_has_read_it`.
 
 **"Saved nothing", of a batch that had booked.** The wrong guess was that only another batch would meet a batch's marker, so only batches knew that its transaction says nothing of the rows.
@@ -31,12 +31,20 @@ The test is `no_request_is_told_that_a_batch_which_has_booked_saved_nothing`.
 **Keyed additions crawled without the sealing key.** Of 500, 377 ended unknown. The wrong guess was that freight's place costs no round trip after a batch's first addition. That holds only with the key: without it, each looked for a grant anew.
 Now only the first does. The test is `many_keyed_additions_are_all_made_by_a_program_that_lacks_the_sealing_key`.
 
+## Filling the place ahead
+
+| how it showed | found by | cause | test |
+| --- | --- | --- | --- |
+| An appointment could take a plain transaction's key | reading | An announcement that was newer than the caller's `read_height` went unchecked. After a second change, the place was filled under a key whose markers freight had listed already | `freights_place_is_never_filled_under_a_sealing_key_that_has_been_replaced` |
+| A keyed put of 1,023 keys, which release 9647447a saved, was too large | a separate test on real peers | The place took a write | `a_keyed_transaction_with_1023_writes_is_saved_or_aborted_once_and_fills_freights_place` |
+
+The wrong guess was that the place and the marker must be written together. The place need only come first. So a request that cannot write both fills the place by another transaction, and then depends on no sealing key.
+That costs those requests one more trip through the log. If the caller stops between the two, freight is refused the key, and told that its request may have been saved.
+
 ## What is left
 
 A program that lacks the sealing key cannot find freight's place, and writes as before. If it could tell from a key alone whether freight had used it, so could a keeper, which has all the same rows.
+So no fix is possible that keeps freight's keys hidden and gives that program no secret. A new secret for all enrolled keys would not help either, since the markers of release 9647447a are named by the sealing key.
 To refuse its keyed writes would stop every peer that was enrolled only for plain keys. A Rust program has the key for this purpose only through `Secret::guard_request_keys`.
 
 A plain request that races with one of freight's under the same key shows that key's plain hash, as it always did. One through a gateway that has missed a `rekey` asks once for the place under the old sealing key.
-
-A transaction has one read height. So if the sealing key changes after a caller's `read_height`, and again while the transaction is on its way, freight's place is filled under the key before last.
-A gateway that lists the markers in just that moment would let freight use the request key too.

@@ -12,7 +12,22 @@ The shared list first took all names for 32 digits, and so lost freight's shorte
 
 **Cost.** Only on a log that may have old rows: a keyed write reads its keys and their histories once more, until one is old. The program then lists its broker's markers once, and from then on hashes 2,826 spellings for each keyed write.
 
+## The list went stale
+
+**Found by** reading. The list was made once, so it lacked what release 882db9df saved later, before the switch.
+
+**Fix.** A marker is in the block that wrote its request's keys. So a request also reads the blocks in which version 1 has written its keys since the list was made. The list is made again if those are over 32, and once after the switch.
+To list for every request was simpler, and would fetch every marker for each addition to a counter.
+
+**Test.** `a_padded_key_is_known_though_version_1_saved_it_after_this_program_had_listed_the_markers`.
+
+**Cost.** Until a log leaves version 1, every keyed write reads its keys once more, and the history and new blocks of each that has changed.
+
 ## What is left
 
-A marker's name is a hash, so spellings can only be tried: up to two blanks on each side, or up to 255 spaces on one. The list is made once, so it lacks what release 882db9df saves later, before the switch.
+A marker's name is a hash, so spellings can only be tried: up to two blanks on each side, or up to 255 spaces on one. No fix is possible for the rest, which are without number.
+A marker does show which request it saved. But the same addition under another key leaves a marker that looks just the same. To refuse on that would refuse every later "add 1" to that counter, under any key, for good.
+`a_key_that_version_1_saved_with_any_mix_of_white_space_is_known_by_the_bare_key` is expected to fail.
+
+A padded write that release 882db9df saves while the bare one is on its way can be missed too. To version 1 they are two keys.
 A restore drops deleted keys, so a write whose keys had all been deleted starts no search.
