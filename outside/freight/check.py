@@ -89,13 +89,19 @@ def fits(spaces, size):
     return len(held(bool)) <= size.pallets and held(bool) <= earlier.union(lowest) and (size.positions is None or old <= size.positions)
 
 
-def postdated(dates):
-    """The heights whose dates may be ahead: a liar adds 10 s to its block's, and honest leaders then add the least that they may. Every other date must be true."""
-    heights = set()
+def postdated(dates, reads):
+    """The heights whose dates may be ahead: a liar adds 10 s to its block's, and honest leaders then add the least that they may. Every other date must be true.
+
+    A stall leaves the same gap. So one of `reads`, each a height and a time, must have shown a block of the stretch before its date.
+    """
+    stretches = []
     for height, (parent, date) in enumerate(itertools.pairwise(dates), 2):
-        if date - parent >= 1000 * POSTDATING + BLOCK_GAP_MS or date - parent == BLOCK_GAP_MS and height - 1 in heights:
-            heights.add(height)
-    return heights
+        if date - parent >= 1000 * POSTDATING + BLOCK_GAP_MS:
+            stretches.append({height})
+        elif date - parent == BLOCK_GAP_MS and stretches and height - 1 in stretches[-1]:
+            stretches[-1].add(height)
+    ahead = {height for height, time in reads if 0 < height <= len(dates) and time + SLACK < dates[height - 1] / 1000}
+    return set().union(*(stretch for stretch in stretches if stretch & ahead))
 
 
 # Release 9647447a gives a lapse no revision, words a declined request as an eviction, and offers doors past a limit or a bar.
@@ -119,7 +125,8 @@ class Checker:
         for call in self.calls:
             if call["kind"] in WRITES:
                 self.requests[call["request"]].append(call)
-        self.postdated = postdated([time for event in self.all("dates") for time in event["times"]]) if events[0].get("liars") else set()
+        reads = [(call["answer"]["height"], call["ended"]) for call in self.calls if call["method"] == "GET" and isinstance(call["answer"], dict) and call["answer"].get("height")]
+        self.postdated = postdated([time for event in self.all("dates") for time in event["times"]], reads) if events[0].get("liars") else set()
         # A refusal's height is no evidence, since no rule holds it against the log.
         witnesses = [call for call in self.calls if isinstance(call["answer"], dict) and verdict(call) == SAVED]
         told = sorted((call["ended"], call["answer"].get("version" if call["kind"] == "edit" else "height") or 0) for call in witnesses)  # A plan's version is its height.
@@ -529,12 +536,15 @@ class Checker:
 
     def refusal(self, call):
         """A refusal must have been true at some height that its gateway could have read."""
-        deciders = {call["is_old"]}
+        deciders = {call["is_old"]: call["ended"]}  # whether it is the old program -> the last moment at which it could decide
         if call["key"]:
             calls = self.requests[call["request"]]
             call = {**call, "floor": min(each["floor"] for each in calls)}
             # The old program may have stored the refusal unseen, or left the request to the one that first gave it.
-            deciders = {calls[0]["is_old"], next(each["is_old"] for each in calls if verdict(each) == NO and not is_passing(each) and not awaits_the_switch(each))}
+            first = next(each for each in calls if verdict(each) == NO and not is_passing(each) and not awaits_the_switch(each))
+            deciders = {first["is_old"]: call["ended"]}
+            if any(each["is_old"] and each["answer"] != "ConnectionRefusedError" for each in calls):
+                deciders[True] = min([call["ended"]] + [event["at"] for event in self.all("replaced")])
         kind, body = call["kind"], call["body"]
         if kind in ("book", "move"):
             own = self.model.appointments.get(call["about"].get("id"), [])
@@ -584,8 +594,8 @@ class Checker:
         else:
             versions, is_true = [], lambda height: False
         was_true = False
-        for is_old in deciders:
-            call = {**call, "is_old": is_old}
+        for is_old, ended in deciders.items():
+            call = {**call, "is_old": is_old, "ended": ended}
             was_true |= any(map(is_true, self.heights(call, versions)))
         self.expect(was_true, f"a refusal was never true [{kind}: {gist(call)}]", words(call), call)
 

@@ -522,6 +522,31 @@ def confirm_a_cancellation_earlier_than_a_liar_can_explain(events):
     confirm_early(events, 15)
 
 
+@catches("a confirmed write is not in the log")
+def confirm_a_cancellation_early_after_a_stall_that_no_read_shows_to_be_a_leap(events):
+    add_liars(events, gap_ms=10200)
+    confirm_early(events, 5)
+
+
+def refuse_another_slot_length(events, facility, first_answer):
+    """Only the old program refuses that. It is sent the request and gives no answer, and then the new one says no."""
+    edit = next(each for each in every(events, "call") if each["kind"] == "edit" and each["is_old"] and verdict(each) == SAVED and each["about"]["facility"] == facility)
+    request = {"request": -1, "key": "planted", "method": "PATCH", "body": {"name": "planted", "slot_minutes": 5}, "about": {"facility": facility, "strand": True}}
+    events.insert(events.index(edit), edit | request | {"status": None, "answer": first_answer})
+    again(events, edit | request | {"status": 409, "answer": {"error": "The slots cannot change under an appointment."}})
+
+
+@catches("a refusal was never true", needs_upgrade=True)
+def refuse_by_the_rules_of_a_program_that_never_had_the_request(events):
+    refuse_another_slot_length(events, "ORD-17", "ConnectionRefusedError")
+
+
+@catches("a refusal was never true", needs_upgrade=True)
+def refuse_by_the_rules_of_a_program_that_was_gone_before_any_appointment(events):
+    refuse_another_slot_length(events, "ORD-17", "TimeoutError")
+    every(events, "replaced")[0]["at"] = min(each["began"] for each in every(events, "call") if each["kind"] == "book") - 1
+
+
 @catches("a facility's day is wrong")
 def leave_a_holding_out(events):
     call(events, "day", lambda each: each["answer"]["holdings"])["answer"]["holdings"].pop()
