@@ -22,6 +22,12 @@ pub const TURN_BYTES: usize = u16::MAX as usize;
 /// Bulk has this many times a background lane's share of a write.
 pub const BACKGROUND_PARTS: usize = 4;
 
+/// What each lane may put into a write that has up to this much bulk.
+pub fn shares(bulk_bytes: usize) -> [usize; LANES] {
+    let background_bytes = bulk_bytes.div_ceil(BACKGROUND_PARTS);
+    [TURN_BYTES, bulk_bytes, background_bytes, background_bytes]
+}
+
 /// A fragment that adds nothing to any message.
 pub const PROBE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
@@ -37,11 +43,9 @@ impl Outgoing {
     /// The bytes of the next write, which are none if nothing is in hand. Each lane has a share of every write, so none
     /// can starve another. Votes wait for the whole of a write.
     pub fn next_write(&mut self, bulk_bytes: usize) -> Vec<u8> {
-        let background_bytes = bulk_bytes.div_ceil(BACKGROUND_PARTS);
-        let shares = [TURN_BYTES, bulk_bytes, background_bytes, background_bytes];
         let bytes = self.0.iter().flatten().map(|message| HEADER_BYTES + message.len().min(TURN_BYTES));
         let mut write = Vec::with_capacity(bytes.sum());
-        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(shares) {
+        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(shares(bulk_bytes)) {
             while let Some(message) = messages.front_mut().filter(|_| room > 0) {
                 let len = message.len().min(room);
                 let last = len == message.len();

@@ -43,10 +43,10 @@ use rand::rngs::SysRng;
 
 pub use config::Config;
 pub use fault::Fault;
-pub use frame::Incoming;
+pub use frame::{Incoming, TURN_BYTES, shares};
 pub use limit::Limit;
 pub use links::{Links, federation_of};
-pub use queue::REPEAT_BYTES_MIN;
+pub use queue::{REPEAT_BYTES_MIN, REPEATS_COMPARED_MAX};
 pub use relay::check_relay;
 pub use relay_address::{RELAYS_MAX, relays_of, via};
 pub use sites::Sites;

@@ -64,7 +64,7 @@ impl Share {
 
 impl Limit {
     /// The most bulk for one write. Even the background's part of that is too long to pass as small.
-    pub(crate) fn turn_bytes(&self) -> usize {
+    pub fn turn_bytes(&self) -> usize {
         let worth = self.bytes_per_s.get() as f64 * TURN_TIME.as_secs_f64();
         (worth as usize).clamp(BACKGROUND_PARTS * (SMALL_BYTES_MAX + 1), TURN_BYTES)
     }

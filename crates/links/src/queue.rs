@@ -18,7 +18,7 @@ const STALE_AFTER: Duration = Duration::from_secs(3);
 /// A shorter message is never taken for a repeat.
 pub const REPEAT_BYTES_MIN: usize = 16 << 10;
 /// A message is compared with no more than this many before it.
-const COMPARED_MAX: usize = 256;
+pub const REPEATS_COMPARED_MAX: usize = 256;
 
 /// Memory that many links share. It can be overdrawn by as much again, while some are made to give theirs back.
 #[derive(Clone)]
@@ -93,7 +93,7 @@ impl Queue {
 
     /// Whether `message` is long, and has yet to be written.
     pub fn is_repeat(&self, message: &Bytes) -> bool {
-        let queued = self.messages.iter().rev().take(COMPARED_MAX).map(|(queued, ..)| queued);
+        let queued = self.messages.iter().rev().take(REPEATS_COMPARED_MAX).map(|(queued, ..)| queued);
         message.len() >= REPEAT_BYTES_MIN && queued.chain(&self.in_hand).any(|unsent| unsent == message)
     }
 

@@ -187,7 +187,7 @@ impl Host {
                 archive_bytes_max: (plan.life.as_ref())
                     .and_then(|life| (life.liars_boast && plan.peers[peer].is_faulty).then_some(0)),
                 witness: Some(plan.witness(plan.peers[peer].broker)),
-                sent_bytes_per_s: plan.limits.and_then(|limits| (limits.mbit_s * 125_000).try_into().ok()),
+                sent_bytes_per_s: plan.limits.and_then(crate::Limits::sent_bytes_per_s),
                 ..Default::default()
             },
             process: None,

@@ -1,62 +1,118 @@
-//! A machine's network interface.
+//! A machine's network interface, and the connections that wait for it.
 
+use std::collections::{BTreeMap, VecDeque};
+
+use links::{Lane, REPEATS_COMPARED_MAX};
 use protocol::Message;
-
-use super::{Senders, senders};
 
 /// What one connection sends before the next has its turn.
 const TURN_BYTES: u64 = 16 << 10;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Priority {
-    Urgent,
-    Bulk,
-    Background,
+pub fn lane_of(message: &Message, bytes: u64) -> Lane {
+    match message {
+        _ if message.is_background() => Lane::background(bytes as usize),
+        _ if message.is_bulk() => Lane::Bulk,
+        _ => Lane::Urgent,
+    }
 }
 
-impl Priority {
-    pub fn of(message: &Message) -> Self {
-        match message {
-            // Folds stay with the bulk here, which is harder on rounds than real links are.
-            _ if message.is_background() && !message.is_fold() => Self::Background,
-            _ if message.is_bulk() => Self::Bulk,
-            _ => Self::Urgent,
+/// How a link fills its socket.
+#[derive(Clone, Copy)]
+pub struct Writes {
+    /// What each lane may put into one write.
+    shares: [usize; 4],
+    /// A socket takes another write while it has less than this to send.
+    unsent_max: u64,
+}
+
+impl Writes {
+    /// A limit holds each write back until the uplink has room for it. Without one, the socket is kept full.
+    pub fn under(limit: Option<&links::Limit>) -> Self {
+        let unsent_max = if limit.is_some() { 1 } else { links::TURN_BYTES as u64 };
+        Self { shares: links::shares(limit.map_or(links::TURN_BYTES, links::Limit::turn_bytes)), unsent_max }
+    }
+}
+
+struct Connection<T> {
+    /// Each item has the bytes that it has left to write.
+    lanes: [VecDeque<(u64, T)>; 4],
+    /// The fragments that have been written, which nothing can pass. An item goes with its last.
+    socket: VecDeque<(u64, Option<T>)>,
+    unsent: u64,
+}
+
+impl<T> Connection<T> {
+    fn write(&mut self, writes: Writes) {
+        while self.unsent < writes.unsent_max && self.lanes.iter().any(|lane| !lane.is_empty()) {
+            for (lane, mut room) in self.lanes.iter_mut().zip(writes.shares.map(|share| share as u64)) {
+                while let Some((left, _)) = lane.front_mut().filter(|_| room > 0) {
+                    let bytes = room.min(*left);
+                    (*left, room, self.unsent) = (*left - bytes, room - bytes, self.unsent + bytes);
+                    let ended = if *left == 0 { lane.pop_front() } else { None };
+                    self.socket.push_back((bytes, ended.map(|(_, item)| item)));
+                }
+            }
         }
     }
-}
 
-/// One direction of a machine's network interface. Connections share it equally. As on a real link, the urgent lane
-/// goes first, but takes only half while bulk is waiting, and the background has a small share beside both.
-pub struct Line<K, T> {
-    /// By priority. Each item has the bytes that it has left to send.
-    lanes: [Senders<K, (u64, T)>; 3],
-}
-
-impl<K: Copy + Ord, T> Default for Line<K, T> {
-    fn default() -> Self {
-        Self { lanes: [senders(), senders(), senders()] }
+    /// Sends up to `room` bytes, and says how many that was.
+    fn send(&mut self, room: u64, writes: Writes, carried: &mut Vec<T>) -> u64 {
+        let mut sent = 0;
+        while let Some((left, _)) = self.socket.front_mut().filter(|_| sent < room) {
+            let bytes = (room - sent).min(*left);
+            (*left, sent, self.unsent) = (*left - bytes, sent + bytes, self.unsent - bytes);
+            if *left == 0 {
+                carried.extend(self.socket.pop_front().and_then(|(_, item)| item));
+            }
+            self.write(writes);
+        }
+        sent
     }
+}
+
+/// One direction of a machine's network interface. Connections share it equally, whatever they carry: as on a real link,
+/// lanes order only what one connection has yet to write.
+///
+/// A full downlink holds a real sender back. What waits for one here stands for the rest of that sender's queue.
+pub struct Line<K, T> {
+    writes: Writes,
+    /// Those that have something to send, and their order.
+    connections: BTreeMap<K, Connection<T>>,
+    turns: VecDeque<K>,
 }
 
 impl<K: Copy + Ord, T> Line<K, T> {
-    pub fn push(&mut self, connection: K, priority: Priority, bytes: u64, item: T) {
-        _ = self.lanes[priority as usize].push(((), (), connection), (bytes, item), 0);
+    pub fn new(writes: Writes) -> Self {
+        Self { writes, connections: BTreeMap::new(), turns: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, key: K, lane: Lane, bytes: u64, item: T) {
+        let connection = self.connections.entry(key).or_insert_with(|| {
+            self.turns.push_back(key);
+            Connection { lanes: Default::default(), socket: VecDeque::new(), unsent: 0 }
+        });
+        connection.lanes[lane as usize].push_back((bytes, item));
+        connection.write(self.writes);
+    }
+
+    /// The items among which a link looks for a repeat. It forgets each once its socket has all of it.
+    pub fn unwritten(&self, key: K, lane: Lane) -> impl Iterator<Item = &T> {
+        let items = self.connections.get(&key).into_iter().flat_map(move |it| &it.lanes[lane as usize]);
+        items.rev().take(REPEATS_COMPARED_MAX).map(|(_, item)| item)
     }
 
     /// Carries this many bytes, and returns the items whose last byte was among them.
     pub fn carry(&mut self, mut room: u64) -> Vec<T> {
         let mut carried = Vec::new();
-        for (lane, reserved) in [(0, room / 2), (1, room / 8), (2, 0), (1, 0), (0, 0)] {
-            while room > reserved
-                && let Some(fair::Entry { sender, item: (left, item), .. }) = self.lanes[lane].pop()
-            {
-                let bytes = left.min(TURN_BYTES).min(room - reserved);
-                room -= bytes;
-                if bytes == left {
-                    carried.push(item);
-                } else {
-                    _ = self.lanes[lane].push_front(sender, (left - bytes, item), 0);
-                }
+        while room > 0
+            && let Some(key) = self.turns.pop_front()
+        {
+            let connection = self.connections.get_mut(&key).expect("only a connection has a turn");
+            room -= connection.send(room.min(TURN_BYTES), self.writes, &mut carried);
+            if connection.socket.is_empty() {
+                self.connections.remove(&key);
+            } else {
+                self.turns.push_back(key);
             }
         }
         carried
@@ -65,25 +121,48 @@ impl<K: Copy + Ord, T> Line<K, T> {
 
 #[cfg(test)]
 mod tests {
-    use super::Priority::{Bulk, Urgent};
+    use links::Lane::{Bulk, LongBackground, Urgent};
+
     use super::*;
 
     #[test]
-    fn a_vote_overtakes_bulk_and_each_lane_keeps_its_order() {
-        let mut line = Line::default();
-        for (priority, bytes, name) in [(Bulk, 150_000, "long"), (Bulk, 10, "short"), (Urgent, 200, "vote")] {
-            line.push(0, priority, bytes, name);
+    fn a_vote_overtakes_only_unwritten_bulk_and_each_lane_keeps_its_order() {
+        let limit = links::Limit::new(250_000.try_into().unwrap());
+        for (limit, written) in [(None, 65_535), (Some(&limit), 4100)] {
+            let mut line = Line::new(Writes::under(limit));
+            for (lane, bytes, name) in [(Bulk, 150_000, "long"), (Bulk, 10, "short"), (Urgent, 200, "vote")] {
+                line.push(0, lane, bytes, name);
+            }
+            let carried = [written + 199, 1, 150_000].map(|room| line.carry(room));
+            assert_eq!(carried, [vec![], vec!["vote"], vec!["long", "short"]]);
         }
-        assert_eq!([line.carry(100_000), line.carry(100_000)], [vec!["vote"], vec!["long", "short"]]);
     }
 
     #[test]
     fn neither_a_lane_nor_a_connection_can_starve_another() {
-        let mut line = Line::default();
+        let mut line = Line::new(Writes::under(None));
         (0..1000).for_each(|_| line.push(0, Urgent, 1000, "flood"));
+        line.push(0, Bulk, 1000, "behind the flood");
         line.push(1, Urgent, 1000, "vote");
-        line.push(1, Bulk, 50_000, "bulk");
-        let carried = line.carry(100_000);
-        assert_eq!((carried[1], carried[50], carried.len()), ("vote", "bulk", 51));
+        line.push(1, Bulk, 48_000, "bulk");
+        let others = |room| Vec::from_iter(line.carry(room).into_iter().filter(|name| *name != "flood"));
+        assert_eq!([100_000; 2].map(others), [vec!["vote", "bulk"], vec!["behind the flood"]]);
+    }
+
+    #[test]
+    fn the_background_of_one_connection_takes_as_much_as_the_bulk_of_another() {
+        let mut line = Line::new(Writes::under(None));
+        line.push(0, LongBackground, 1 << 20, "snapshot");
+        line.push(1, Bulk, 1 << 20, "payload");
+        assert_eq!(line.carry(2 << 20), ["snapshot", "payload"]);
+    }
+
+    #[test]
+    fn a_message_is_forgotten_once_its_socket_has_it_which_is_before_it_has_left() {
+        let mut line = Line::new(Writes::under(None));
+        line.push(0, Bulk, 100_000, "long");
+        assert_eq!(line.unwritten(0, Bulk).count(), 1);
+        assert!(line.carry(1).is_empty());
+        assert_eq!(line.unwritten(0, Bulk).count(), 0);
     }
 }

@@ -9,6 +9,7 @@ mod interface;
 mod threads;
 
 use std::collections::{BTreeMap, HashMap};
+use std::num::NonZero;
 use std::rc::Rc;
 
 use proofs::{Federation, Hash, PeerKey, Shards};
@@ -19,7 +20,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
 use self::costs::{Costs, KEEPER_JOB_US, Price};
-use self::interface::{Line, Priority};
+use self::interface::{Line, Writes, lane_of};
 use self::threads::{Queue, THREADS, Task, Threads, rank};
 use crate::event::{Event, HostTask};
 use crate::network::{Network, Place};
@@ -50,6 +51,9 @@ pub struct Limits {
     /// Each machine's uplink, and its downlink.
     #[arg(long, default_value_t = 1000)]
     pub mbit_s: u64,
+    /// Whether each peer has `upload_kb_per_s` set to that. A real one has no such setting by default.
+    #[arg(long)]
+    pub limit_uploads: bool,
     /// How many sites the machines are dealt to. A round trip between two takes 20 to 70 ms.
     #[arg(long, default_value_t = 4)]
     pub sites: usize,
@@ -60,6 +64,10 @@ pub struct Limits {
 }
 
 impl Limits {
+    pub(crate) fn sent_bytes_per_s(self) -> Option<NonZero<u64>> {
+        NonZero::new(self.mbit_s * 125_000).filter(|_| self.limit_uploads)
+    }
+
     /// Pads one of a transaction's three values, so that the protocol's own limits see `scale` bookings' bytes.
     /// The padding does not compress, but a payload holds the three copies of it as one.
     pub(crate) fn pad(&self, value: &str) -> String {
@@ -87,7 +95,8 @@ pub struct Packet {
     to: (Place, PeerKey),
     message: Rc<Message>,
     price: Price,
-    /// The hash of a message that is long enough for a link to drop its repeats.
+    lane: links::Lane,
+    /// The hash of a message whose repeats a link drops: a long one, from one peer to another.
     long: Option<Hash>,
     /// When the receiver's socket had all of it.
     since_ms: Option<u64>,
@@ -98,18 +107,9 @@ pub struct Packet {
 struct Flow {
     /// What has been sent and not yet read.
     bytes: u64,
-    long: Vec<Hash>,
     last_arrival_ms: u64,
 }
 
-impl Flow {
-    fn remove(&mut self, packet: &Packet) {
-        self.bytes -= packet.price.bytes;
-        self.long.retain(|hash| Some(*hash) != packet.long);
-    }
-}
-
-#[derive(Default)]
 struct Machine {
     uplink: Line<(Place, Place), Packet>,
     downlink: Line<(Place, Place), Packet>,
@@ -127,7 +127,7 @@ pub struct Machines {
     costs: Costs,
     machines: Vec<Machine>,
     peers: Vec<Threads>,
-    flows: HashMap<(Place, Place, Priority), Flow>,
+    flows: HashMap<(Place, Place, usize), Flow>,
     /// What has left an uplink or a client, and has yet to be given its delay.
     leaving: Vec<Packet>,
     travelling: BTreeMap<u64, Vec<Packet>>,
@@ -136,11 +136,14 @@ pub struct Machines {
 
 impl Machines {
     pub fn new(limits: Limits, peers: usize, federation: Federation) -> Self {
+        let writes = Writes::under(limits.sent_bytes_per_s().map(links::Limit::new).as_ref());
+        let machine =
+            |_| Machine { uplink: Line::new(writes), downlink: Line::new(writes), turns: 0, mbit_s: None };
         Self {
             usage: vec![Usage::default(); peers],
             shards: federation.settings.shards,
             costs: Costs::new(limits.scale),
-            machines: (0..limits.machines).map(|_| Machine::default()).collect(),
+            machines: (0..limits.machines).map(machine).collect(),
             peers: (0..peers).map(|_| Threads::default()).collect(),
             flows: HashMap::new(),
             leaving: Vec::new(),
@@ -161,14 +164,15 @@ impl Machines {
         let price = self.costs.of_message(message, bytes.len());
         let is_long = bytes.len() >= links::REPEAT_BYTES_MIN && from.0 < self.peers.len();
         let long = is_long.then(|| Hash::of_bulk(bytes));
+        let lane = lane_of(message, price.bytes);
         for to in to {
-            let packet = Packet { from, to, message: message.clone(), price, long, since_ms: None };
+            let long = long.filter(|_| to.0 < self.peers.len() && to.1 != from.1);
+            let packet = Packet { from, to, message: message.clone(), price, lane, long, since_ms: None };
             let flow = self.flow(&packet);
-            if flow.bytes >= LANE_BYTES_MAX || long.is_some_and(|hash| flow.long.contains(&hash)) {
+            if flow.bytes >= LANE_BYTES_MAX {
                 continue;
             }
             flow.bytes += price.bytes;
-            flow.long.extend(long);
             let Some(sender) = self.peers.get_mut(from.0) else {
                 self.leaving.push(packet);
                 continue;
@@ -259,7 +263,11 @@ impl Machines {
     ) {
         let (from, to) = (packet.from.0, packet.to.0);
         let bytes = if self.machine(from) == self.machine(to) { 0 } else { packet.price.bytes };
-        line(&mut self.machines[at]).push((from, to), Priority::of(&packet.message), bytes, packet);
+        let line = line(&mut self.machines[at]);
+        if packet.long.is_some() && line.unwritten((from, to), packet.lane).any(|it| it.long == packet.long) {
+            return self.flow(&packet).bytes -= packet.price.bytes;
+        }
+        line.push((from, to), packet.lane, bytes, packet);
     }
 
     /// The weather may delay a packet further, or lose it. It never passes the one before it.
@@ -271,7 +279,7 @@ impl Machines {
             apart => 10 + 25 * (apart - 1) / self.limits.sites.saturating_sub(2).max(1),
         };
         let (due_ms, flow) = (self.now_ms + distance_ms as u64, self.flow(&packet));
-        let Some(weather_ms) = weather_ms else { return flow.remove(&packet) };
+        let Some(weather_ms) = weather_ms else { return flow.bytes -= packet.price.bytes };
         flow.last_arrival_ms = flow.last_arrival_ms.max(due_ms + weather_ms);
         let arrival_ms = flow.last_arrival_ms;
         self.travelling.entry(arrival_ms).or_default().push(packet);
@@ -299,7 +307,7 @@ impl Machines {
 
     /// Takes a packet off its link.
     fn read(&mut self, packet: Packet) -> Event {
-        self.flow(&packet).remove(&packet);
+        self.flow(&packet).bytes -= packet.price.bytes;
         Event::Arrives {
             from: packet.from,
             key: packet.to.1,
@@ -309,7 +317,7 @@ impl Machines {
     }
 
     fn flow(&mut self, packet: &Packet) -> &mut Flow {
-        self.flows.entry((packet.from.0, packet.to.0, Priority::of(&packet.message))).or_default()
+        self.flows.entry((packet.from.0, packet.to.0, packet.lane as usize)).or_default()
     }
 
     /// A client has none.

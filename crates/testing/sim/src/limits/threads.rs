@@ -16,6 +16,8 @@ const RANKS: usize = 4;
 const OWN: usize = 0;
 /// A client's link is read and written only in its turn, with both lanes together. A peer's link needs no turn.
 const CLIENTS_LINKS: usize = 2;
+/// Turns that take this long together are given out at once, and a peer's link then waits for them all.
+const TURNS_US: u64 = 1000;
 /// Each thread's queue, and how many of its ranks it takes. One worker is kept for what this round is waiting for.
 pub const THREADS: [(Queue, usize); 8] = [
     (Queue::Receive, RANKS),
@@ -59,6 +61,8 @@ pub struct Threads {
     running: [Option<(u64, Task)>; THREADS.len()],
     /// The tasks that are queued or running.
     tasks: usize,
+    /// For each queue of links, what is left of the turns that are out.
+    turns_us: [u64; 6],
 }
 
 /// Votes go before bulk, and bulk before clients.
@@ -77,7 +81,7 @@ pub fn rank(message: &Message) -> usize {
 impl Default for Threads {
     fn default() -> Self {
         let queues = std::array::from_fn(|_| std::array::from_fn(|_| (senders(), 0)));
-        Self { queues, running: Default::default(), tasks: 0 }
+        Self { queues, running: Default::default(), tasks: 0, turns_us: [0; 6] }
     }
 }
 
@@ -127,14 +131,26 @@ impl Threads {
     }
 
     fn take(&mut self, queue: Queue, ranks: usize) -> Option<(u64, Task)> {
-        let ranks = &mut self.queues[queue as usize][..ranks];
+        let (ranks, turns_us) =
+            (&mut self.queues[queue as usize][..ranks], &mut self.turns_us[queue as usize]);
+        if *turns_us > 0
+            && let Some(fair::Entry { item: (us, task), .. }) = ranks[CLIENTS_LINKS].0.pop()
+        {
+            *turns_us = turns_us.saturating_sub(us);
+            return Some((us, task));
+        }
+        *turns_us = 0;
         for (tasks, passes) in ranks.iter_mut() {
             *passes += usize::from(!tasks.is_empty());
         }
-        let waiting = ranks.iter_mut().filter(|(tasks, _)| !tasks.is_empty());
-        let (tasks, passes) = waiting.min_by_key(|(_, passes)| *passes <= PASSES_MAX)?;
+        let waiting = ranks.iter_mut().enumerate().filter(|(_, (tasks, _))| !tasks.is_empty());
+        let (rank, (tasks, passes)) = waiting.min_by_key(|(_, (_, passes))| *passes <= PASSES_MAX)?;
         *passes = 0;
-        tasks.pop().map(|entry| entry.item)
+        let (us, task) = tasks.pop()?.item;
+        if matches!((queue, rank), (Queue::Receive | Queue::Send, CLIENTS_LINKS)) {
+            *turns_us = TURNS_US.saturating_sub(us);
+        }
+        Some((us, task))
     }
 
     /// Runs one thread for up to `slice_us`, and returns how long it had work for.

@@ -17,9 +17,18 @@ use super::*;
 use crate::plan::text;
 use crate::{Limits, Load};
 
+/// Whether operators have set `upload_kb_per_s`.
+#[derive(Clone, Copy, PartialEq)]
+enum Uploads {
+    Limited,
+    Unlimited,
+}
+
 /// Each peer has a machine of its own, with links of `mbit_s`.
-fn offices(peers: usize, mbit_s: u64) -> Plan {
-    let limits = Limits { machines: peers, sites: 1, scale: 1, mbit_s, ..Load::default().limits };
+fn offices(peers: usize, mbit_s: u64, uploads: Uploads) -> Plan {
+    let limit_uploads = uploads == Uploads::Limited;
+    let limits =
+        Limits { machines: peers, sites: 1, scale: 1, mbit_s, limit_uploads, ..Load::default().limits };
     let mut plan = Plan { limits: Some(limits), latency_ms: 5, ..calm(peers) };
     (plan.settings.shards, plan.settings.fold_period) = (Shards::new(64).unwrap(), 32);
     plan.settings.whole_payloads_kib = 4096;
@@ -59,8 +68,8 @@ fn count_bytes(sim: &Sim, wanted: fn(&Message) -> bool) -> Rc<RefCell<usize>> {
 }
 
 /// One broker makes five writes of 720 KB, one after another. Another's bookings must each take under `limit_ms`.
-fn book_beside_large_writes(peers: usize, mbit_s: u64, limit_ms: u64) {
-    play(offices(peers, mbit_s), async |sim| {
+fn book_beside_large_writes(plan: Plan, limit_ms: u64) {
+    play(plan, async |sim| {
         reach(sim, 10).await;
         let writer = Office::open(sim, 1, Rc::default(), PATIENCE);
         let write = async {
@@ -81,13 +90,23 @@ fn book_beside_large_writes(peers: usize, mbit_s: u64, limit_ms: u64) {
 /// A leader needs 3.5 s to send the payload whole to three seats, and a booking may wait for two such rounds.
 #[test]
 fn large_writes_are_saved_beside_bookings_among_four_offices() {
-    book_beside_large_writes(4, 5, 12_000);
+    book_beside_large_writes(offices(4, 5, Uploads::Limited), 12_000);
+}
+
+#[test]
+fn large_writes_are_saved_beside_bookings_among_four_offices_with_no_upload_limit() {
+    book_beside_large_writes(offices(4, 5, Uploads::Unlimited), 12_000);
 }
 
 /// The payload goes in shreds.
 #[test]
 fn large_writes_are_saved_beside_bookings_among_twelve_offices() {
-    book_beside_large_writes(12, 5, 12_000);
+    book_beside_large_writes(offices(12, 5, Uploads::Limited), 12_000);
+}
+
+#[test]
+fn large_writes_are_saved_beside_bookings_among_twelve_offices_with_no_upload_limit() {
+    book_beside_large_writes(offices(12, 5, Uploads::Unlimited), 12_000);
 }
 
 /// The last `liars` peers win terms honestly, and then propose 720 KB of their own in each of their rounds. They withhold the
@@ -176,7 +195,17 @@ fn two_liars_that_vouch_for_each_others_slow_links_are_waited_for_once() {
 
 #[test]
 fn snapshots_are_made_and_hold_up_no_booking_among_offices() {
-    let mut plan = offices(4, 2);
+    book_beside_snapshots(Uploads::Limited);
+}
+
+#[test]
+#[should_panic(expected = "a booking took")]
+fn snapshots_are_made_and_hold_up_no_booking_among_offices_with_no_upload_limit() {
+    book_beside_snapshots(Uploads::Unlimited);
+}
+
+fn book_beside_snapshots(uploads: Uploads) {
+    let mut plan = offices(4, 2, uploads);
     (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (100, u8::MAX);
     play(plan.with_rows(40_000), async |sim| {
         reach(sim, 10).await;
@@ -196,10 +225,19 @@ fn snapshots_are_made_and_hold_up_no_booking_among_offices() {
     });
 }
 
-/// The rows have 18 MB, which its link brings in 72 s.
 #[test]
 fn a_wiped_keeper_is_sent_its_rows_about_once_among_offices() {
-    play(offices(4, 2).with_rows(40_000), async |sim| {
+    refill_a_wiped_keeper(Uploads::Limited);
+}
+
+#[test]
+fn a_wiped_keeper_is_sent_its_rows_about_once_among_offices_with_no_upload_limit() {
+    refill_a_wiped_keeper(Uploads::Unlimited);
+}
+
+/// The rows have 18 MB, which its link brings in 72 s.
+fn refill_a_wiped_keeper(uploads: Uploads) {
+    play(offices(4, 2, uploads).with_rows(40_000), async |sim| {
         reach(sim, 10).await;
         kill(sim, 3);
         sim.with(|world| world.hosts[3].disks.rows = Default::default());
