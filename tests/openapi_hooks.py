@@ -1,6 +1,7 @@
 """Tells schemathesis the rules that the document can state only in words."""
 
 import re
+import uuid
 
 import jsonschema_rs
 import schemathesis
@@ -25,6 +26,24 @@ def keep_rules_between_fields(context, case, kwargs):
         case.query["to"] = case.query["from"]
     if operation == "book_batch":
         case.body["csv"] = None if case.body.get("appointments") else SHEET
+
+
+@schemathesis.hook("before_call")
+def evict_from_a_run_that_is_to_come(context: schemathesis.HookContext, case: schemathesis.Case, kwargs: dict) -> None:
+    """A past day is refused. 400 years later the calendar is the same."""
+    if case.meta.generation.mode.is_positive and case.operation.definition.raw["operationId"] == "evict_space":
+        year, rest = case.path_parameters["day"].split("-", 1)
+        if int(year) < 2100:
+            case.path_parameters["day"] = f"{2400 + int(year) % 400}-{rest}"
+
+
+@schemathesis.hook("before_call")
+def give_a_malformed_batch_a_new_key(context: schemathesis.HookContext, case: schemathesis.Case, kwargs: dict) -> None:
+    """A made-up request key may have been used for other rows, and that refusal would hide what becomes of these. Malformed headers stay."""
+    if case.meta.generation.mode.is_negative and case.operation.definition.raw["operationId"] == "book_batch":
+        malformed = {place.value for place, part in case.meta.components.items() if part.mode.is_negative}
+        if "header" not in malformed and "Idempotency-Key" in (case.headers or {}):
+            case.headers["Idempotency-Key"] = uuid.uuid4().hex
 
 
 @schemathesis.check

@@ -16,14 +16,13 @@ OPTIONS_FILE = """
 max-stream-events = 1
 
 [[operations]]
-include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space", "evict_space", "book_trip"]
+include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space", "book_trip"]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422"]
 
 # A malformed row does not stop the others. `malformed_rows_are_invalid` in openapi_hooks.py checks such an answer.
-# A made-up request key may have been used for other rows, which is a 409.
 [[operations]]
 include-operation-id = "book_batch"
-checks.negative_data_rejection.expected-statuses = ["200", "400", "409", "422"]
+checks.negative_data_rejection.expected-statuses = ["200", "400", "422"]
 """
 
 
