@@ -19,8 +19,6 @@ use crate::harness::{Federation, Wire, booking, broker_of, key, peer_key, put};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BUSY: Rejection = Rejection::Busy { retry_after_ms: 250 };
-/// The harness delivers no question for an allowance, so a test gives this answer for a proxy that has room.
-const ROOM: Message = Message::Allowance(Service::Writes, Allowance::Unlimited);
 
 pub fn nothing_of(service: Service) -> Message {
     Message::Allowance(service, Allowance::Shedding(Window::of(0.0)))
@@ -57,7 +55,7 @@ async fn a_client_holds_writes_back_when_batchers_are_busy_but_not_when_stranger
 }
 
 /// The first `count` proxies that are sent a transaction say "busy", and admit nothing from then on.
-fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize, others_answer: bool) {
+fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize) {
     let (id, mut liars) = (federation.genesis.id(), Vec::new());
     wire.tamper(move |peer, message| {
         let no = turn_back(id, &message, BUSY);
@@ -66,7 +64,6 @@ fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize, others_a
             Message::Submit { .. } | Message::WantAllowance(_) if liars.contains(&peer) => {
                 [nothing_of(Service::Writes)].into_iter().chain(no).collect()
             }
-            Message::WantAllowance(None) if others_answer => vec![ROOM],
             message => vec![message],
         }
     });
@@ -76,7 +73,7 @@ fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize, others_a
 async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
     let federation = Federation::start().await;
     let (broker, wire) = federation.broker(0);
-    have_proxies_lie(&federation, &wire, 2, false);
+    have_proxies_lie(&federation, &wire, 2);
     for folder in ["a", "b", "c"] {
         assert_eq!(count_refusals(&broker, folder).await, 0);
     }
@@ -86,7 +83,7 @@ async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
 async fn count_refusals_of_a_burst(liars: usize) -> usize {
     let federation = Federation::start().await;
     let (broker, wire) = federation.broker(0);
-    have_proxies_lie(&federation, &wire, liars, true);
+    have_proxies_lie(&federation, &wire, liars);
     assert_eq!(count_refusals(&broker, "before").await, 0);
     sleep(10 * SECOND).await;
     let book = async |number: u32| {
@@ -115,7 +112,6 @@ async fn book_a_batch(spell: Duration, request_key: Option<&str>) -> (usize, Opt
     let (desk, began) = (desk_of(&client, 1).await, Instant::now());
     wire.tamper(move |_, message| match message {
         Message::WantAllowance(None) if began.elapsed() < spell => vec![nothing_of(Service::Writes)],
-        Message::WantAllowance(None) => vec![ROOM],
         Message::Receipts { .. } if began.elapsed() < spell => vec![nothing_of(Service::Writes), message],
         message => vec![message],
     });

@@ -446,7 +446,7 @@ impl Transport for Wire {
         }
         for message in self.pass(to.key, message) {
             match message {
-                Message::Ask { .. } | Message::Submit { .. } => {
+                Message::Ask { .. } | Message::Submit { .. } | Message::WantAllowance(_) => {
                     self.federation.lock().post(self.key, to.key, &message)
                 }
                 reply => _ = self.sent_back.send((Instant::now() + DELAY, to.key, reply)),
