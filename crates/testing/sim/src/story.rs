@@ -266,18 +266,19 @@ impl World {
     /// An honest peer that is not back at work.
     ///
     /// Outside a large pool, a peer that no one reads from fetches its blocks only every 3 s. So each such peer must first
-    /// come within 8 blocks unaided. It is then `caught_up`, and is read from, and all must be that near at once.
+    /// come within 8 blocks unaided, and is then `caught_up`. Only once all are is any read from, and all must be that near at once.
     fn lagging(&mut self, caught_up: &mut BTreeSet<Place>) -> Option<String> {
         self.pardon_the_mended();
-        for host in &self.hosts {
-            let Some((status, _)) = host.status() else { continue };
-            caught_up.extend((status.tip.height >= self.outside.oracle.saved.minus(8)).then_some(host.place));
-            if status.pool.is_large() && status.seat.round.is_none() && caught_up.contains(&host.place) {
-                host.rouse(&mut self.outside);
-            }
+        let running = self.hosts.iter().filter_map(|host| Some((host, host.status()?.0)));
+        let near = running.clone().filter(|(_, it)| it.tip.height >= self.outside.oracle.saved.minus(8));
+        caught_up.extend(near.map(|(host, _)| host.place));
+        let mut honest = self.hosts.iter().filter(|host| host.is_wanted && !host.is_faulty);
+        if honest.clone().all(|host| caught_up.contains(&host.place)) {
+            let resting = running.filter(|(_, it)| it.pool.is_large() && it.seat.round.is_none());
+            resting.for_each(|(host, _)| host.rouse(&mut self.outside));
         }
         let oracle = &self.outside.oracle;
-        self.hosts.iter().filter(|host| host.is_wanted && !host.is_faulty).find_map(|host| {
+        honest.find_map(|host| {
             let lack = match host.status() {
                 None => "is down".into(),
                 Some((status, _)) if status.tip.height < oracle.saved.minus(8) => {

@@ -288,6 +288,12 @@ fn a_read_needs_one_honest_keeper_and_with_none_is_never_wrong() {
 }
 
 #[test]
+fn a_read_needs_one_honest_keeper_from_a_federations_first_moment() {
+    let report = pass(Plan { awaits_first_block: false, ..with_lying_keepers(1, 3) });
+    assert!(report.count("read: done") > 20 && report.count("read: Failed") == 0, "{report:?}");
+}
+
+#[test]
 fn the_window_is_exactly_64_blocks() {
     let sights = ["commits at the window's edge", "conflicts at the window's edge", "verdict: too old"];
     let plan = |seed| Plan { work: vec![Work::Race, Work::Dawdle], blocks: 110, ..calm(seed) };

@@ -303,6 +303,41 @@ fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload
     });
 }
 
+/// At a light load a payload is due at about the time of its parent's certificate, so either can come first. Here the closing
+/// block can have none, and the payload must not wait for that.
+#[test]
+fn an_epochs_first_payload_is_spread_on_the_beat_and_before_the_last_epoch_has_closed() {
+    play(Plan { latency_ms: 40, ..large(60) }, async |sim| {
+        let script = async {
+            reach(sim, 50).await;
+            let events = Rc::new(RefCell::new(BTreeMap::new()));
+            let noted = events.clone();
+            let closes = |kind| matches!(kind, VoteKind::Certify(block) if block.height == Height(60));
+            watch(sim, move |_, message| {
+                let Message::Seat(sent) = message else { return false };
+                let event = match sent {
+                    SeatMessage::Vote { vote, .. } if closes(vote.statement.vote_kind) => "notarized",
+                    SeatMessage::Certificates(all) if all.iter().any(|it| closes(it.statement.vote_kind)) => {
+                        "closed"
+                    }
+                    SeatMessage::Shred { .. } if sent.epoch() == Some(proofs::Epoch(2)) => "spread",
+                    _ => return false,
+                };
+                noted.borrow_mut().entry(event).or_insert_with(tokio::time::Instant::now);
+                event == "notarized"
+            });
+            assert!(
+                within(sim, 10, |_| events.borrow().contains_key("spread")).await,
+                "it waits for the certificate"
+            );
+            let events = events.borrow();
+            let is_on_the_beat = events["spread"] < events["notarized"] + protocol::consensus::BLOCK_GAP;
+            assert!(is_on_the_beat && !events.contains_key("closed"), "{events:?}");
+        };
+        under_load(sim, script).await;
+    });
+}
+
 #[test]
 fn no_member_defers_a_block_that_revokes_a_key() {
     play(large(1000), async |sim| {
