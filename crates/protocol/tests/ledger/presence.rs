@@ -154,16 +154,20 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
             "in turn {turn}"
         );
     }
-    // A spare keeper that had to wait for the archive goes at its shard's next turn, which takes up to 32 blocks.
-    live(&mut log, 32, |_| true);
-    let registry = &log.tip.registry;
+    let (registry, height) = (&log.tip.registry, log.tip.id.height);
+    // Draws by stake never end. If this very block had one, the keeper that it drew is no part of the growth.
+    let has_draw = height.0.is_multiple_of(settings.keeper_draw_blocks());
+    let drawn = registry.peers().filter(|_| has_draw).find_map(|(id, _)| {
+        let (shard, _) = registry.entry(id)?.filling.iter().find(|(_, since)| *since == height)?;
+        Some((id, *shard))
+    });
     for shard in settings.shards.all() {
-        assert_eq!(
-            (registry.keepers(shard).count(), BTreeSet::from_iter(holders(registry, shard)).len()),
-            (4, 4)
-        );
+        let keepers =
+            registry.keepers(shard).filter(|it| drawn != Some((registry.find(&it.key).unwrap().0, shard)));
+        assert_eq!((keepers.count(), BTreeSet::from_iter(holders(registry, shard)).len()), (4, 4));
     }
-    let loads: Vec<_> = registry.peers().map(|(id, _)| registry.shards_kept_by(id).len()).collect();
+    let load = |id| registry.shards_kept_by(id).iter().filter(|shard| drawn != Some((id, **shard))).count();
+    let loads: Vec<_> = registry.peers().map(|(id, _)| load(id)).collect();
     // Broker 2 may have about twice its stake's share of the 512 places, and the other 30 peers share the rest evenly.
     let of_broker_2: usize = registry.peers_of(BrokerId(2)).map(|(_, entry)| entry.shards.len()).sum();
     assert!(loads.iter().all(|load| (1..=15).contains(load)) && of_broker_2 <= 72, "{loads:?}");
