@@ -193,3 +193,37 @@ fn a_maker_that_saved_its_plan_again_after_a_rivals_deed_keeps_the_name() {
         assert_eq!(booked.len(), 1, "its name is lost: {:?}", all[&id]);
     }
 }
+
+#[test]
+fn no_facility_is_made_that_a_rivals_earlier_deletions_would_keep_from_being_booked() {
+    let old = Version1::open();
+    let [maker, booker, rival] = [MAKER, BOOKER, RIVAL].map(|broker| &old.federation.peers[broker]);
+    for _ in 0..32 {
+        rival.put(json!({"facility/ord-7/plan": null, "facility/ord-8/plan/deed": null}));
+    }
+    // Version 1's own making was a 33rd write. Now it adds none, so only a 33rd deletion spoils a name.
+    for _ in 0..33 {
+        rival.put(json!({"facility/ord-5/plan": null, "facility/ord-6/plan/deed": null}));
+    }
+    old.federation.switch();
+    for id in ["ORD-7", "ORD-8"] {
+        maker.expect(200, &format!("PUT /v1/facilities/{id}"), plan(&["A"]));
+        booker.appoint(wish(id, "08:00", 30, id));
+    }
+    for id in ["ORD-5", "ORD-6"] {
+        maker.refuses(409, &format!("PUT /v1/facilities/{id}"), plan(&["A"]), "needs another name");
+    }
+}
+
+/// Or the rival could show that it wrote the deed first.
+#[test]
+fn no_facility_is_made_under_a_name_whose_deed_a_rival_once_wrote() {
+    let old = Version1::open();
+    let [maker, rival] = [MAKER, RIVAL].map(|broker| &old.federation.peers[broker]);
+    rival.put(json!({"facility/ord-8/plan/deed": "mine", "facility/ord-9/plan/deed": "mine"}));
+    rival.put(json!({"facility/ord-9/plan/deed": null}));
+    old.federation.switch();
+    for id in ["ORD-8", "ORD-9"] {
+        maker.refuses(403, &format!("PUT /v1/facilities/{id}"), plan(&["A"]), "belongs to b2");
+    }
+}

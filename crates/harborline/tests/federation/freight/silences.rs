@@ -125,6 +125,17 @@ fn a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door(
 
 #[test]
 fn a_day_shows_a_stranded_appointment_that_is_moved_to_slots_of_another_length_while_the_day_is_read() {
+    move_while_a_day_is_read(is_record, |old| ("a", old));
+}
+
+/// One proof has the deed, the plan and the page, so the read that is held up is the day's first.
+#[test]
+fn a_day_shows_a_stranded_appointment_that_is_moved_just_before_its_plan_is_read() {
+    move_while_a_day_is_read(is_plan, |_| ("b", 30));
+}
+
+/// The day must show the door and the length that are `wanted`, given the length before the move.
+fn move_while_a_day_is_read(is_late: fn(&str) -> bool, wanted: fn(u32) -> (&'static str, u32)) {
     let federation = Federation::start("--peers 1");
     let acme = &federation.peers[0];
     for (facility, clock, old, new, blocks) in
@@ -139,7 +150,7 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_slots_of_another_length_w
         edit("B", old);
         edit("B", new);
         let read = async move |freight: Freight| freight.day(facility, DAY).await.unwrap();
-        let day = read_across(&federation, is_plan, read, || {
+        let day = read_across(&federation, is_late, read, || {
             let to = json!({"start": super::at("10:00"), "minutes": 30});
             let moved = acme.post(&format!("/v1/appointments/{id}/move"), to);
             assert_eq!(moved["result"], "booked");
@@ -148,11 +159,38 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_slots_of_another_length_w
             (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
         });
         let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };
-        // One proof has the deed, the plan and the page, so the read that was held up is the day's first.
+        let (door, minutes) = wanted(old);
         assert_eq!(
             (shown.id.as_ref(), &*shown.door.to_lowercase(), shown.minutes, shown.disputed),
-            (Some(&id), "b", 30, false)
+            (Some(&id), door, minutes, false)
         );
+    }
+}
+
+#[test]
+fn a_day_shows_a_stranded_appointment_whose_record_is_deleted_while_the_day_is_read() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    for (facility, blocks) in [("f", 0), ("g", 80)] {
+        let edit = |door: &str, slot_minutes| {
+            let plan = with(always_open("UTC", slot_minutes), json!({"doors": [door]}));
+            acme.expect(200, &format!("PUT /v1/facilities/{facility}?strand=true"), plan);
+        };
+        edit("A", 5);
+        let id = acme.appoint(wish(facility, "08:05", 5, "L1"));
+        edit("B", 5);
+        edit("B", 30);
+        let read = async move |freight: Freight| freight.day(facility, DAY).await.unwrap();
+        let day = read_across(&federation, is_record, read, || {
+            Runtime::new().unwrap().block_on(async {
+                let (thief, _) =
+                    federation.program(&Client::connect(federation.client_config()).unwrap(), 0).await;
+                thief.request().put(&[(super::record_key("b0", &id), None)]).await.unwrap();
+            });
+            (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
+        });
+        let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };
+        assert_eq!((shown.minutes, shown.disputed), (5, false));
     }
 }
 
