@@ -67,6 +67,9 @@ pub struct Args {
     /// for every 3,000 operations a second, and at least 2]. For freight, how many threads call the gateways
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
+    /// The most threads that the clients of plain keys share [default: one for each core]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub threads: Option<u32>,
     /// Try one choice in each transaction, instead of offering all that are free
     #[arg(long)]
     pub plain_retries: bool,
@@ -91,6 +94,7 @@ impl Args {
             part: Part::WHOLE,
             start_at: None,
             clients: None,
+            threads: None,
             plain_retries: false,
             patience_seconds: PATIENCE_SECONDS,
             read_back_on_eof: false,
@@ -119,7 +123,8 @@ fn run_keys(args: &Args, mut plan: Plan, mut history: File) -> Result<Tally> {
     let count = args.clients.map_or(needed.clamp(2, cores), |clients| clients as usize);
     let runtime = |_| Builder::new_multi_thread().worker_threads(1).enable_all().build();
     // Busy cores are shared by thread. Among many more threads than cores, the busiest client would fall behind the trace.
-    let runtimes = (0..count.min(cores)).map(runtime).collect::<Result<Vec<_>, _>>()?;
+    let threads_max = args.threads.map_or(cores, |threads| threads as usize);
+    let runtimes = (0..count.min(threads_max)).map(runtime).collect::<Result<Vec<_>, _>>()?;
     let places = plan.survey.share_out(count);
     let threads = plan.survey.assign_threads(&places, count, runtimes.len());
     let runtimes = Vec::from_iter(threads.into_iter().map(|thread| &runtimes[thread]));
