@@ -90,7 +90,15 @@ The known issue that `old_names` gained is neither a loss nor a wrong answer. A 
 
 ## Still eased
 
-None of 882db9df's three is. Plans with churn keep their twins and lying keepers, a revoked founder goes when `harborline stop` would let it, and the limit of 600 ms is now a plain test.
+[A later pass](eased-tests-restored.md) found more, and has a row for each. These remain weaker than their first forms, for the reasons there:
+
+- Outside a large pool, peers are read from before all must be within 8 blocks at once.
+- The freight checker excuses 10 s in a stretch that a read has shown to be postdated, and an unsaved `restored` with no `stranded` before it.
+- In the simulated load, a peer's link waits for 1 ms of clients' links, and not for all.
+- `old_names` and `refused_after_overload.py` have their first forms beside them, as known issues.
+- The test of a `min_height` read's age went with its promise.
+
+None of 882db9df's three is still eased. Plans with churn keep their twins and lying keepers, a revoked founder goes when `harborline stop` would let it, and the limit of 600 ms is now a plain test.
 
 That a client which two brokers share spares the quiet one was long checked only against a model. `an_overloaded_client_spares_a_quiet_broker` now checks it with real clients and peers.
 
@@ -100,7 +108,7 @@ The three blows with no resolution between them are a [known issue](../bugs/cons
 
 With `--liars 17`, its dead and its liars had more than the 66 seats that the log can spare. It now counts the most seats that they can have, broker by broker, and takes fewer keepers and
 fewer victims until those fit: four of 30 peers and not six. It refuses any blow that does not fit, and waits until the dead have no seats before the next.
-We checked the arithmetic for seven sizes. The script has not been run against peers since.
+We checked the arithmetic for seven sizes. It [has since passed](eased-tests-restored.md#fixes-that-were-hardly-tested) on 30 peers.
 
 ## Failing runs that were never explained
 

@@ -15,8 +15,8 @@ The oracle checks every promise meanwhile, and a seed replays exactly. A plan wi
 ## The model
 
 Peers are dealt to machines, and machines to sites 20 to 70 ms apart. Each peer has the threads and the ranked queues of the real one. A machine moves a
-millisecond at a time, and shares its cores equally among the threads that have work. Its uplink and downlink are shared equally among connections. On each,
-the urgent lane goes first but cannot starve bulk, and each lane keeps its order. A job runs when a worker takes it, and its result is held back for as long as it costs.
+millisecond at a time, and shares its cores equally among the threads that have work. Its uplink and downlink are shared equally among connections. Each connection
+fills its socket from its lanes [as a real link does](eased-tests-restored.md#the-simulations-links), and each lane keeps its order. A job runs when a worker takes it, and its result is held back for as long as it costs.
 
 Timing the real code would have needed no table of costs. But a run would not replay, and the simulation remembers each signature and coding, so its times are not a peer's.
 All costs are in `limits/costs.rs`:
