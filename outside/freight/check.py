@@ -741,8 +741,12 @@ class Checker:
         self.expect(not (missed := wanted.keys() - dict(found).keys()), f"a {what} missed a change", f"{name}: {sorted(missed)}")
         self.expect(len(found) == len(dict(found)), f"a {what} told of a change twice", name)
         self.expect(not (wrong := [change for key, change in found if wanted.get(key) != change]), f"a {what} told of a change wrongly", f"{name}: {wrong[:2]}")
-        heights = [change[0] for change in changes]
-        self.expect(heights == sorted(heights), f"a {what} is out of order", name)
+        # An unsaved post has the height of its plan, however late a poll found that. It must still lie between its appointment's revisions.
+        heights = [change[0] for change in changes if not (change[3] and what == "webhook")]
+        sequences = defaultdict(list)
+        for change in changes:
+            sequences[change[2]["id"]].append(change[2]["sequence"])
+        self.expect(all(each == sorted(each) for each in [heights, *sequences.values()]), f"a {what} is out of order", name)
 
     def webhooks(self):
         bodies = defaultdict(set)

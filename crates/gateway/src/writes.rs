@@ -443,6 +443,7 @@ impl Answer {
     /// Ends `deed` with where it was certified.
     fn says(self, result: Ending, deed: String) -> Self {
         let message = match self.height {
+            Some(0) => format!("{deed} by an earlier request, before this log began."),
             Some(height) if self.repeat => {
                 format!("{deed} by an earlier request, certified at height {height}.")
             }

@@ -32,7 +32,7 @@ const GUIDES_ASKED: usize = 6;
 const GUIDES_MAX: usize = 16;
 const MEMBERS_DRAWN: usize = 3;
 const PATIENCE: Duration = ms(1000);
-/// A journey that got only late answers doubles the waits of the next, up to this many times.
+/// Late answers double the waits of later journeys, up to this many times, until the peer has caught up.
 const DOUBLINGS_MAX: u32 = 4;
 /// How long the others are waited for, once one has shown a checkpoint.
 const STRAGGLER_WAIT: Duration = ms(100);
@@ -82,7 +82,6 @@ struct Journey {
     slowness: u32,
     /// Whether an answer has come after its guide's turn. Silence alone may be a partition, which a longer wait would prolong.
     was_too_hasty: bool,
-    has_moved: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -200,7 +199,6 @@ impl Joiner {
             may_leap: self.is_new,
             slowness: 1 << self.doublings,
             was_too_hasty: false,
-            has_moved: false,
         };
         guides.into_iter().for_each(|guide| _ = journey.meet(cx, guide));
         journey.take(cx, way);
@@ -217,6 +215,10 @@ impl Joiner {
     ) {
         if let Some(journey) = &mut self.journey {
             journey.receive(cx, from, advance, answer);
+        } else if !matches!(answer, Answer::Cannot(Cannot::Busy) | Answer::Checkpoint { .. })
+            && !is_current(cx)
+        {
+            self.doublings = DOUBLINGS_MAX.min(self.doublings + 1);
         }
     }
 
@@ -269,7 +271,7 @@ impl Joiner {
         journey.advance(cx);
         if matches!(journey.stage, Stage::Arrived) || (is_growing && is_current(cx)) {
             let doublings = DOUBLINGS_MAX.min(self.doublings + u32::from(journey.was_too_hasty));
-            self.doublings = if journey.has_moved || is_growing { 0 } else { doublings };
+            self.doublings = if is_current(cx) { 0 } else { doublings };
             (self.journey, self.rest_until, cx.chain.is_joining) = (None, cx.now.tick + JOURNEY_REST, false);
         }
     }
@@ -572,7 +574,6 @@ impl Journey {
         let is_closing = header.height == cx.federation().settings.closing(header.epoch);
         cx.chain.checkpoint_sync(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
         (self.tried, self.is_pruned) = (Vec::new(), matches!(self.way, Way::Archive | Way::Leap));
-        self.has_moved = true;
         self.fruitful = if self.is_pruned { Way::Archive } else { Way::Walk };
         match self.fruitful {
             _ if !is_closing => self.stage = Stage::Arrived,
