@@ -145,6 +145,10 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A needed voter was replaced by a peer that never ran](bugs/membership/replaced-by-a-peer-that-never-ran.md)
 - [Seats asked five times a second for a certificate that no one had](bugs/consensus/certificates-without-backoff.md)
 - [One large write held up every booking on office uplinks](bugs/consensus/large-write-on-office-uplinks.md)
+- [A liar could pose as a slow office in every round of its term](bugs/consensus/posing-as-a-slow-office.md)
+- [A slow transaction that only reads a busy key starves](bugs/consensus/reader-of-a-busy-key.md)
+- [Turns held up honest use](bugs/consensus/turns-held-up-honest-use.md)
+- [A write waited for a turn that no one could use](bugs/consensus/turns-that-no-one-could-use.md)
 - [Voters that had all moved never found each other](bugs/membership/moved-while-stalled.md)
 - [A new peer walked hardly faster than the log grew](bugs/membership/peers-walked-one-epoch-at-a-time.md)
 - [No one could skip an epoch once their pool had fallen silent](bugs/membership/votes-outlast-their-voters.md)
@@ -170,6 +174,11 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A new client walked too slowly to reach the tip](bugs/membership/slow-walk.md)
 - [A power cut took a peer's walk from it](bugs/membership/walk-lost-with-the-power.md)
 - [A sleeper woke, and knew no one who was left](bugs/membership/sleeper-that-knew-no-one.md)
+- [`status` counted a resolution's approvals by old stakes](bugs/membership/approvals-by-old-stakes.md)
+- [A peer with a round trip of over a second never caught up](bugs/membership/far-sleeper.md)
+- [A switch of protocol versions could stop the log](bugs/membership/switch-lost-the-quorum.md)
+- [A resolution's void file became valid later](bugs/membership/void-file-came-alive.md)
+- [`retire` counted on a voter whose clock was wrong](bugs/membership/wrong-clock-was-counted-on.md)
 
 **Keepers and the archive**
 
@@ -214,7 +223,11 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The only holder of an old epoch was crowded out by holders of newer ones](bugs/archive/crowded-out-by-newer-epochs.md)
 - [The archive's snapshots starved the rounds on office uplinks](bugs/archive/snapshots-starved-rounds.md)
 - [A wiped peer that was out of room said `mending` for good](bugs/archive/wiped-and-out-of-room.md)
+- [Under an upload limit, one silent holder slowed every stripe](bugs/archive/silent-holder-under-an-upload-limit.md)
 - [A wiped keeper on a slow link threw away nearly all that it was sent](bugs/storage/keeper-on-a-slow-link.md)
+- [Five tests of storage had been eased, and one hid a bug](bugs/storage/eased-tests.md)
+- [A shard was never served again when each copy was damaged in another row](bugs/storage/every-copy-damaged.md)
+- [Honest keepers gave up the true rows for a forged fold](bugs/storage/forged-fold.md)
 
 **Recovery and restore**
 
@@ -245,6 +258,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two releases draft different recoveries](bugs/recovery/releases-draft-differently.md)
 - [A closed log with `echo` and `Echo` could not be restored](bugs/recovery/twins-could-not-be-restored.md)
 - [Two drafts differed when no salvage proved a pool](bugs/recovery/pool-that-no-salvage-proves.md)
+- [After a recovery, a kiosk said that all stake was present](bugs/recovery/outsider-overstated-presence.md)
 
 **Requests and their answers**
 
@@ -302,6 +316,10 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A plain write under a padded key took effect twice](bugs/client/padded-plain-keys.md)
 - [TypeScript refused the request key `é`, and Python's `evict_all` had no ending](bugs/client/typescript-keys-and-python-evictions.md)
 - [A lagging gateway answered a plain booking otherwise](bugs/client/withdrawn-choices-unchecked.md)
+- [On a slow link, a large listing fails and holds up bookings](bugs/client/listing-jams-a-slow-link.md)
+- [A listing's pages could not outlast 64 blocks](bugs/client/old-pages.md)
+- [Python raised `NotSaved` for a saved booking](bugs/client/python-warning-said-not-saved.md)
+- [Swallowed transactions waited, though their client had found a proxy that works](bugs/client/swallowed-copies-waited.md)
 - [Tokens reached those who should not have them](bugs/gateway/tokens-that-reached-others.md)
 - [A peer's gateway did not keep to `upload_kb_per_s`](bugs/gateway/upload-limit-left-out-the-gateway.md)
 - [One webhook id for two changes, and two for one](bugs/gateway/webhook-ids.md)
@@ -394,6 +412,13 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A firm booking took a second door beside its own hold](bugs/freight/second-door-beside-a-hold.md)
 - [A keyless batch's steps left rows out](bugs/freight/steps-left-rows-out.md)
 - [A refused flag ended as "unknown"](bugs/freight/unknown-for-a-refused-flag.md)
+- [Long notes closed a facility, and long listings slowed the list of all](bugs/freight/bytes-of-rubbish.md)
+- [A dry run promised more than the real run booked](bugs/freight/dry-run-and-real-run.md)
+- [A facility's feed gave several bookings one id and one sequence](bugs/freight/one-id-on-several-days.md)
+- [A keyless repeat named another of its load's appointments](bugs/freight/repeat-named-another.md)
+- [An owner took a door unseen, behind a mark](bugs/freight/sweep-behind-a-mark.md)
+- [Taking a mark back stranded a visit, and no feed told](bugs/freight/unmarking-stranded-unseen.md)
+- [A corrected time zone put an honest booking beyond the daily limit](bugs/freight/zone-accused-a-broker.md)
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 
 **Keys and tokens**
@@ -422,6 +447,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A closed log gave a new peer no keys](bugs/keys/closed-log-gave-no-keys.md)
 - [A `grant` beside a `rekey` left the old root key enrolled](bugs/keys/old-root-left-enrolled.md)
 - [By default, a load could be sealed to a stolen key or an expelled owner](bugs/keys/sealed-under-a-lease.md)
+- [A restored peer had lost its operator's consent to an upgrade](bugs/keys/backup-lacked-two-marks.md)
+- [A backup that was restored into its emptied folder revived revoked tokens](bugs/keys/stamp-outlived-a-restore.md)
 
 **Floods and bounds**
 
@@ -441,6 +468,11 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One key, or one resolution, could use up a broker's share](bugs/mempool/one-key-in-a-brokers-share.md)
 - [245 brokers could fill the registry](bugs/network/full-registry.md)
 - [A gateway's views held up its peer's votes](bugs/gateway/views-held-up-votes.md)
+- [A calendar could miss an owner's leaving, and merge a liar's bookings](bugs/gateway/calendar-after-a-leaving.md)
+- [A repeat was "certified at height 0"](bugs/gateway/certified-at-height-0.md)
+- [The packages departed from their platforms' rules](bugs/gateway/packages.md)
+- [Two consoles booked one load twice](bugs/gateway/two-consoles-one-load.md)
+- [Two gateways posted one unsaved change with different heights](bugs/gateway/unsaved-change-had-two-heights.md)
 
 **Tests and costs**
 
@@ -464,6 +496,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Fault tests that had been eased](testing/eased-tests.md)
 - [The simulation waited for a route that no one had signed](testing/route-never-signed.md)
 - [A broker that gave up its stake stopped signing landmarks](testing/stakeless-witness.md)
+- [Thirty contradictions in the documents of 9647447a](testing/contradictions.md)
+- [Eased fault tests, after release 9647447a](testing/eased-tests-restored.md)
+- [The 70 tests of 882db9df whose names had gone](testing/tests-that-are-gone.md)
 
 ## The baseline
 
