@@ -224,10 +224,13 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The archive's snapshots starved the rounds on office uplinks](bugs/archive/snapshots-starved-rounds.md)
 - [A wiped peer that was out of room said `mending` for good](bugs/archive/wiped-and-out-of-room.md)
 - [Under an upload limit, one silent holder slowed every stripe](bugs/archive/silent-holder-under-an-upload-limit.md)
+- [Sound archivists fail audits on slow links](bugs/archive/sound-archivists-fail-audits.md)
 - [A wiped keeper on a slow link threw away nearly all that it was sent](bugs/storage/keeper-on-a-slow-link.md)
 - [Five tests of storage had been eased, and one hid a bug](bugs/storage/eased-tests.md)
 - [A shard was never served again when each copy was damaged in another row](bugs/storage/every-copy-damaged.md)
 - [Honest keepers gave up the true rows for a forged fold](bugs/storage/forged-fold.md)
+- [Kiosks take the last copies of shards from offices](bugs/storage/kiosks-take-the-shards.md)
+- [A sound copy was never tried again once a refill had begun](bugs/storage/sound-copy-never-tried-again.md)
 
 **Recovery and restore**
 
@@ -259,6 +262,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A closed log with `echo` and `Echo` could not be restored](bugs/recovery/twins-could-not-be-restored.md)
 - [Two drafts differed when no salvage proved a pool](bugs/recovery/pool-that-no-salvage-proves.md)
 - [After a recovery, a kiosk said that all stake was present](bugs/recovery/outsider-overstated-presence.md)
+- [Replaced offices, and smaller faults of the operator's tools](bugs/recovery/replaced-offices.md)
 
 **Requests and their answers**
 
@@ -419,6 +423,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An owner took a door unseen, behind a mark](bugs/freight/sweep-behind-a-mark.md)
 - [Taking a mark back stranded a visit, and no feed told](bugs/freight/unmarking-stranded-unseen.md)
 - [A corrected time zone put an honest booking beyond the daily limit](bugs/freight/zone-accused-a-broker.md)
+- [What a modified client can still hide, and twins under generated keys](bugs/freight/owners-and-copied-ids.md)
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 
 **Keys and tokens**
@@ -480,6 +485,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Tests that failed now and then](testing/flaky-tests.md)
 - [What the fixes cost on a booking's path](measurements/cost-of-the-fixes.md)
 - [What is in shreds, feeds and folds](measurements/bytes-of-shreds-feeds-and-folds.md)
+- [Bookings after the locks on loads and the keepers that leave](measurements/after-locks-and-leaving-keepers.md)
 - [Two false alarms of the outside check](testing/outside-check.md)
 - [A second reading of deciding on several cores, and of one round of reads](testing/deciding-and-reads-reviewed.md)
 - [The outside check of claims and of the upgrade](testing/outside-check-of-claims.md)
@@ -499,6 +505,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Thirty contradictions in the documents of 9647447a](testing/contradictions.md)
 - [Eased fault tests, after release 9647447a](testing/eased-tests-restored.md)
 - [The 70 tests of 882db9df whose names had gone](testing/tests-that-are-gone.md)
+- [A reading of the changed tests](testing/changed-tests-read.md)
 
 ## The baseline
 

@@ -143,7 +143,8 @@ pub fn status_of(gateway: &Gateway) -> Status {
     // A recovery takes the firms that gave no salvage out of the roster's count, and only the registry has them.
     let genesis = &gateway.config.genesis;
     let is_miscounted = genesis.predecessor().is_some()
-        && genesis.pool().roster().attendance.total < genesis.registry().enrolled_stake();
+        && (!genesis.registry().is_whole()
+            || genesis.pool().roster().attendance.total < genesis.registry().enrolled_stake());
     if let Some(registry) = node.registry.as_ref().filter(|_| is_miscounted) {
         attendance.total = attendance.total.max(registry.enrolled_stake());
     }

@@ -70,8 +70,8 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Null while the log is moving, and while this peer has `trouble`, since it then cannot tell.
     pub stuck: Option<Stuck>,
-    /// The share of the stake that was present when this epoch's pool was drawn. After a recovery that did without some
-    /// firm, only a member of the pool can tell, and it is null at other peers.
+    /// The share of the stake that was present when this epoch's pool was drawn. After a recovery, only a member of
+    /// the pool can always tell, and it may be null at other peers.
     pub present_percent: Option<u8>,
     /// Null unless that share is known to be 80% or less, and so near the point at which the log may stall.
     pub presence_warning: Option<String>,

@@ -6,4 +6,4 @@ import sys
 from pathlib import Path
 
 case = Path(__file__).with_name("refused_after_overload.py")
-os.execv(sys.executable, [sys.executable, case, sys.argv[1], "--threads", "100"])
+os.execv(sys.executable, [sys.executable, str(case), sys.argv[1], "--threads", "100"])

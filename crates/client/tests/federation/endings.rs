@@ -103,9 +103,11 @@ async fn rows_that_share_a_transaction_get_no_ticket_of_it() {
         [480, 540, 600].map(|start| AppointmentRequest::new("F", &time(start), 60, &format!("L{start}")));
     let (desk, batch) =
         (unheard(&dock, 1).await, BatchRequest { appointments: rows.into(), ..Default::default() });
-    for row in in_a_stall(&dock, desk.book_batch(&batch, None)).await.unwrap().rows {
-        assert!(row.result == RowResult::Unknown && !row.message.contains("ticket"), "{row:?}");
-    }
+    let rows = in_a_stall(&dock, desk.book_batch(&batch, None)).await.unwrap().rows;
+    assert!(rows.iter().all(|row| !row.message.contains("ticket")), "{rows:?}");
+    // The third is beyond the limit, so it is in no transaction.
+    let wanted = [RowResult::Unknown, RowResult::Unknown, RowResult::Failed];
+    assert!(rows.iter().map(|row| &row.result).eq(&wanted), "{rows:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,27 @@
+# A reading of the changed tests
+
+A model that wrote none of these changes read them at aa0a7495, beside 6668ff8b and release 9647447a, and ran none of the tests, so what their authors say of particular runs is unchecked.
+
+| test | change | finding |
+| --- | --- | --- |
+| `ledger/presence.rs` | The 32 extra blocks are gone. One keeper, added in the last block, is not counted | The rule is as stated: `rotation.rs` draws at such heights. The release's deadline and bounds are back. **Weaker than the release by that one keeper.** It could also require that the shard is the one whose turn it was |
+| `ledger/serial.rs` | Up to 600 seeds became 60 on version 2 and 200 on version 3 | Version 2 is as at the release. Version 3 checks verdicts on more seeds, but **has 200 and not 60** in which to meet every kind of race |
+| `large_pools.rs` | A new test withholds the closing certificate, and wants shreds within 200 ms of the first vote | The release's test is unchanged, so this is stricter. It shows that spreading does not wait for the certificate. Nothing now requires shreds to come first in an undisturbed run |
+| `gaps.rs` | No wait before the damage, and the probe leaves out the WAL | The reason holds. Stricter, with the same deadlines |
+| `draining.rs` | An expected failure must now pass, and a slow refill is a new one | Stricter. The first has the same workload and limits. The second shows that the fix is partial |
+| `slow_links.rs` | Four tests also run with no upload limit | Stricter, with the same limits. Snapshots with no limit, which is the default, are an expected failure |
+| `story.rs` | No resting peer is read from until all have caught up | Stricter than the release. Still weaker than its first form, as the journal says |
+| `limits/` | Lanes and a socket for each connection, and 1 ms of clients' turns | The constants match `links`, and it is mostly harsher. **Easier than the release in one way:** long repeats between peers are dropped, as real links do, but at the downlink too. Folds also have less than bulk's share now. The model's two unit tests let a vote wait longer, to match |
+| `tests/seeds.rs` | Reads among lying keepers, with no wait for the first block | An addition with the same assertion, on seed 1 only. The journal says that four of the ten seeds fail so, even with no liar, and this change adds no expected failure for them |
+| `last_copies.rs` | Two tests gain twins for version 3 | Version 2 is as strict as before, and the twin that wants four offices for each shard is stricter. **`under_version_3_laptops_displace_an_office_from_no_shard` shows less than its name:** it takes the first moment with eight snapshots and eight shards, so a later displacement passes |
+| `recovery.rs` | A ticket that was never sent may be `unknown`, if the draft names a lost block in its window | The reason is true. **Alone it is weaker than the release,** since it then takes either answer |
+| `successors.rs` | A new test stages a recovery with and without a lost block | It makes up for that: each case allows one answer, for a saved ticket and an unsent one. It does not stage a lost block outside the window |
+| `custody/world.rs` | A keeper that is leaving a shard still has its copy | The reason is true: `node/place.rs` and the feeder go by that list too. No assertion changed, and a new test requires that copies are kept and then freed. This model assumes that a real peer keeps them |
+| The block store's lost file | It calls `take_stock`, on real headers | Stricter, with the same assertions. The scrub was fixed to pass it |
+| `evicting.rs` | The visit has begun before it is marked completed, and the flood is later | The assertions are the same, but **the workload changed** with the rule: a sweep now evicts a future visit that was called completed. A new test requires that, by a raw amendment and not by `evict_all` |
+| `allowances.rs` | Real gates answer for honest proxies | The reason is true. Stricter, with the same assertions |
+| `untold/` | Three new tests. One old test takes the first change within 180 s, and not the first batch | A feed now sends notices with no changes. The deadline and the kind are the same. **Slightly weaker:** any number of empty batches may come first |
+| 32 or 33 deletions, in `old_names.rs` | Brought back from 882db9df. A name is refused after 33, and not 32 | Stricter than the release, which lacked it. It holds both sides: after 32 the name must be made and booked. **Narrower than 882db9df,** whose bookable name had all its keys deleted, and not only its plan or its deed |
+| `outside/freight/check.py` | Unsaved posts are left out of a webhook's order by height. No appointment's sequence may fall | The reason is true, but it is **weaker, and more so than it need be.** Unsaved posts share their revision's sequence, so a `restored` and a `stranded` that are swapped now pass, as does one ahead of its own revision. Each appointment's posts should be ordered by sequence and then height. No fault was planted for this. Feeds lose nothing |
+| `outside/requests/check_log.py` | A peer that may exit must not have died of a signal | Stricter |
+| Three scripts that reproduce findings about backups | They give `backup restore` the `--key` that `backup save` printed | As strict: no assertion changed. The forged backup is tried with the true key, and the true backup must then restore. None tries a restore with no key |
