@@ -543,7 +543,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** How this peer is doing in each of its roles. It fails while some or all bookings cannot be made through it. */
+        /** How this peer is doing in each of its roles. It fails while the peer cannot do its work, which for a kiosk is to read. */
         get: operations["health"];
         put?: never;
         post?: never;
@@ -628,7 +628,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Prove what became of a transaction, however long ago it was sent. */
+        /**
+         * Prove what became of a transaction, however long ago it was sent.
+         * @description After a recovery, only the old log's last 128 blocks are sure to be at hand.
+         */
         get: operations["outcome"];
         put?: never;
         post?: never;
@@ -1225,8 +1228,8 @@ export interface components {
              */
             appointments?: components["schemas"]["AppointmentRequest"][];
             /**
-             * @description A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type` and
-             *     `latest_start`. Every other column goes into the details.
+             * @description A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type`,
+             *     `latest_start` and `hold_seconds`. Every other column goes into the details.
              * @default null
              */
             csv?: string | null;
@@ -1958,7 +1961,7 @@ export interface components {
             approved_by_us?: boolean | null;
             /**
              * Format: int64
-             * @description The stake that approves it and the stake that it needs, when they were last counted.
+             * @description The stake that approves it and the stake that it needs: now if it is open, and otherwise when it was last counted.
              */
             approved_stake: number;
             /** @description Each thing that it does, in words. */
@@ -2096,7 +2099,7 @@ export interface components {
             state: string;
         };
         /**
-         * @description What a token may do. From `read` on, each scope includes those before it.
+         * @description What a token may do. From `read` on, each scope includes those before it, but only `gate`, `book` and `admin` may mark.
          * @enum {string}
          */
         Scope: "calendar" | "metrics" | "gate" | "read" | "dispatch" | "book" | "admin";
@@ -2179,8 +2182,8 @@ export interface components {
              */
             height: number;
             /**
-             * @description Whether it is still making good what its disk may have lost before it started. Until it has, an old or
-             *     empty disk counts as a faulty seat.
+             * @description Whether it is still making good what its disk may have lost before it started. Until it has, its seats
+             *     may lack their pieces of old blocks, so wipe no more disks meanwhile.
              */
             mending: boolean;
             name: string;
@@ -2189,13 +2192,14 @@ export interface components {
              * @description The newest protocol version that this peer's program runs.
              */
             newest_protocol: number;
-            /** @description Null unless that share is 80% or less, and so near the point at which the log may stall. */
+            /** @description Null unless that share is known to be 80% or less, and so near the point at which the log may stall. */
             presence_warning?: string | null;
             /**
              * Format: int32
-             * @description The share of the stake that was present when this epoch's pool was drawn.
+             * @description The share of the stake that was present when this epoch's pool was drawn. After a recovery, only a member of
+             *     the pool can always tell, and it may be null at other peers.
              */
-            present_percent: number;
+            present_percent?: number | null;
             /**
              * Format: int32
              * @description The protocol version that the log runs at that height.
@@ -2483,7 +2487,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -2543,7 +2548,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -2740,7 +2746,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -2862,7 +2869,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -2920,7 +2928,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -2982,7 +2991,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -3096,7 +3106,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -3270,7 +3281,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -3328,7 +3340,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -3435,7 +3448,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -3673,7 +3687,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -3749,7 +3764,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -4010,7 +4026,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -4194,7 +4211,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -4586,7 +4604,7 @@ export interface operations {
                     "application/json": components["schemas"]["Problem"];
                 };
             };
-            /** @description The log is stuck, a shard cannot be read, or this peer has stopped or is revoked */
+            /** @description The log is stuck or closed, a shard cannot be read, or this peer has stopped or is revoked */
             503: {
                 headers: {
                     [name: string]: unknown;
@@ -4777,7 +4795,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -4997,7 +5016,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -5426,7 +5446,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -5498,7 +5519,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -5558,7 +5580,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -5621,7 +5644,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -5681,7 +5705,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
@@ -5741,7 +5766,8 @@ export interface operations {
             header?: {
                 /**
                  * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-                 *     nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
                  *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
                  *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
                  *     double quotes, and cannot be empty.
