@@ -31,6 +31,7 @@ mod quorum;
 mod readers;
 mod recovery;
 mod refilling;
+mod replaced_offices;
 mod request_keys;
 mod revocations;
 mod roll;

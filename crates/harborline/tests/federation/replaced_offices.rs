@@ -1,0 +1,85 @@
+//! What becomes of a firm's blocks, seats and invitations when its office is replaced.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::{Federation, Running, SLOT, eventually};
+
+#[test]
+fn a_peer_that_was_retired_before_a_recovery_hands_over_the_blocks_that_only_it_has() {
+    let federation = Federation::start("--peers 1 --shards 2 --epoch-blocks 10000");
+    let old = &federation.peers[0];
+    let booked = old.book(SLOT, "load L1")["height"].as_u64().unwrap();
+    let office = federation.join("office", "");
+    // The recovery itself hands on the last 128 blocks.
+    while old.put(json!({"@b0/clock/tick": "tock"}))["height"].as_u64().unwrap() < booked + 140 {}
+    federation.out("retire p0");
+    old.kill();
+    drop(office);
+    let salvages = ["p0", "office"].map(|peer| {
+        let said = federation.out(&format!("recover salvage --dir {peer}"));
+        said.split_whitespace().find(|word| word.ends_with(".salvage")).unwrap().to_owned()
+    });
+    let draft =
+        format!("recover draft {} --accept-loss unproved --dir p0 --out new.genesis", salvages.join(" "));
+    let drafted = federation.run(&draft);
+    federation.out("sign new.genesis --broker b0");
+    let _running = ["p0", "office"].map(|peer| {
+        federation.out(&format!("accept new.genesis --blocks new.blocks --dir {peer}"));
+        Running::start(&mut federation.command(&format!("peer --dir {peer}")))
+    });
+    drafted.says(0, "must `accept` too");
+    eventually("the booking has its history", || {
+        federation.run(&format!("history {SLOT} --dir office")).out.contains("load L1").then_some(())
+    });
+}
+
+/// Replaces p0 by a peer that was invited without `--voter`. Also returns the warnings of `retire`.
+fn replace_by_a_standby(federation: &Federation) -> (Running, String) {
+    let office = federation.serving(&format!("join {} --dir office --name office", federation.out("invite")));
+    let retired = federation.run("retire p0");
+    retired.says(0, "is revoked");
+    (office, retired.errors)
+}
+
+fn assert_laptop_stands_by(federation: &Federation, code: &str) {
+    let _laptop = Running::start(&mut federation.command(&format!("join {code} --dir laptop --name laptop")));
+    let line = eventually("the laptop is enrolled", || {
+        federation.out("peers --broker b0").lines().find(|line| line.contains("laptop")).map(str::to_owned)
+    });
+    assert!(line.contains("standby"), "the laptop has taken the seats: {line}");
+}
+
+#[test]
+fn a_firm_whose_voters_all_stand_by_adds_no_laptop_until_it_has_named_a_regular_one() {
+    let federation = Federation::start("--peers 2 --shards 2 --epoch-blocks 10000");
+    let (_office, warnings) = replace_by_a_standby(&federation);
+    federation.run("invite --laptops 40").says(1, "no regular voter");
+    assert!(warnings.contains("no regular voter"), "{warnings}");
+    federation.out("invite --kiosk");
+    federation.out("invite --voter");
+    federation.out("voter office");
+    assert_laptop_stands_by(&federation, &federation.out("invite --laptops 40"));
+}
+
+#[test]
+#[should_panic(expected = "the laptop has taken the seats")]
+fn a_laptop_stands_by_though_its_firm_has_lost_its_regular_voter_since_the_invitation() {
+    let federation = Federation::start("--peers 2 --shards 2 --epoch-blocks 10000");
+    let code = federation.out("invite --laptops 40");
+    let _office = replace_by_a_standby(&federation);
+    assert_laptop_stands_by(&federation, &code);
+}
+
+#[test]
+fn a_restored_office_still_expects_the_laptops_that_it_invited() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    federation.out("invite --laptops 40");
+    federation.out("keygen backup.root --name b0");
+    let saved = federation.out("backup save backup --root backup.root --dir p0");
+    let key = saved.split_whitespace().last().unwrap();
+    federation.out(&format!("backup restore backup --root backup.root --key {key} --dir restored"));
+    let note = |peer: &str| fs::read(federation.path(peer).join("inviting")).expect("it expects no laptop");
+    assert_eq!(note("restored"), note("p0"));
+}
