@@ -19,8 +19,13 @@ use proofs::succession::BadSuccession;
 use proofs::{Genesis, Leaf, PeerId, PeerKey, SecretKey, codec};
 use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
 
+use crate::members::enrolment::Enrolment;
+
 /// The files that brokers send each other start with this. The last byte is the format's version.
 const MAGIC: &[u8] = proofs::version::RECOVERY;
+
+const LEFT_OUT: &str =
+    "is not enrolled in the new federation, but may have the last pieces of confirmed blocks";
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Drops {
@@ -179,6 +184,10 @@ pub fn draft(
             peer.name.escape_debug()
         );
     }
+    let survivors = BTreeSet::from_iter(salvages.iter().map(|salvage| salvage.peer));
+    for key in survivors.iter().filter(|key| genesis.registry().find(key).is_none()) {
+        say!("Peer {key} {LEFT_OUT}. It must `accept` too, and run until it stops by itself.");
+    }
     for (kind, reason) in accepted {
         say!("Accepted as {}: {reason}", if kind == LossKind::Unproved { "unproved" } else { "lost" });
     }
@@ -308,7 +317,11 @@ pub fn accept(
     let refused = "nothing changed: that genesis cannot be accepted";
     check_succeeds(genesis, &old, &own, vouched).context(refused)?;
     genesis.check_signed().context(refused)?;
-    genesis.registry().find(&secrets.key()).context("it drops this peer").context(refused)?;
+    let left_out = genesis.registry().find(&secrets.key()).is_none().then(|| {
+        Enrolment::inherited(home, secrets.key(), &old, genesis)
+            .context("it lacks this peer, which has never seen itself enrolled")
+    });
+    let left_out = left_out.transpose().context(refused)?;
     let file = blocks.context("nothing changed: a recovery needs --blocks")?;
     let blocks = LastBlocks::check(genesis, &read::<Vec<(Leaf, Share)>>(file)?).with_context(|| {
         format!("nothing changed: {} does not have the blocks that go with that genesis", file.display())
@@ -332,6 +345,10 @@ pub fn accept(
         system::fs::sync_folder(&home.data())?;
     }
     _ = fs::remove_file(home.dir().join("pin"));
+    if let Some(enrolment) = left_out {
+        enrolment.store(home)?;
+        say!("This peer {LEFT_OUT}. Start it, and leave it running until it stops by itself.");
+    }
     crate::accept::enter(home, genesis)
 }
 

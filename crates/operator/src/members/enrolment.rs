@@ -8,13 +8,13 @@ use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use home::Home;
 use proofs::registry::Topic;
-use proofs::{BrokerId, FederationId, Height, PeerKey, codec};
+use proofs::{BrokerId, FederationId, Genesis, Height, PeerKey, codec};
 
 use super::ASKED_AT_ONCE;
 
 /// That a key was one of a broker's at some height. The registry cannot tell a revoked key from one that is yet to be enrolled.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Enrolment {
+pub(crate) struct Enrolment {
     pub(super) of: (FederationId, PeerKey),
     pub(super) broker: BrokerId,
     pub(super) height: Height,
@@ -29,6 +29,18 @@ impl Enrolment {
     pub(super) fn stored(home: &Home, of: (FederationId, PeerKey)) -> Option<Self> {
         let bytes = home::read(&home.dir().join(Self::FILE)).ok()?;
         codec::decode::<Self>(&bytes).ok().filter(|stored| stored.of == of)
+    }
+
+    pub(crate) fn store(self, home: &Home) -> Result<()> {
+        home::write_private(&home.dir().join(Self::FILE), &codec::encode(&self))
+    }
+
+    /// The record for `new`, which recovers `old`, if `key` was ever enrolled in `old`.
+    pub(crate) fn inherited(home: &Home, key: PeerKey, old: &Genesis, new: &Genesis) -> Option<Self> {
+        // An `accept` that was cut short may have stored the new record already.
+        let stored = [old, new].into_iter().find_map(|genesis| Self::stored(home, (genesis.id(), key)));
+        let broker = stored.map(|it| it.broker).or_else(|| Some(old.registry().find(&key)?.1.broker))?;
+        Some(Self { of: (new.id(), key), broker, height: new.federation().settings.origin })
     }
 
     /// Whether a later list of that broker's peers is proved to lack the key, which may have been enrolled again since.

@@ -11,7 +11,7 @@ use client::Client;
 use home::Home;
 use peer::Peer;
 use proofs::registry::{Topic, Vault};
-use proofs::{Epoch, PeerKey, codec};
+use proofs::{Epoch, PeerKey};
 use protocol::Stored;
 use protocol::storage::BlockStore;
 use tokio::time::sleep;
@@ -39,7 +39,7 @@ pub async fn is_proved_revoked(home: &Home) -> bool {
 
 /// Returns once `peer`, which has `key`, is retired and has nothing left to hand on.
 pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client::Config) {
-    let (path, of) = (home.dir().join(Enrolment::FILE), (config.genesis.id(), key));
+    let of = (config.genesis.id(), key);
     let (mut enrolment, mut retirement) = (Enrolment::stored(home, of), None);
     loop {
         let (node, mark) = (peer.status().node, home.dir().join(Enrolment::ENDED_FILE));
@@ -51,8 +51,7 @@ pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client:
         if let Some(own) = node.enrolled {
             let seen = Enrolment { of, broker: own.entry.peer.broker, height: own.entry.changed };
             if enrolment.is_none_or(|old| old.broker != seen.broker && old.height < seen.height) {
-                let written = home::write_private(&path, &codec::encode(&seen));
-                (enrolment, retirement) = (written.ok().map(|()| seen), None);
+                (enrolment, retirement) = (seen.store(home).ok().map(|()| seen), None);
             }
         }
         retirement = match enrolment.filter(|_| node.seems_revoked) {

@@ -1,5 +1,6 @@
 //! An archivist of a recovered federation hands over what is left of damaged epochs long before it is retired, since it
-//! may be switched off or lose its disk at any time.
+//! may be switched off or lose its disk at any time. A peer that the recovery left out hands over its old disk as early,
+//! since no archivist knows to ask it.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -36,9 +37,15 @@ pub async fn keep_handing_over(peer: &Peer, key: PeerKey, config: client::Config
     loop {
         sleep(gap).await;
         gap = GAP_MAX.min(2 * gap);
-        let vaults = stored.block_store.archive().vaults().into_iter();
-        let vaults = BTreeSet::from_iter(vaults.filter(|vault| has_pre_recovery_volumes(&stored, *vault)));
-        let weakest = peer.status().node.archive.health.weakest;
+        let node = peer.status().node;
+        let is_left_out = node.enrolled.is_none() && !stored.block_store.retired().is_empty();
+        let vaults = if is_left_out {
+            stored.federation.settings.shards.all().collect()
+        } else {
+            let held = stored.block_store.archive().vaults().into_iter();
+            BTreeSet::from_iter(held.filter(|vault| has_pre_recovery_volumes(&stored, *vault)))
+        };
+        let weakest = node.archive.health.weakest;
         if !vaults.is_empty()
             && weakest.is_none_or(|places| usize::from(places) < QUORUM)
             && let Ok(client) = Client::connect(config.clone())

@@ -27,8 +27,10 @@ fn requests(broker: &str) -> Result<Folder> {
 }
 
 /// The file that says when the last invitation that was made through `home` expires, by the log's clock.
+pub const INVITING_FILE: &str = "inviting";
+
 fn note(home: &Home) -> PathBuf {
-    home.dir().join("inviting")
+    home.dir().join(INVITING_FILE)
 }
 
 fn inviting_until(home: &Home) -> Option<Time> {

@@ -33,12 +33,13 @@ const SETTINGS: &str = "settings.toml";
 
 /// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
 /// has voted, are left out, since an old copy of those could have it vote twice. So are browsers' sessions.
-static FILES: LazyLock<[&str; 15]> = LazyLock::new(|| {
+static FILES: LazyLock<[&str; 16]> = LazyLock::new(|| {
     [
         SECRETS,
         "genesis",
         "pin",
         "enrolled",
+        operator::members::sibling::INVITING_FILE,
         "tokens.toml",
         "webhooks.toml",
         "revoked.toml",

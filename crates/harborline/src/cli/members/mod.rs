@@ -9,6 +9,7 @@ mod peers;
 mod pending;
 mod proposals;
 pub mod resolve;
+mod standby;
 
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -198,6 +199,9 @@ pub async fn run(command: Command) -> Result<()> {
                 has_standby(&root)
             };
             ensure!(is_upgraded || laptops == 1, client::Error::Refused(Refusal::NotUpgraded));
+            if !voter && !kiosk {
+                standby::check_newcomer_stands_by(&root).await?;
+            }
             let rollout = NonZero::new(laptops)
                 .filter(|_| is_upgraded)
                 .map(|peers| Rollout { peers, is_standby: !voter });
@@ -259,6 +263,9 @@ pub async fn run(command: Command) -> Result<()> {
                 }
                 None if is_enrolled => None,
                 None if !voter && has_standby(&root) => {
+                    if card.voter.is_some() {
+                        standby::check_newcomer_stands_by(&root).await?;
+                    }
                     Some(BrokerOp::EnrolStandby { card, may_write: !read_only })
                 }
                 None => Some(BrokerOp::Enrol { card, may_write: !read_only }),
@@ -406,6 +413,7 @@ impl Removal {
         };
         say!("{peer} is revoked: nothing that it signs is saved after height {height}");
         own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
+        standby::warn_if_no_regular_is_left(&own, root.broker, id);
         Ok(())
     }
 }

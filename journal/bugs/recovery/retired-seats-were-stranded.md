@@ -1,0 +1,20 @@
+# A recovery stranded the blocks of retired peers
+
+**Found by** a separate test of the operator's tools.
+
+**How it showed.** Two firms of three had replaced their offices, and the old ones still had their seats when the third firm's machine died. After a recovery
+that named no loss, the old offices could neither accept nor run. A booking from before the last 128 blocks had no history and no receipt.
+
+**Cause.** Only its seats have an open epoch's blocks, and `accept` refused every peer that the new registry lacked.
+
+**Fix.** A peer that was ever enrolled in the old federation may accept. Its record of enrolment is carried over, so it counts as revoked in the new one.
+No archivist knows to ask it, so it hands over its old disk from its start, and does not wait for its last epochs to close. The draft names each such peer that gave a salvage.
+Listing these peers in the new vaults was considered. That would change the genesis, and miss any peer that the drafter does not know of.
+
+**Test.** `a_peer_that_was_retired_before_a_recovery_hands_over_the_blocks_that_only_it_has`. It does not wait for the peer to erase its keys and stop.
+
+**Cost.** Such a peer asks for every vault's record at each try, at gaps that double from 5 s to 10 minutes.
+
+## What is left
+
+By reading, a draft checks blocks from before the last 128 only where a shard needs them. If no survivor has one, its loss is not named.
