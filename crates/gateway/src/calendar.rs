@@ -91,9 +91,9 @@ pub async fn calendar(
     let mut counts = BTreeMap::new();
     let events = listed.appointments.iter().filter_map(|appointment| {
         // A modified client can give several bookings one id.
-        let nth =
-            *counts.entry((&appointment.holder, &appointment.id)).and_modify(|it| *it += 1).or_insert(0);
-        let revised = listed.changed.get(&appointment.id).copied().or(switched).unwrap_or(tip.time);
+        let whose = (appointment.holder.clone(), appointment.id.clone());
+        let nth = *counts.entry(whose.clone()).and_modify(|it| *it += 1).or_insert(0);
+        let revised = listed.changed.get(&whose).copied().or(switched).unwrap_or(tip.time);
         let (planned, is_abandoned) = plans
             .get(&appointment.facility)
             .filter(|_| appointment.state.holds_door())

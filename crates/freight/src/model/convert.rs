@@ -3,7 +3,7 @@
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::Time;
-use proofs::claims::{self, Kind, Label, Page, Tag};
+use proofs::claims::{self, Kind, Label, Page, Tag, Target};
 
 use crate::model::name::{Id, Name};
 use crate::model::time::{Minute, Span};
@@ -23,6 +23,11 @@ impl Id {
     /// Version 1's cells and pallets that held no id have the default tag.
     pub fn in_tag(tag: Tag) -> Option<Self> {
         (tag != Tag::default()).then(|| Self::of_tag(tag))
+    }
+
+    /// The id of any broker's claim. Only version 1's can lack one, whatever tag a modified client has chosen.
+    pub fn of_claim(tag: Tag, claim: Target) -> Option<Self> {
+        (claim != Target::Old(Tag::default())).then(|| Self::of_tag(tag))
     }
 }
 

@@ -184,14 +184,12 @@ impl Freight {
     ) -> Result<Appointments, Error> {
         found.sort_by_cached_key(|it| (it.span.start, it.site.id().label(), it.door.label()));
         let (height, day) = (header_of(snapshot).height, day.map(Date::to_string).unwrap_or_default());
-        let changed = found
-            .iter()
-            .filter(|it| it.moment != Moment::default())
-            .map(|it| (it.id.to_string(), it.moment.time))
-            .collect();
-        let (now, mut appointments) = (self.now(), Vec::new());
+        let (now, mut appointments, mut changed) = (self.now(), Vec::new(), BTreeMap::new());
         for (placed, load) in self.open_all(found, height).await? {
             let holder = if names_holders { Some(self.name_of(placed.holder).await?) } else { None };
+            if placed.moment != Moment::default() {
+                changed.insert((holder.clone(), placed.id.to_string()), placed.moment.time);
+            }
             appointments.push(Appointment { holder, ..placed.check(load, now) });
         }
         Ok(Appointments { height: height.0, day, changed, appointments, unread: Vec::new() })

@@ -81,9 +81,9 @@ pub struct Appointments {
     /// The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread: Vec<String>,
-    /// When each last changed, by its id. One that has not changed since protocol version 1 is left out.
+    /// When each last changed, by its `holder` and `id`. One that has not changed since protocol version 1 is left out.
     #[serde(skip)]
-    pub changed: BTreeMap<String, proofs::Time>,
+    pub changed: BTreeMap<(Option<String>, String), proofs::Time>,
 }
 
 /// Every state that an appointment has been in.

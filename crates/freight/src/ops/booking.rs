@@ -303,6 +303,18 @@ impl Freight {
         // fresh read has followed a loss, or the broker's other bookings could starve this one.
         let is_racing = order.source == Source::Alone && !tx.has_lost();
         let may_have_twin = ask.looks_for_twins() && (is_racing || !tx.is_fresh());
+        if order.source == Source::Alone && ask.looks_for_twins() {
+            // Twins with no key collide on their record. A generated key names a record of its own, so it takes a lock. With no
+            // guard, each kind also depends on what the other writes.
+            if ask.naming_key().is_some() {
+                first::take(tx, self.lock_of_twins(&secret, order));
+                if !may_have_twin {
+                    Box::pin(self.unused_id(tx, &survey, (ask, &secret), planned)).await?;
+                }
+            } else if !may_have_twin {
+                tx.depend_on_key(&self.lock_of_twins(&secret, order));
+            }
+        }
         let window = wanted.sized(survey.site.published.as_ref()).window();
         let guards = match may_have_twin {
             true => self.against_own_rows(survey.site.resource(), wanted.window()),

@@ -241,10 +241,8 @@ impl Survey {
             let Some(door) = doors.entry(lane).or_insert_with(|| self.door(lane)).clone() else { continue };
             let (span, claims) =
                 (Span { end: some[some.len() - 1].1.end, ..first }, some.iter().map(|it| it.2.clone()));
-            stretches.push((
-                key,
-                Stretch { door, lane, span, holder, id: Id::in_tag(tag), state, claims: claims.collect() },
-            ));
+            let id = some.iter().find_map(|it| Id::of_claim(tag, it.2.target));
+            stretches.push((key, Stretch { door, lane, span, holder, id, state, claims: claims.collect() }));
         }
         stretches
             .sort_by(|(_, a), (_, b)| (a.span.start, a.door.folded()).cmp(&(b.span.start, b.door.folded())));

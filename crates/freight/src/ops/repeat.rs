@@ -44,6 +44,11 @@ fn recorded(stored: &[u8]) -> Option<Recorded> {
     Recorded::new(serde_json::from_slice::<Result<Record, Taken>>(stored).ok()?.ok()?)
 }
 
+/// Whether any revision of `story` `fits`.
+pub fn has_ever(story: &Story, fits: impl Fn(&Placed) -> bool) -> bool {
+    fits(&story.newest()) || (0..story.moments().count()).rev().any(|index| fits(&story.revision(index)))
+}
+
 impl Placement {
     pub fn of_booking(ask: &Ask, id: Id) -> Self {
         if ask.looks_for_twins() { Self::Twin(id) } else { Self::Revision(id, 0) }
@@ -96,9 +101,7 @@ impl Freight {
         };
         let story = Box::pin(async { story(self.at_least(height).snapshot().await?).await });
         let story = story.await.map_err(|trouble| ask.unverified(trouble))?;
-        let is_true = bears_out(&story.newest())
-            || (0..story.moments().count()).rev().any(|index| bears_out(&story.revision(index)));
-        if is_true { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }
+        if has_ever(&story, bears_out) { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }
     }
 
     /// The answer to a booking or a move that was saved at `height`, with what has become of the appointment since.

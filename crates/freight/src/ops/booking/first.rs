@@ -8,21 +8,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::Tx;
-use proofs::Value;
 use proofs::claims::{Against, Claims, Guard, Page, Resource, Target};
+use proofs::{Key, Value};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::json::json;
 use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::time::Span;
+use crate::ops::booking::Order;
 use crate::ops::load::Load;
 use crate::ops::pallets::pallets_of;
 use crate::ops::run::Which;
 use crate::ops::survey::Survey;
 use crate::ops::taking::list;
 use crate::ops::write::Ask;
-use crate::{Appointment, Error, Freight};
+use crate::{Appointment, Error, Freight, SealingKey};
 
 /// One of this broker's bookings on a run.
 pub struct OwnPallets {
@@ -44,6 +45,12 @@ pub fn bare(load: &Load) -> String {
 
 pub fn is_same(one: &Load, other: &Load) -> bool {
     bare(one) == bare(other)
+}
+
+/// Of two transactions that race to take one `lock`, the later conflicts.
+pub fn take(tx: &Tx, lock: Key) {
+    tx.depend_on_key(&lock);
+    tx.put(lock, Value::new(Vec::new()).expect("it is empty"));
 }
 
 pub fn guarded(mut claims: Claims, guards: Vec<Guard>) -> Result<Claims, Error> {
@@ -119,11 +126,16 @@ impl Freight {
         let secret = self.present_key(tx, ask).await?;
         for page in pages_of(span) {
             let name = json(&("lock", resource.name.deed_key().as_str(), page.day(), bare(load)));
-            let lock = keys::lock(self.broker_name(), secret.digest(&name));
-            tx.depend_on_key(&lock);
-            tx.put(lock, Value::new(Vec::new()).expect("it is empty"));
+            take(tx, keys::lock(self.broker_name(), secret.digest(&name)));
         }
         Ok(())
+    }
+
+    /// The lock that bookings like `order` share.
+    pub(crate) fn lock_of_twins(&self, secret: &SealingKey, order: &Order) -> Key {
+        let name =
+            json(&("twins", order.facility.folded(), order.wanted.canonical(), order.likeness().to_string()));
+        keys::lock(self.broker_name(), secret.digest(&name))
     }
 
     /// A booking that takes no lock, and races this one, may count as the later. A first attempt still gives way to it.

@@ -18,6 +18,7 @@ use crate::model::remark::{RULED, Remark};
 use crate::ops::amending::or_lapsed;
 use crate::ops::holding::{are_scattered, page_of};
 use crate::ops::load::Load;
+use crate::ops::repeat::has_ever;
 use crate::ops::story::{Placed, Story};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, BY_CLAIMS, Decision};
@@ -94,12 +95,9 @@ impl Dock {
             Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(ask.key())),
             located => located,
         };
-        let story = |snapshot| async move {
-            self.story(&snapshot, id, sighted.as_ref().map_err(Error::clone)?).await
-        };
         let body = |tx: Tx| {
             Box::pin(async move {
-                let story = story(tx.snapshot()).await?;
+                let story = self.story(&tx.snapshot(), id, sighted.as_ref().map_err(Error::clone)?).await?;
                 let placed = self.subject(&story, *state, *replaces, day)?;
                 self.decide_ruling(&tx, ask, (&story, placed), *state, reason.as_ref())
                     .await
@@ -109,9 +107,14 @@ impl Dock {
         let resource = &self.freight.own_resource(&self.id, Kind::Facility);
         let written = self.freight.write_as_owner(resource, ask, &BY_CLAIMS, body).await;
         let written = written.map_err(|trouble| or_lapsed(trouble, id))?;
-        self.freight
-            .done((ask, written), story, |placed| placed.state == *state || placed.ruled == Some(*state))
-            .await
+        let bears_out = |placed: &Placed| placed.state == *state || placed.ruled == Some(*state);
+        // A rival may have copied the id since the ruling was saved.
+        let ruled = |snapshot: Snapshot| async move {
+            let stories = self.stories(&snapshot, sighted.clone()?).await?;
+            let ruled = stories.into_iter().find(|story| has_ever(story, bears_out));
+            ruled.ok_or_else(|| self.no_visit(&id.to_string()))
+        };
+        self.freight.done((ask, written), ruled, bears_out).await
     }
 
     /// What a ruling that gives `state` acts on. An eviction ends all that an id holds. Any other ruling touches only claims

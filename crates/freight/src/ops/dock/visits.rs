@@ -111,7 +111,7 @@ impl Dock {
         Ok(self.freight.listing(snapshot, found, None, true).await?.appointments.remove(0))
     }
 
-    fn no_visit(&self, id: &str) -> Error {
+    pub(super) fn no_visit(&self, id: &str) -> Error {
         Error::NotFound(format!("{} has no appointment {}", self.id, quoted(id)))
     }
 
@@ -156,8 +156,9 @@ impl Dock {
                 all.insert((entry.holder, tag, entry.page, Target::Claim(entry.position)));
             }
         }
-        let sighting =
-            |(holder, tag, page, target)| Some(Sighting { holder, id: Id::in_tag(tag)?, page, target });
+        let sighting = |(holder, tag, page, target)| {
+            Some(Sighting { holder, id: Id::of_claim(tag, target)?, page, target })
+        };
         Ok((survey, all.into_iter().filter_map(sighting).collect()))
     }
 
@@ -175,7 +176,7 @@ impl Dock {
         Ok(())
     }
 
-    /// The holder and the pages of appointment `id`. The days to come are searched before those that are past.
+    /// Each holder of an appointment `id`, with its pages. The past is left unread only if `holder` has one that is recent.
     pub(super) async fn locate(
         &self,
         snapshot: &Snapshot,
@@ -188,30 +189,21 @@ impl Dock {
             None => None,
         };
         let recent = self.freight.now().minus(2 * DAY_MINUTES).page();
-        for pages in
-            day.map_or(vec![[recent, Page::LAST], [Page::FIRST, recent]], |day| vec![pages_of([day; 2])])
-        {
+        let ranges = match (day, holder) {
+            (Some(day), _) => vec![pages_of([day; 2])],
+            (None, Some(_)) => vec![[recent, Page::LAST], [Page::FIRST, recent]],
+            (None, None) => vec![[Page::FIRST, Page::LAST]],
+        };
+        for pages in ranges {
             let (_, mut sightings) = self.sightings(snapshot, vec![pages]).await?;
             sightings.retain(|it| it.id == id);
-            let (mut found, mut names) = (Sighted::new(), Vec::new());
             let mut sighted = by_appointment(sightings);
             if sighted.is_empty() {
                 self.add_old_cancellations(snapshot, pages, &mut sighted).await?;
             }
-            for (whose, pages) in sighted {
-                if whose.1 == id && holder.is_none_or(|holder| holder == whose.0) {
-                    found.insert(whose, pages);
-                    names.push(self.freight.name_of(whose.0).await?);
-                }
-            }
-            match &names[..] {
-                [] => {}
-                [_] => return Ok(found),
-                [one, other, ..] => {
-                    return Err(Error::Conflict(format!(
-                        "{one} and {other} both have an appointment {id}: name its `holder`"
-                    )));
-                }
+            sighted.retain(|whose, _| whose.1 == id && holder.is_none_or(|holder| holder == whose.0));
+            if !sighted.is_empty() {
+                return Ok(sighted);
             }
         }
         Err(self.no_visit(&id.to_string()))
@@ -221,8 +213,14 @@ impl Dock {
         Box::pin(self.freight.stories_at(snapshot, &self.id, sighted)).await
     }
 
-    /// The story of the appointment `id` that has been [located](Self::locate).
+    /// The story of the appointment `id` that has been [located](Self::locate). It is refused if several brokers have that id.
     pub(super) async fn story(&self, snapshot: &Snapshot, id: Id, sighted: &Sighted) -> Result<Story, Error> {
+        if let [(one, _), (other, _), ..] = Vec::from_iter(sighted.keys().copied())[..] {
+            let (one, other) = (self.freight.name_of(one).await?, self.freight.name_of(other).await?);
+            return Err(Error::Conflict(format!(
+                "{one} and {other} both have an appointment {id}: name its `holder`"
+            )));
+        }
         self.stories(snapshot, sighted.clone()).await?.pop().ok_or_else(|| self.no_visit(&id.to_string()))
     }
 }
