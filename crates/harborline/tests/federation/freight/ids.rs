@@ -61,7 +61,7 @@ fn an_owner_sees_each_visit_whose_id_is_all_zeros() {
     claim(&federation, 2, &id, 3);
     claim(&federation, 2, &id, 4);
     federation.settle();
-    let listed = federation.peers[0].lists("/v1/facilities/F/appointments", &["id", "holder"]);
+    let listed = federation.peers[0].lists("/v1/facilities/F/appointments?state=booked", &["id", "holder"]);
     assert_eq!(listed, json!([[id, "b2"], [id, "b2"]]));
     federation.peers[0].rule(&id, "evicted");
 }
