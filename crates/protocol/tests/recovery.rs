@@ -612,3 +612,37 @@ fn survivors_that_all_leapt_in_an_unarchived_epoch_draft_the_same_genesis() {
     let [ann, bob] = drafts_of_two_that_skipped(&UNARCHIVED);
     assert_eq!(ann.id(), bob.id(), "the same salvages make two drafts");
 }
+
+#[test]
+fn a_draft_names_lost_blocks_that_are_older_than_those_it_hands_on() {
+    let mut old = Stopped::new();
+    while old.coded.len() < 140 {
+        let ran = old.log.decide(&old.log.traffic());
+        old.log.push(ran.block);
+        old.coded.push(ran.coded);
+    }
+    let (log, genesis) = (&old.log, &old.log.genesis);
+    let losses = |lacked: Range<u64>| {
+        let salvages = [0, 1, 2].map(|broker| {
+            let share =
+                |height| old.coded[height as usize - 1].share((50 * broker..50 * broker + 50).collect());
+            let held = (1..=140).filter(|height| !lacked.contains(height));
+            let disk = Disk {
+                headers: (1..=140).map(|height| log.sealed(height)).collect(),
+                rosters: (1..=140).map(|height| log.pool(height).roster().clone()).collect(),
+                shares: held.map(|height| (log.block(height).state.leaf.clone(), share(height))).collect(),
+            };
+            let steps = (1..=140).map(|height| Record::StateDelta(log.block(height).step.clone()));
+            let (stored, wal) =
+                (Stored::new(genesis, Arc::new(disk)), steps.chain([Record::Complete]).collect());
+            Salvage::gather(genesis, &secret(&format!("b{broker}.0")), &stored, wal, &MemoryDisk::default())
+        });
+        let losses = old.remains(&salvages).losses(&old.successor(&salvages));
+        Vec::from_iter(
+            losses.into_iter().filter(|it| !matches!(it, Loss::Shards(_))).map(|it| format!("{it:?}")),
+        )
+    };
+    assert_eq!(losses(0..0), [""; 0]);
+    let named = losses(3..6);
+    assert!(named.len() == 1 && named[0].contains(&format!("{:?}", Height(3)..=Height(5))), "{named:?}");
+}

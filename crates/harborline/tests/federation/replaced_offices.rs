@@ -1,7 +1,10 @@
 //! What becomes of a firm's blocks, seats and invitations when its office is replaced.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::harness::{Federation, Running, SLOT, eventually};
@@ -64,7 +67,6 @@ fn a_firm_whose_voters_all_stand_by_adds_no_laptop_until_it_has_named_a_regular_
 }
 
 #[test]
-#[should_panic(expected = "the laptop has taken the seats")]
 fn a_laptop_stands_by_though_its_firm_has_lost_its_regular_voter_since_the_invitation() {
     let federation = Federation::start("--peers 2 --shards 2 --epoch-blocks 10000");
     let code = federation.out("invite --laptops 40");
@@ -76,10 +78,39 @@ fn a_laptop_stands_by_though_its_firm_has_lost_its_regular_voter_since_the_invit
 fn a_restored_office_still_expects_the_laptops_that_it_invited() {
     let federation = Federation::start("--peers 1 --shards 1");
     federation.out("invite --laptops 40");
+    federation.out(&back_up(&federation));
+    let note = |peer: &str| fs::read(federation.path(peer).join("inviting")).expect("it expects no laptop");
+    assert_eq!(note("restored"), note("p0"));
+}
+
+/// Saves a backup of p0, and returns the command that restores it to the folder `restored`.
+fn back_up(federation: &Federation) -> String {
     federation.out("keygen backup.root --name b0");
     let saved = federation.out("backup save backup --root backup.root --dir p0");
     let key = saved.split_whitespace().last().unwrap();
-    federation.out(&format!("backup restore backup --root backup.root --key {key} --dir restored"));
-    let note = |peer: &str| fs::read(federation.path(peer).join("inviting")).expect("it expects no laptop");
-    assert_eq!(note("restored"), note("p0"));
+    format!("backup restore backup --root backup.root --key {key} --dir restored")
+}
+
+#[test]
+fn a_backup_is_restored_to_a_folder_that_is_marked_as_one_that_may_roll_back() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    let (restore, mark) = (back_up(&federation), federation.path("restored/may-roll-back"));
+    fs::create_dir(federation.path("restored")).unwrap();
+    fs::write(&mark, "").unwrap();
+    federation.out(&restore);
+    assert!(mark.exists() && federation.path("restored/settings.toml").exists());
+}
+
+#[test]
+fn a_restored_peer_listens_at_its_socket_though_that_folder_was_lost_too() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    fs::create_dir(federation.path("run")).unwrap();
+    fs::set_permissions(federation.path("run"), fs::Permissions::from_mode(0o755)).unwrap();
+    federation.out("socket run/gateway");
+    let restore = back_up(&federation);
+    federation.stop(Signal::TERM);
+    fs::remove_dir(federation.path("run")).unwrap();
+    federation.out(&restore);
+    let _peer = Running::start(&mut federation.command("peer --dir restored"));
+    eventually("the socket answers", || UnixStream::connect(federation.path("run/gateway")).ok());
 }

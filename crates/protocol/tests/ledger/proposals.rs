@@ -263,3 +263,28 @@ fn the_draw_spans_two_thirds_of_the_stake_however_resigning_and_absence_are_mixe
         assert_eq!(log.tip.registry.line().len(), 6, "{resigning} resigned");
     }
 }
+
+#[test]
+fn from_version_3_a_proposal_fails_once_its_name_is_taken_or_its_broker_has_gone() {
+    for protocol in [Protocol::V2, Protocol::V3] {
+        let mut log = Log::new(found_on(protocol, &[(1, 1); 8], settings()));
+        let declare = |name: &str, sharing| Declare(Namespace { name: name.parse().unwrap(), sharing });
+        let proposals = [
+            Admit(applicant(8, 2)),
+            declare("yard", Sharing::Open),
+            Stake(BrokerId(6), 2),
+            Remove(BrokerId(7)),
+            Admit(applicant(9, 1)),
+        ];
+        for governance_op in proposals {
+            assert_eq!(give(&mut log, 0, proposal(&[governance_op])), COMMITTED);
+        }
+        let done =
+            [Admit(applicant(8, 0)), declare("yard", Sharing::Held { steward: None }), Remove(BrokerId(6))];
+        assert_eq!(log.submit(log.resolve(&[0, 1, 2, 3, 4, 5], &done)), COMMITTED);
+        assert_eq!(give(&mut log, 7, BrokerOp::Resign), COMMITTED);
+        let failed = |why| (protocol == Protocol::V3).then_some(ProposalEnd::Failed(why));
+        let [taken, gone] = [Refusal::Taken, Refusal::NoSuch].map(failed);
+        assert_eq!([0, 1, 2, 3, 4].map(|number| end(&log, number)), [taken, taken, gone, gone, None]);
+    }
+}

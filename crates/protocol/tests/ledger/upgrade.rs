@@ -360,3 +360,19 @@ fn each_closing_block_records_who_is_not_ready_for_peers_that_hold_no_registry()
     assert_eq!((count.percent(), &*count.unready), (40, &[3, 0, 2].map(BrokerId)[..]));
     assert!(registry.registry_proof(Topic::Brokers).check(header, Topic::GOVERNANCE).is_err());
 }
+
+#[test]
+fn a_recovery_keeps_a_switch_that_was_forced_and_fixed() {
+    let mut log = Log::new(found_on(Protocol::V2, &[(1, 1); 4], settings()));
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(Protocol::V3)])), COMMITTED);
+    ready(&mut log, 0..3);
+    run_to(&mut log, 10);
+    assert!(matches!(log.tip.registry.switch(), Switch::Fixed { .. }));
+    let kept = log.tip.clone();
+    let mut log = log.recovered(&kept);
+    log.idle(1);
+    ready(&mut log, 0..3);
+    run_to(&mut log, 50);
+    assert_eq!(log.tip.header().protocol, Protocol::V3);
+    assert!(!log.tip.registry.is_upgrading(), "the resolution forces no later switch");
+}
