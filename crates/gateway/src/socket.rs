@@ -29,6 +29,14 @@ impl Socket {
     /// Listens on the socket of the peer in `home`, if it has one.
     pub fn listen(home: &Home) -> Result<Option<LocalListener>> {
         let Some(socket) = home::read_optional_toml::<Self>(&Self::file(home))? else { return Ok(None) };
+        // The folder may have gone with a disk or a restart. Who else could enter it is not known.
+        if let Some(folder) = socket.path.parent().filter(|folder| !folder.exists()) {
+            home::make_private(folder)?;
+            tracing::warn!(
+                "{} was missing. It is made again, and no other user may enter it",
+                folder.display()
+            );
+        }
         let listener = system::net::bind_local(&socket.path);
         listener.map(Some).with_context(|| format!("cannot listen on {}", socket.path.display()))
     }

@@ -259,7 +259,7 @@ impl Sender {
         if let Some(lost) = self.lost_block().await.map_err(|Refusal(_, why)| why)? {
             return Err(format!(
                 "it lacks block {lost}, which this webhook had got to, since a recovery or a restore has left that out: \
-                 list the appointments, and add the webhook again"
+                 add the webhook again, and then list the appointments"
             ));
         }
         let client = self.gateway.client().await.map_err(|Refusal(_, why)| why)?;

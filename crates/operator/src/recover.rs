@@ -229,6 +229,14 @@ fn explain(loss: &Loss) -> (LossKind, String) {
             LossKind::Blocks,
             format!("These confirmed blocks have too few pieces here to be handed on: {}.", list(heights)),
         ),
+        Loss::Older(stretches) => (
+            LossKind::Blocks,
+            format!(
+                "The salvages show too few pieces of these older blocks, so their bookings will have no history or \
+                 receipt unless another peer has the rest: {}.",
+                list(&Vec::from_iter(stretches.iter().map(|it| format!("{} to {}", it.start(), it.end()))))
+            ),
+        ),
         Loss::Shards(Missing::Surely(shards)) => (
             LossKind::Shards,
             format!(

@@ -13,7 +13,7 @@ The first idea was to promote the voter that is left. But that may be a laptop, 
 
 **Cost.** One more read of the registry, and such a firm must run `voter` before it invites laptops.
 
-## What is left
+## Codes that were made earlier
 
-A code that was made earlier still enrols a regular voter. Only a change to the log's rule, `stand_newest_by`, can stop that, and none was tried.
-`a_laptop_stands_by_though_its_firm_has_lost_its_regular_voter_since_the_invitation` is expected to fail.
+Those still enrolled a regular voter. From version 3, `stand_newest_by` has a newcomer stand by if its firm has any other voter, so the laptop only shares the seats of the standby office until `voter` is run.
+`a_laptop_stands_by_though_its_firm_has_lost_its_regular_voter_since_the_invitation` was an expected failure, and passes. Version 2 keeps its rule.

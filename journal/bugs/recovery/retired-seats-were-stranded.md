@@ -15,6 +15,8 @@ Listing these peers in the new vaults was considered. That would change the gene
 
 **Cost.** Such a peer asks for every vault's record at each try, at gaps that double from 5 s to 10 minutes.
 
-## What is left
+## The draft named no such loss
 
-By reading, a draft checks blocks from before the last 128 only where a shard needs them. If no survivor has one, its loss is not named.
+A draft checked blocks from before the last 128 only where a shard needed them. It now names every stretch of the stopped log's older blocks of which all salvages together claim too few pieces, and needs `--accept-loss blocks`.
+`a_draft_names_lost_blocks_that_are_older_than_those_it_hands_on` failed first. The cost is a refusal where a peer that gave no salvage does have the rest.
+A false salvage can still hide such a loss by claiming pieces, as can a peer that later withholds them. Blocks from before an earlier recovery are not counted again.

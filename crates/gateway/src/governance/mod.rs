@@ -131,7 +131,7 @@ impl Gateway {
             Switch::TooFewReady => "once nine-tenths of the present stake is ready".into(),
             Switch::Delayed(_) => "within eight epochs, or sooner once every present peer is ready".into(),
             Switch::Forced => {
-                "once the ready voters can carry the log, since a resolution has forced that".into()
+                "once the ready voters can carry the log, since a resolution or the log before a recovery has decided that".into()
             }
             Switch::Postponed(until) => format!("no sooner than {}, by a resolution", home::date(until)),
             Switch::Fixed { first, .. } => format!("at height {first}"),

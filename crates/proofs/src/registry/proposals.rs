@@ -13,7 +13,7 @@ use super::{
     is_plain,
 };
 use crate::codec::{List, encode, encoded_len};
-use crate::{BrokerId, Height, Time};
+use crate::{BrokerId, Height, Protocol, Time};
 
 /// How many proposals of one broker's the registry holds. Together they have at most [`PROPOSED_OPS_MAX`] operations.
 const BROKER_PROPOSALS_MAX: usize = 8;
@@ -122,6 +122,17 @@ fn are_rivals(one: &GovernanceOp, other: &GovernanceOp) -> bool {
     }
 }
 
+/// Why `own` can never be carried out after `done`, if so. Names are never freed, and a broker that has gone stays gone.
+fn why_precluded(own: &GovernanceOp, done: &GovernanceOp) -> Option<Refusal> {
+    use GovernanceOp::{Admit, Declare, Remove};
+    match (own, done) {
+        (Admit(own), Admit(done)) => (own.broker.name == done.broker.name).then_some(Refusal::Taken),
+        (Declare(own), Declare(done)) => (own.name == done.name).then_some(Refusal::Taken),
+        (Remove(own) | GovernanceOp::Stake(own, _), Remove(done)) => (own == done).then_some(Refusal::NoSuch),
+        _ => None,
+    }
+}
+
 impl Draft<'_> {
     /// The proposer's approval is the first.
     pub(super) fn propose(
@@ -213,17 +224,23 @@ impl Draft<'_> {
     }
 
     /// Ends the proposals that would set anything that `done` has set. Their approvals were given before that, and
-    /// whoever adds the last could otherwise undo a newer resolution, at a time of its own choosing.
+    /// whoever adds the last could otherwise undo a newer resolution, at a time of its own choosing. From version 3, it
+    /// also ends those that `done` has made impossible.
     pub(super) fn supersede_proposals(&mut self, done: &[GovernanceOp]) {
-        let settings = Vec::from_iter(done.iter().filter(|it| are_rivals(it, it)));
-        if settings.is_empty() {
+        let ends_impossible = self.protocol() >= Protocol::V3;
+        let why_ended = |own: &GovernanceOp, done: &GovernanceOp| match are_rivals(own, done) {
+            true => Some(Refusal::Superseded),
+            false => why_precluded(own, done).filter(|_| ends_impossible),
+        };
+        let done = Vec::from_iter(done.iter().filter(|it| why_ended(it, it).is_some()));
+        if done.is_empty() {
             return;
         }
         let all = self.registry.rows.governance.proposals.clone();
         for (number, proposal) in all.iter().filter(|(_, it)| it.is_open(self.time)) {
-            if proposal.governance_ops.iter().any(|own| settings.iter().any(|set| are_rivals(own, set))) {
-                let ended =
-                    Proposal { end: Some(ProposalEnd::Failed(Refusal::Superseded)), ..proposal.clone() };
+            let mut own = proposal.governance_ops.iter();
+            if let Some(why) = own.find_map(|own| done.iter().find_map(|done| why_ended(own, done))) {
+                let ended = Proposal { end: Some(ProposalEnd::Failed(why)), ..proposal.clone() };
                 self.registry.rows.governance.proposals.set(number, Some(ended));
             }
         }

@@ -48,12 +48,14 @@ impl Draft<'_> {
         self.anchors.borrow_mut().entry(broker).or_insert_with(seek).clone()
     }
 
-    /// Makes the peer that `broker` has just enrolled a standby voter, unless `broker` would then have no regular one.
+    /// Makes the peer that `broker` has just enrolled a standby voter, unless it is `broker`'s only voter. Before
+    /// version 3, it must have a regular one beside it.
     pub(super) fn stand_newest_by(&mut self, broker: BrokerId) -> Result<(), Refusal> {
         let (account, newest) = (self.account(broker)?, PeerId(self.registry.rows.peers.len() - 1));
         let voters = self.registry.peers_of(broker).filter(|(_, entry)| entry.peer.voter.is_some());
-        let regular = Vec::from_iter(voters.map(|(id, _)| id).filter(|id| !account.has_standby(*id)));
-        self.set_standby(broker, newest, regular.len() > 1 && regular.contains(&newest));
+        let counts = |id: &PeerId| self.protocol() >= Protocol::V3 || !account.has_standby(*id);
+        let counted = Vec::from_iter(voters.map(|(id, _)| id).filter(counts));
+        self.set_standby(broker, newest, counted.len() > 1 && counted.contains(&newest));
         Ok(())
     }
 

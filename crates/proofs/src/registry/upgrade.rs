@@ -32,7 +32,7 @@ pub enum Switch {
     Delayed(Height),
     /// Block `at` fixed that the next version begins with block `first`.
     Fixed { at: Height, first: Height },
-    /// A resolution has waived the nine-tenths and the delay.
+    /// A resolution has waived the nine-tenths and the delay, or the switch was fixed before a recovery.
     Forced,
     /// A resolution lets no block before this time fix the switch.
     Postponed(Time),
@@ -115,12 +115,14 @@ impl Registry {
         self
     }
 
-    /// A genesis numbers its epochs afresh, so it cannot keep a switch that was to come. Peers say again that they are ready.
-    /// What a resolution has said of the switch still holds.
+    /// A genesis numbers its epochs afresh, so it cannot keep a switch's height. Peers say again that they are ready.
+    /// What a resolution has said of the switch still holds, and so does the decision behind a switch that was fixed.
     pub(super) fn forget_readiness(&mut self) {
-        if matches!(self.switch(), Switch::Delayed(_) | Switch::Fixed { .. }) {
-            self.rows.head.v2.upgrade.next = Switch::TooFewReady;
-        }
+        self.rows.head.v2.upgrade.next = match self.switch() {
+            Switch::Fixed { .. } if self.protocol() >= Protocol::V2 => Switch::Forced,
+            Switch::Delayed(_) | Switch::Fixed { .. } => Switch::TooFewReady,
+            same => same,
+        };
         self.rows.governance.readiness = Column::default();
         let ready = self.protocol();
         for (id, entry) in self.rows.peers.clone().iter().filter(|(_, entry)| entry.ready != ready) {

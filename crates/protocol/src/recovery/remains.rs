@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use proofs::codec::List;
@@ -12,7 +13,9 @@ use proofs::pool::Pool;
 use proofs::registry::{Beginning, Bundle, Dropped, Handed, LAST_BLOCKS_MAX, Predecessor, Refusal, Registry};
 use proofs::seats::{ONE_HONEST, SEATS};
 use proofs::settings::Settings;
-use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Shard};
+use proofs::{
+    BlockId, BrokerId, CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Shard,
+};
 
 use super::Salvage;
 use super::stock::Stock;
@@ -45,6 +48,8 @@ pub enum Loss {
     Notarized(Height),
     /// These are certified, and cannot be rebuilt.
     Blocks(Vec<Height>),
+    /// Nor can these, which are older than the blocks that are handed on, even if every salvage is true.
+    Older(Vec<RangeInclusive<Height>>),
     Shards(Missing),
 }
 
@@ -75,6 +80,8 @@ pub struct Remains {
     /// Each of the last blocks, with enough pieces to rebuild it if it has transactions and is not lost.
     pub last_blocks: Vec<(Leaf, Share)>,
     handed: Vec<(BlockId, Handed)>,
+    /// The height of the stopped log's genesis.
+    origin: Height,
     /// Who gave a salvage, with the shards that each has whole and the height that it has them up to.
     alive: BTreeMap<PeerKey, BTreeMap<Shard, Height>>,
     /// Those of them whose last block has another table of brokers. They may be unable to count the successor's signatures.
@@ -183,6 +190,7 @@ impl Remains {
             unrebuilt,
             last_blocks,
             handed,
+            origin: genesis.federation().settings.origin,
             alive: salvages.iter().map(|it| (it.peer, it.shards.iter().copied().collect())).collect(),
             inventories: salvages.iter().map(|it| (it.peer, it.inventory.clone())).collect(),
         })
@@ -193,6 +201,7 @@ impl Remains {
         let surely = self.missing(successor, |_| true);
         let perhaps = &self.missing(successor, |peer| self.trusted.contains(peer)) - &surely;
         let honest = self.rounds.iter().map(|seats| self.honest_among(seats)).min().unwrap_or(0);
+        let older = self.older_gaps();
         let losses = [
             match self.seats_heard < ONE_HONEST {
                 true => Some(Loss::Unseen(self.seats_heard)),
@@ -200,10 +209,22 @@ impl Remains {
             },
             self.abandoned.map(Loss::Notarized),
             (!self.unrebuilt.is_empty()).then(|| Loss::Blocks(self.unrebuilt.clone())),
+            (!older.is_empty()).then_some(Loss::Older(older)),
             (!surely.is_empty()).then(|| Loss::Shards(Missing::Surely(Vec::from_iter(surely)))),
             (!perhaps.is_empty()).then(|| Loss::Shards(Missing::Perhaps(Vec::from_iter(perhaps)))),
         ];
         losses.into_iter().flatten().collect()
+    }
+
+    /// The last block before those that are handed on.
+    fn last_unnamed(&self) -> Height {
+        self.handed.first().map_or(Height(0), |(oldest, _)| oldest.height.previous())
+    }
+
+    /// The stopped log's older blocks of which all the salvages together claim too few pieces.
+    fn older_gaps(&self) -> Vec<RangeInclusive<Height>> {
+        let claims = self.inventories.iter().map(|(_, inventory)| (BrokerId(0), inventory));
+        Stock::new(claims, std::iter::empty(), |_| SEATS).gaps(self.origin.next(), self.last_unnamed())
     }
 
     /// The fewest of these seats that are honest, if any peers that are not trusted lie, with up to 66 between them.
@@ -253,8 +274,7 @@ impl Remains {
         // An empty disk is merely an old one for a shard that began with no rows.
         let held = held.or(beginning.was_empty.then_some(Height(0)));
         // Only later headers prove an older block, as far as the first block that genesis names.
-        let unnamed = self.handed.first().map_or(Height(0), |(oldest, _)| oldest.height.previous());
-        let reaches = |first: Height| stock.has_blocks(first, entry.head.height.max(unnamed));
+        let reaches = |first: Height| stock.has_blocks(first, entry.head.height.max(self.last_unnamed()));
         let snapshot =
             beginning.snapshot.and_then(|(since, _)| stock.snapshot(Bundle::Snapshot(shard, since)));
         held.is_some_and(|held| held >= entry.head.height || reaches(held.next()))

@@ -4,6 +4,7 @@
 //! which it could as well have and withhold.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::Bundle;
@@ -61,6 +62,18 @@ impl Stock {
     pub fn has_blocks(&self, first: Height, last: Height) -> bool {
         let start = self.blocks.range(..=first).next_back().map_or(first, |(start, _)| *start);
         first > last || self.blocks.range(start..=last).all(|(_, is_held)| *is_held)
+    }
+
+    /// The stretches of blocks from `first` to `last` that cannot be rebuilt.
+    pub fn gaps(&self, first: Height, last: Height) -> Vec<RangeInclusive<Height>> {
+        let mut changes = Vec::from_iter(&self.blocks);
+        changes.dedup_by_key(|(_, is_held)| **is_held);
+        let ends = changes.iter().skip(1).map(|(next, _)| next.previous()).chain([last]);
+        let lacked = changes.iter().zip(ends).filter(|((_, is_held), _)| !**is_held);
+        lacked
+            .map(|((start, _), end)| first.max(**start)..=last.min(end))
+            .filter(|it| !it.is_empty())
+            .collect()
     }
 
     /// The height up to which a snapshot has every write, if it can be rebuilt. Where survivors differ, the lowest counts.

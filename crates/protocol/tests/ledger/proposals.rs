@@ -103,16 +103,20 @@ fn an_approval_needs_the_root_key_and_ends_when_it_is_withdrawn_or_that_key_is_r
 
 #[test]
 fn a_proposal_is_carried_out_whole_or_not_at_all_and_by_the_stakes_of_that_day() {
-    let mut log = equal(4);
-    all_give(&mut log, 0..1, |_| proposal(&[Admit(applicant(4, 1))]));
-    all_give(&mut log, 0..1, |_| proposal(&[Stake(BrokerId(0), 9), Admit(applicant(4, 5))]));
-    (0..2).for_each(|number| all_give(&mut log, 1..2, |_| BrokerOp::Approve(number)));
-    all_give(&mut log, 2..3, |_| BrokerOp::Approve(0));
-    all_give(&mut log, 2..3, |_| BrokerOp::Approve(1));
-    assert_eq!(end(&log, 1), None, "three of five are too few");
-    all_give(&mut log, 3..4, |_| BrokerOp::Approve(1));
-    assert_eq!(end(&log, 1), Some(ProposalEnd::Failed(Refusal::Taken)));
-    assert_eq!(log.tip.registry.broker(BrokerId(0)).unwrap().stake, 1);
+    // Version 3 would not wait for approvals to fail the second admission.
+    let declared = Declare(Namespace { name: "dock".parse().unwrap(), sharing: Sharing::Open });
+    for (protocol, impossible) in [(Protocol::V2, Admit(applicant(4, 5))), (Protocol::V3, declared)] {
+        let mut log = Log::new(found_on(protocol, &[(1, 1); 4], settings()));
+        all_give(&mut log, 0..1, |_| proposal(&[Admit(applicant(4, 1))]));
+        all_give(&mut log, 0..1, |_| proposal(&[Stake(BrokerId(0), 9), impossible.clone()]));
+        (0..2).for_each(|number| all_give(&mut log, 1..2, |_| BrokerOp::Approve(number)));
+        all_give(&mut log, 2..3, |_| BrokerOp::Approve(0));
+        all_give(&mut log, 2..3, |_| BrokerOp::Approve(1));
+        assert_eq!(end(&log, 1), None, "three of five are too few");
+        all_give(&mut log, 3..4, |_| BrokerOp::Approve(1));
+        assert_eq!(end(&log, 1), Some(ProposalEnd::Failed(Refusal::Taken)));
+        assert_eq!(log.tip.registry.broker(BrokerId(0)).unwrap().stake, 1);
+    }
 }
 
 #[test]

@@ -199,7 +199,9 @@ fn check_maker(files: &Files, expected: Option<PeerKey>) -> Result<()> {
 
 /// Writes over no file. If that is cut short, it can be run again.
 fn restore(files: &Files, dir: &Path) -> Result<()> {
-    for (name, found) in collect(&Home::at(dir))? {
+    // The operator may have marked the folder first, and that mark is no other peer's.
+    for (name, found) in collect(&Home::at(dir))?.into_iter().filter(|(name, _)| name != home::MAY_ROLL_BACK)
+    {
         ensure!(
             name != SETTINGS && files.get(&name) == Some(&found),
             "nothing changed: {} has a peer's {name} already. Choose another --dir",

@@ -1,4 +1,4 @@
-//! Guards a broker whose voters all stand by. The log makes its next newcomer a regular voter, with all of its seats.
+//! Guards a broker whose voters all stand by. Its next newcomer would share its seats, or before version 3 have them all.
 
 use anyhow::{Result, ensure};
 use operator::members::root::Root;
@@ -14,12 +14,12 @@ fn has_only_standby(own: &Registry, broker: BrokerId, gone: Option<PeerId>) -> b
     voters.peek().is_some() && voters.all(|(id, _)| own.is_standby(broker, id))
 }
 
-/// Refuses to add a standby voter that the log would make a regular one.
+/// Refuses to add a standby voter that no regular one would relieve.
 pub async fn check_newcomer_stands_by(root: &Root) -> Result<()> {
     let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
     ensure!(
         !has_only_standby(&own, root.broker, None),
-        "nothing changed: your broker has no regular voter, so the new peer would take all of its seats. {REMEDY}"
+        "nothing changed: your broker has no regular voter, so the new peer would take seats. {REMEDY}"
     );
     Ok(())
 }
