@@ -179,6 +179,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A switch of protocol versions could stop the log](bugs/membership/switch-lost-the-quorum.md)
 - [A resolution's void file became valid later](bugs/membership/void-file-came-alive.md)
 - [`retire` counted on a voter whose clock was wrong](bugs/membership/wrong-clock-was-counted-on.md)
+- [A laptop took all of the seats of a replaced office](bugs/membership/laptop-took-the-offices-seats.md)
 
 **Keepers and the archive**
 
@@ -262,7 +263,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A closed log with `echo` and `Echo` could not be restored](bugs/recovery/twins-could-not-be-restored.md)
 - [Two drafts differed when no salvage proved a pool](bugs/recovery/pool-that-no-salvage-proves.md)
 - [After a recovery, a kiosk said that all stake was present](bugs/recovery/outsider-overstated-presence.md)
-- [Replaced offices, and smaller faults of the operator's tools](bugs/recovery/replaced-offices.md)
+- [A recovery stranded the blocks of retired peers](bugs/recovery/retired-seats-were-stranded.md)
+- [A restored office forgot its invitations, and more small faults](bugs/recovery/small-faults-of-the-tools.md)
 
 **Requests and their answers**
 
@@ -424,6 +426,10 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Taking a mark back stranded a visit, and no feed told](bugs/freight/unmarking-stranded-unseen.md)
 - [A corrected time zone put an honest booking beyond the daily limit](bugs/freight/zone-accused-a-broker.md)
 - [What a modified client can still hide, and twins under generated keys](bugs/freight/owners-and-copied-ids.md)
+- [Ids that were copied, all zeros, or named by a generated key](bugs/freight/copied-and-generated-ids.md)
+- [A dry run refused a row that the real run booked](bugs/freight/dry-run-judged-a-row-alone.md)
+- [A mark left a stranding in the feed, and taking one back could invent one](bugs/freight/marks-and-strandings.md)
+- [Two kinds of request raced, and one load got two doors](bugs/freight/twins-of-two-kinds.md)
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 
 **Keys and tokens**

@@ -31,6 +31,12 @@ Each note named the booking's next keys, and a move followed up to 16 of them. A
 | A move with dozens of long choices was too large | Each choice carried its keys twice | `a_move_with_32_long_choices_that_overlap_its_booking_is_not_too_large` |
 | A stale move split one of two bookings with one value | The other's move had written over a link | `a_booking_is_not_split_though_another_with_its_value_has_passed_through_its_first_slot` |
 
+## A stale move passed for a repeat
+
+A separate attempt to break these fixes moved 08:00 to 09:00 and 10:00, and then 08:00 to 09:00 alone. The second was told `booked`, and a move of what it had been told left 10:00 behind.
+The check for a repeat asked only whether the broker had the choice. If a note shows an earlier move from those keys, it now also asks whether the choice is all that was booked.
+The test is `a_stale_move_is_no_repeat_of_one_that_took_more_keys`. A move's repeat with no request key now fetches a block, and after a restore it is refused, since there is no block to ask.
+
 ## What is left
 
 Release 9647447a neither writes nor reads notes.

@@ -17,7 +17,7 @@ use crate::read::watch::Displaced;
 use crate::txn::move_note::Replaced;
 use crate::{Broker, Done, Error, Evidence, FirstUse, Place, Request, Tx, leaves};
 
-const MAY_BE_IMPORTED: &str = "your own broker has one of these choices, with this value, from before a restore or an import, and \
+pub(super) const MAY_BE_IMPORTED: &str = "your own broker has one of these choices, with this value, from before a restore or an import, and \
     nothing shows whether that is this very booking. If it is another, leave that choice out";
 
 #[derive(Clone, Debug, BorshSerialize)]
@@ -97,6 +97,11 @@ impl Booking {
                 (Err(row), Some(holder)) if row.value.as_ref() == Some(&self.value) => {
                     if held.iter().all(|key| keys.contains(key))
                         && self.is_own(tx, keys, holder).await?
+                        && !OptionFuture::from(
+                            replaced.map(|it| Box::pin(it.has_gone_beyond(tx, keys, &row))),
+                        )
+                        .await
+                        .unwrap_or(Ok(false))?
                         && let Some(is_made) = Box::pin(self.has_also(tx, holder, row.position)).await?
                     {
                         // A fallback would be a second slot, and "booked" would say that `also` is written.

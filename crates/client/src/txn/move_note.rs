@@ -9,6 +9,7 @@ use proofs::row::Row;
 use proofs::transaction::Basis;
 use proofs::{Hash, Height, Key, Position, Value, codec};
 
+use crate::txn::booking::MAY_BE_IMPORTED;
 use crate::{Broker, Error, Tx};
 
 /// How the names of the notes' folders begin.
@@ -86,18 +87,25 @@ impl<'a> Replaced<'a> {
     /// Whether the booking, all of whose keys the broker still has, is now only a part of a longer one.
     pub async fn is_outgrown(&self, tx: &Tx) -> Result<bool, Error> {
         let Some((note, own)) = tx.get(&self.place).await?.zip(tx.row(self.first)) else { return Ok(false) };
-        let mut added = match own.position.height {
+        let booked = match own.position.height {
             Height(0) => MoveNote::parse(&note)
                 .and_then(|note| note.imported_with)
                 .ok_or_else(|| Error::Declined(LENGTH_UNKNOWN.into()))?,
             _ => self.booked_at(own.position).await?,
         };
-        added.retain(|key| !self.keys.contains(key));
-        tx.fetch(added.iter()).await?;
-        // No key can join the booking unless its own are written too, so rivals at its former keys cause no conflict.
-        let is_beside = |row: &Row| (row.position, &row.value) == (own.position, &own.value);
-        let standing = added.iter().find(|key| tx.peek(key).row().is_some_and(is_beside));
-        Ok(standing.inspect(|key| tx.depend_on_key(key)).is_some())
+        stands_beside(tx, &own, booked.into_iter().filter(|key| !self.keys.contains(key))).await
+    }
+
+    /// Whether an earlier move from these keys may have taken more than `choice`, which the broker has and of which `own` is a row.
+    pub async fn has_gone_beyond(&self, tx: &Tx, choice: &[Key], own: &Row) -> Result<bool, Error> {
+        if tx.get(&self.place).await?.is_none() {
+            return Ok(false);
+        }
+        if own.position.height == Height(0) {
+            return Err(Error::Declined(MAY_BE_IMPORTED.into()));
+        }
+        let booked = self.booked_at(own.position).await?;
+        stands_beside(tx, own, booked.into_iter().filter(|key| !choice.contains(key))).await
     }
 
     /// The keys of the choice that committed at `position`. A transaction with no choices is no booking.
@@ -112,4 +120,14 @@ impl<'a> Replaced<'a> {
             booked.into_iter().flat_map(|part| part.writes()).filter(|write| write.basis == Basis::Read);
         Ok(taken.filter_map(|write| Key::new(str::from_utf8(write.key).ok()?).ok()).collect())
     }
+}
+
+/// Whether any of `others` is still as the transaction that wrote `own` left it.
+async fn stands_beside(tx: &Tx, own: &Row, others: impl Iterator<Item = Key>) -> Result<bool, Error> {
+    let others = Vec::from_iter(others);
+    tx.fetch(others.iter()).await?;
+    // No key can join the booking unless its own are written too, so rivals at its former keys cause no conflict.
+    let is_beside = |row: &Row| (row.position, &row.value) == (own.position, &own.value);
+    let standing = others.iter().find(|key| tx.peek(key).row().is_some_and(is_beside));
+    Ok(standing.inspect(|key| tx.depend_on_key(key)).is_some())
 }

@@ -160,3 +160,22 @@ async fn of_two_racing_names_that_differ_only_in_spacing_one_is_refused() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn taking_a_mark_back_tells_of_no_closure_that_has_ended_meanwhile() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let ruling = |state| Ruling { state, ..Ruling::default() };
+    dock.desks[0].dock("F").unwrap().rule(&id, &ruling(State::NoShow), None).await.unwrap();
+    let close = vec![Closure { start: time(600), end: time(660), door: None }];
+    change(&dock.desks[0], "F", &PlanChanges { close, ..PlanChanges::default() }).await.unwrap();
+    let unmark = async |desk: Freight| desk.dock("F").unwrap().rule(&id, &ruling(State::Booked), None).await;
+    let reopen = async |nth| {
+        if nth == 0 {
+            let reopening = serde_json::from_value(serde_json::json!({"reopen": true})).unwrap();
+            change(&dock.desks[0], "F", &reopening).await.unwrap();
+        }
+    };
+    dock.overtaking_broker(0, unmark, reopen).await.unwrap();
+    let history = serde_json::to_value(dock.desks[1].history(&id).await.unwrap()).unwrap().to_string();
+    assert!(history.contains("no_show") && !history.contains("is closed"), "{history}");
+}

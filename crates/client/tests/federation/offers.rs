@@ -152,6 +152,19 @@ async fn a_long_window_leaves_its_door_to_a_short_one_of_a_later_step() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_dry_run_holds_a_row_to_its_loads_other_doors_only_at_the_start_that_it_would_get() {
+    let dock = Dock::with_plan(json!({})).await;
+    dock.desks[1].book(&stop("L", 480, None, None), None).await.unwrap();
+    let details = serde_json::from_value(json!({"driver": "Sam"})).unwrap();
+    let rows =
+        [stop("M", 480, None, None), AppointmentRequest { details, ..stop("L", 480, Some(720), None) }];
+    let alone = run_in_steps(&dock, &rows[1..], true, 1).await;
+    assert!(alone[0].contains("already has appointment"), "{alone:?}");
+    let foreseen = run_in_steps(&dock, &rows, true, 2).await;
+    assert_eq!(run_in_steps(&dock, &rows, false, 2).await, foreseen);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_gets_the_doors_and_starts_of_its_dry_run_whatever_its_steps() {
     use rand::{RngExt, SeedableRng};
     let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);

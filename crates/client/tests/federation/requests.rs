@@ -339,6 +339,20 @@ async fn a_booking_that_a_move_has_lengthened_is_not_split_by_a_second_move() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stale_move_is_no_repeat_of_one_that_took_more_keys() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let move_to = async |keys: &[&str]| {
+        let to = vec![keys.iter().map(|name| key(name)).collect()];
+        broker.request().move_to(won(A, "L1"), to).await.map(|done| (done.value, done.is_repeat)).unwrap()
+    };
+    broker.request().book(&booking(&[A], "L1")).await.unwrap();
+    assert_eq!(move_to(&[B, "dock/d/1000"]).await, (Booked::Choice(0), false));
+    assert_eq!(move_to(&[B]).await.0, Booked::Gone, "a part of the booking passed for all of it");
+    assert_eq!(move_to(&[B, "dock/d/1000"]).await, (Booked::Choice(0), true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_plain_write_that_version_1_saved_under_a_padded_key_is_known_by_the_bare_key() {
     let federation = Federation::for_freight_on_version_1().await;
     let (broker, _) = federation.broker(0);

@@ -283,7 +283,7 @@ impl Freight {
         if order.source.is_dry_run() {
             let placing =
                 Box::pin(self.place(tx, survey, (Id::random(), order), planned, Vec::new())).await?;
-            other_doors.check(&placing)?;
+            // Earlier rows may give it another start, so it is held to `other_doors` once it is placed after those.
             return Ok(Decision::storing(Booking::New(placing.into(), other_doors), &()));
         }
         let id = match ask.naming_key() {
@@ -303,17 +303,10 @@ impl Freight {
         // fresh read has followed a loss, or the broker's other bookings could starve this one.
         let is_racing = order.source == Source::Alone && !tx.has_lost();
         let may_have_twin = ask.looks_for_twins() && (is_racing || !tx.is_fresh());
-        if order.source == Source::Alone && ask.looks_for_twins() {
-            // Twins with no key collide on their record. A generated key names a record of its own, so it takes a lock. With no
-            // guard, each kind also depends on what the other writes.
-            if ask.naming_key().is_some() {
-                first::take(tx, self.lock_of_twins(&secret, order));
-                if !may_have_twin {
-                    Box::pin(self.unused_id(tx, &survey, (ask, &secret), planned)).await?;
-                }
-            } else if !may_have_twin {
-                tx.depend_on_key(&self.lock_of_twins(&secret, order));
-            }
+        self.exclude_twins(tx, ask, &secret, order);
+        // Release 9647447a takes no lock, so with no guard this depends on the record that its twin would write.
+        if ask.looks_for_twins() && ask.naming_key().is_some() && !may_have_twin {
+            Box::pin(self.unused_id(tx, &survey, (ask, &secret), planned)).await?;
         }
         let window = wanted.sized(survey.site.published.as_ref()).window();
         let guards = match may_have_twin {

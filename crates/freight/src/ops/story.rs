@@ -425,9 +425,11 @@ impl Story {
         has_request && index > 0 && matches!(self.state_after(index - 1), Some((State::Requested, _)))
     }
 
-    /// An owner must not hide a stranding behind a mark in the same transaction.
+    /// An owner must not hide a stranding behind a mark in the same transaction. That a mark ends one is no news.
     fn tells_nothing_new(&self, index: usize) -> bool {
-        self.steps[..index].last().is_none_or(|last| last.notice == self.steps[index].notice)
+        let Step { notice, ruled, .. } = &self.steps[index];
+        *notice == Some(Notice::Restored) && ruled.is_some_and(State::is_mark)
+            || self.steps[..index].last().is_none_or(|last| last.notice == *notice)
     }
 
     pub fn revision(&self, index: usize) -> Placed {

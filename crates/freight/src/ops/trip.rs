@@ -165,6 +165,7 @@ impl Freight {
         let (mut indexes, mut planned) = (Vec::new(), Vec::new());
         for ((index, (secret, survey)), (_, narrowed)) in read.into_iter().zip(&turns) {
             let (order, title) = (&legs.orders[index], survey.site.title.clone());
+            self.exclude_twins(tx, ask, &secret, order);
             let id = match ask.looks_for_twins() {
                 true => {
                     self.unused_id(tx, &survey, (&Ask::of(None, &order.canonical())?, &secret), &planned)

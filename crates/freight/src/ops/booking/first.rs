@@ -16,7 +16,7 @@ use crate::json::json;
 use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::time::Span;
-use crate::ops::booking::Order;
+use crate::ops::booking::{Order, Source};
 use crate::ops::load::Load;
 use crate::ops::pallets::pallets_of;
 use crate::ops::run::Which;
@@ -48,7 +48,7 @@ pub fn is_same(one: &Load, other: &Load) -> bool {
 }
 
 /// Of two transactions that race to take one `lock`, the later conflicts.
-pub fn take(tx: &Tx, lock: Key) {
+fn take(tx: &Tx, lock: Key) {
     tx.depend_on_key(&lock);
     tx.put(lock, Value::new(Vec::new()).expect("it is empty"));
 }
@@ -131,11 +131,13 @@ impl Freight {
         Ok(())
     }
 
-    /// The lock that bookings like `order` share.
-    pub(crate) fn lock_of_twins(&self, secret: &SealingKey, order: &Order) -> Key {
-        let name =
-            json(&("twins", order.facility.folded(), order.wanted.canonical(), order.likeness().to_string()));
-        keys::lock(self.broker_name(), secret.digest(&name))
+    /// Takes the lock that all bookings, stops and rows like `order` share, unless only its request key could make it a repeat.
+    pub(crate) fn exclude_twins(&self, tx: &Tx, ask: &Ask<'_>, secret: &SealingKey, order: &Order) {
+        if ask.looks_for_twins() || ask.must_be_first() || order.source == Source::Batch {
+            let Order { facility, wanted, .. } = order;
+            let name = json(&("twins", facility.folded(), wanted.canonical(), order.likeness().to_string()));
+            take(tx, keys::lock(self.broker_name(), secret.digest(&name)));
+        }
     }
 
     /// A booking that takes no lock, and races this one, may count as the later. A first attempt still gives way to it.

@@ -15,6 +15,7 @@ use crate::model::name::Id;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
+use crate::ops::booking::first::{bare, is_same};
 use crate::ops::booking::{Order, Source, ask_of_row, unnamed_ids};
 use crate::ops::doors::Placing;
 use crate::ops::load::Load;
@@ -80,7 +81,7 @@ struct Standing {
 pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for order in orders {
-        groups.entry((order.facility.label(), Load::folded(&order.load.load))).or_default().push(order);
+        groups.entry((order.facility.label(), bare(&order.load))).or_default().push(order);
     }
     for group in groups.into_values().filter(|group| group.len() > 1) {
         let all = Arc::<[Order]>::from_iter(group.iter().map(|order| Order::clone(order)));
@@ -89,7 +90,7 @@ pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
 }
 
 fn is_load_of(order: &Order, load: Option<&Load>) -> bool {
-    load.is_some_and(|load| Load::folded(&load.load) == Load::folded(&order.load.load))
+    load.is_some_and(|load| is_same(load, &order.load))
 }
 
 /// How many minutes later `at` is by a facility's present time zone than by each of its earlier ones.

@@ -195,10 +195,13 @@ impl Dock {
         }
         let reason = self.seal_reason(tx, ask, placed.holder, reason).await?;
         let ruling = placed.note(Remark::ruling(state, reason.as_ref()));
-        // No plan strands a marked visit, so no edit has told of this one.
-        let unmarked =
-            (placed.state.is_mark() && state == State::Booked).then(|| Placed { state, ..placed.clone() });
-        let notice = unmarked.and_then(|it| it.notice_due(self.freight.now())).map(|it| placed.note(it));
+        // No plan strands a marked visit, so a mark may end a stranding, and taking it back may begin one.
+        let mut notice = None;
+        if state.holds_door() && placed.state.is_mark() != state.is_mark() {
+            tx.depend_on_key(&placed.site.resource().plan_key(None));
+            notice =
+                Placed { state, ..placed.clone() }.notice_due(self.freight.now()).map(|it| placed.note(it));
+        }
         let amendments = list(
             [ruling]
                 .into_iter()

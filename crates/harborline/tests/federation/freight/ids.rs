@@ -56,6 +56,48 @@ fn identical_bookings_that_race_under_generated_keys_get_one_door() {
 }
 
 #[test]
+fn one_stop_that_any_two_kinds_of_request_race_for_gets_one_door() {
+    let federation = federation();
+    let acme = &federation.peers[1];
+    let kinds = ["trips generated", "trips first", "trips", "appointments generated", "appointment-batches"];
+    let pairs = kinds.into_iter().flat_map(|one| kinds.map(|other| [one, other]));
+    for (nth, pair) in pairs.enumerate() {
+        thread::scope(|scope| {
+            for (kind, load) in pair.into_iter().zip([format!("L{nth}"), format!("l{nth}")]) {
+                let (path, prefix) = kind.split_once(' ').unwrap_or((kind, ""));
+                let wish = wish("F", "08:00", 60, &load);
+                let body = if path == "appointments" { wish } else { json!({"appointments": [wish]}) };
+                scope.spawn(move || {
+                    let key = format!("harborline-{prefix}:{load}");
+                    let headers = Vec::from_iter((!prefix.is_empty()).then_some(("idempotency-key", &*key)));
+                    let (status, answer) = acme.ask(&format!("POST /v1/{path}"), &headers, &body.to_string());
+                    assert!(status == 200 || (status, prefix) == (409, "first"), "{answer}");
+                });
+            }
+        });
+    }
+    let loads = acme.lists(&format!("/v1/appointments?day={}", super::DAY), &["load"]);
+    assert_eq!(loads.as_array().unwrap().len(), 25, "{loads}");
+}
+
+#[test]
+fn a_row_books_no_second_door_for_a_load_that_is_punctuated_otherwise() {
+    let federation = federation();
+    let acme = &federation.peers[1];
+    let results = |loads: &[&str]| {
+        let rows = Vec::from_iter(loads.iter().map(|load| wish("F", "08:00", 60, load)));
+        let answer = acme.post("/v1/appointment-batches", json!({"appointments": rows}));
+        Vec::from_iter(answer["rows"].as_array().unwrap().iter().map(|row| row["appointment"].is_object()))
+    };
+    acme.once("harborline-first:1", "POST /v1/appointments", &wish("F", "08:00", 60, "L-1"));
+    assert_eq!(results(&["L1"]), [false]);
+    // One sheet may have both, and is known again.
+    assert_eq!([results(&["A-11", "A1-1"]), results(&["A-11", "A1-1"])], [[true; 2]; 2]);
+    let loads = acme.lists(&format!("/v1/appointments?day={}", super::DAY), &["load"]);
+    assert_eq!(loads.as_array().unwrap().len(), 3, "{loads}");
+}
+
+#[test]
 fn an_owner_sees_each_visit_whose_id_is_all_zeros() {
     let (federation, id) = (federation(), "0".repeat(20));
     claim(&federation, 2, &id, 3);

@@ -35,6 +35,21 @@ fn taking_a_mark_back_tells_of_the_stranding_that_it_hid() {
 }
 
 #[test]
+fn a_mark_ends_a_stranding_in_the_same_revision() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    let id = book(acme, 2, "08:00");
+    owner.expect(200, "PATCH /v1/facilities/F?strand=true", json!({"doors": ["B"]}));
+    // A barred holder cannot note the end itself.
+    owner.expect(200, "PUT /v1/barred/b1", Value::Null);
+    owner.post(&format!("/v1/facilities/F/appointments/{id}/state"), json!({"state": "arrived"}));
+    let history = acme.get(&format!("/v1/appointments/{id}/history"));
+    let last = &history["revisions"].as_array().unwrap().last().unwrap()["appointment"];
+    has(last, json!({"state": "arrived", "change": "arrived", "stranded": null}));
+}
+
+#[test]
 fn a_calendar_has_a_later_stamp_once_the_owner_has_left() {
     let federation = Federation::start("--peers 6 --shards 1");
     let (acme, owner) = (&federation.peers[0], &federation.peers[5]);
