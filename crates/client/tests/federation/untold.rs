@@ -5,6 +5,7 @@ mod cursors;
 mod former_plans;
 mod hidden;
 mod old_reads;
+mod runs;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use freight::{PlanChanges, Stranding};
-use proofs::BrokerId;
+use freight::{AppointmentRequest, PlanChanges, Stranding};
+use proofs::{BrokerId, Height};
 use proofs::registry::Action;
 use protocol::wire::{Message, Query};
 use tokio::time::{Instant, sleep};
 
 use super::cursors::told;
 use super::heard;
-use crate::doors::{DAY, Dock, desk_of};
+use crate::doors::{DAY, Dock, desk_of, resource, time};
 use crate::harness::Wire;
 
 pub fn lose_blocks(wire: &Wire) {
@@ -187,4 +187,42 @@ async fn a_feed_says_so_while_it_cannot_read_a_former_plan() {
         unread = Some(batch.unread);
     }
     assert_eq!((kinds, unread), (vec![freight::ChangeKind::Restored], Some(Vec::new())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_change_of_time_zone_strands_the_bookings_of_its_own_block() {
+    let (dock, key, mut in_its_block) = (Dock::open().await, resource().plan_key(None), 0);
+    dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+    for nth in 0..24 {
+        dock.publish_zone("UTC").await;
+        let request = AppointmentRequest::new("F", &time(30 * (nth + 2)), 30, &format!("L{nth}"));
+        let change = async {
+            sleep(Duration::from_millis(25) * nth).await;
+            dock.publish_zone("Asia/Tokyo").await;
+        };
+        let booked = tokio::join!(dock.desks[1].book(&request, None), change).0.unwrap();
+        let saves = dock.brokers[0].client().history(&key, Height(0)).await.unwrap();
+        in_its_block += usize::from(booked.height.as_ref() == saves.heights().last());
+        let shown = dock.desks[1].appointment(&booked.value.id).await.unwrap();
+        assert_eq!(shown.stranded.is_some(), shown.start != booked.value.start, "{shown:?}");
+    }
+    assert!(in_its_block > 0, "no booking shared the plan's block");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_tells_of_a_plan_whose_record_of_its_zones_rules_is_false() {
+    // The first keeps the rules of UTC. The second's are false only from the middle of the appointment, which is at 10:00.
+    for (zone, offsets) in [("Asia/Tokyo", "[[0, 0]]"), ("UTC", "[[0, 0], [6390, 60]]")] {
+        let (dock, id, from) = Dock::with_an_appointment().await;
+        let mut feed = dock.desks[1].changes(from);
+        let plan = format!(
+            r#"{{"name": "F", "time_zone": {zone:?}, "slot_minutes": 30, "doors": ["A", "B"], "hours": {{"mon": ["00:00", "24:00"]}}}}"#
+        );
+        let rules = format!(r#"{{"release": "2026f", "offsets": {offsets}, "until": 3000000}}"#);
+        dock.publish(&format!(r#"{{"id": "F", "plan": {plan}, "zone_rules": {rules}}}"#)).await;
+        assert!(dock.desks[1].appointment(&id).await.unwrap().stranded.is_some());
+        assert_eq!(heard(&mut feed).await, ["stranded 1"], "{zone}");
+        dock.publish_zone("UTC").await;
+        assert_eq!(heard(&mut feed).await, ["restored 2"], "{zone}");
+    }
 }

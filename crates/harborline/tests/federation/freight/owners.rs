@@ -257,3 +257,29 @@ fn a_webhook_hears_of_the_doors_and_the_pallets_whose_owner_leaves_or_is_expelle
     has(&book("Left")["current_space"], json!({"pallets": 2, "stranded": why("Left")}));
     federation.run(&format!("trailer show Left {DAY}")).says(0, "STRANDED");
 }
+
+#[test]
+fn stranded_pallets_are_posted_under_one_id_through_recoveries() {
+    let mut federation = Federation::start("--peers 6 --shards 2");
+    let [acme, cheat, .., leaver] = &federation.peers.clone()[..] else { panic!() };
+    for (owner, name) in [(leaver, "Left"), (cheat, "T")] {
+        owner.expect(200, &format!("PUT /v1/trailers/{name}/{DAY}"), json!({"pallets": 2}));
+        book_space(acme, name, 2);
+    }
+    let (receiver, _) = add_webhook(acme, "tms");
+    federation.out("leave b5 --broker b5");
+    let run = json!({"trailer": "T", "pallets": 1, "sold": []});
+    federation.sign(1, &publishing(Kind::Trailer, &run)).unwrap();
+    let told = || {
+        let gist = |(id, post): (String, Value)| (id, post["type"].clone(), post["data"]["space"].clone());
+        Vec::from_iter(posts(&receiver, 2).into_iter().map(gist))
+    };
+    let first = told();
+    assert!(first.iter().all(|(_, kind, space)| kind == "space.stranded" && space["stranded"].is_string()));
+    for _ in 0..2 {
+        federation.stop(rustix::process::Signal::TERM);
+        federation.run("dev recover").says(0, "resumes it");
+        federation.resume();
+        assert_eq!(told(), first);
+    }
+}
