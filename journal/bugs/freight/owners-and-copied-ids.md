@@ -1,14 +1,17 @@
-# What a modified client can still hide, and twins under generated keys
+# Ids that were copied, all zeros, or named by a generated key
 
-Found by a separate check of a record against every promise, on real peers, but for the last, which a separate test of the operator's tools found. Causes are by reading. None is fixed.
+**Found by** a separate check of a record against every promise.
 
-| how it showed | cause |
-| --- | --- |
-| An owner saved a run with one pallet fewer and `"sold": []`. A confirmed booking left the run, and no feed told | `lanes_of_run` believes `sold`, and feeds never read a run's plan |
-| A hidden change of zone shifted the bookings of its own block by six hours, with no stranding | `former_plans.rs` compares heights, and not positions |
-| A change of zone that kept the old `zone_rules` reached look-ups, and no webhook | `strands_by_own_rules` leaves out a conflict of rules |
-| A ruling on a visit of three days before marked a rival's copy of its id | `locate` stops at the recent pages |
-| A saved ruling stayed `unknown` once a rival had copied the id. A copied id also set another's `DTSTAMP` | The marker has no holder, and dates are kept by id alone |
-| A visitor with the id of all zeros was in no list, report, calendar or feed of the owner's | That id stands for none |
-| Identical bookings that TypeScript sent at once got two doors | A generated key names the id, so the twins do not collide |
-| After a recovery, `space.stranded` was posted again under a new id | The id names the present genesis |
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Identical bookings sent at once through TypeScript got two doors | Each generated key names its own record, and a retry has no guard | Such a booking takes a lock that is named by its request |
+| A late ruling marked a rival's copy of the id | The search stopped at the recent days | With no holder or day, all days are read |
+| The id of all zeros hid a visitor from the owner | That tag was taken for version 1's lack of an id | Only a claim of version 1 can lack an id |
+| A saved ruling was "unknown" once its id was copied | The repeat needed a sole holder | It looks for the ruling in each holder's story |
+| A copied id changed an honest event's DTSTAMP | Dates were kept by id alone | They are kept by holder and id |
+
+**Tests.** One for each row, in the federation's `freight::ids`.
+
+**Cost.** A booking under a generated key writes one more row, by which rivals can tell that a request was made again. A ruling or look-up with no day or holder reads the facility's whole past.
+
+**Wrong guess.** That the load's lock would serve. It needs a proof of freshness for every booking.

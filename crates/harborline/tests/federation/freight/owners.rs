@@ -258,28 +258,31 @@ fn a_webhook_hears_of_the_doors_and_the_pallets_whose_owner_leaves_or_is_expelle
     federation.run(&format!("trailer show Left {DAY}")).says(0, "STRANDED");
 }
 
-#[test]
-fn stranded_pallets_are_posted_under_one_id_through_recoveries() {
+/// Has `strand` strand b0's pallets on b5's run of T. Its webhook must post that again after each recovery, under the same id.
+fn post_stranded_pallets_through_recoveries(strand: impl FnOnce(&Federation)) {
     let mut federation = Federation::start("--peers 6 --shards 2");
-    let [acme, cheat, .., leaver] = &federation.peers.clone()[..] else { panic!() };
-    for (owner, name) in [(leaver, "Left"), (cheat, "T")] {
-        owner.expect(200, &format!("PUT /v1/trailers/{name}/{DAY}"), json!({"pallets": 2}));
-        book_space(acme, name, 2);
-    }
+    let [acme, .., owner] = &federation.peers[..] else { panic!() };
+    owner.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 2}));
+    book_space(acme, "T", 2);
     let (receiver, _) = add_webhook(acme, "tms");
-    federation.out("leave b5 --broker b5");
-    let run = json!({"trailer": "T", "pallets": 1, "sold": []});
-    federation.sign(1, &publishing(Kind::Trailer, &run)).unwrap();
-    let told = || {
-        let gist = |(id, post): (String, Value)| (id, post["type"].clone(), post["data"]["space"].clone());
-        Vec::from_iter(posts(&receiver, 2).into_iter().map(gist))
-    };
-    let first = told();
-    assert!(first.iter().all(|(_, kind, space)| kind == "space.stranded" && space["stranded"].is_string()));
+    strand(&federation);
+    let (id, post) = posts(&receiver, 1).remove(0);
+    assert!(post["type"] == "space.stranded" && post["data"]["space"]["stranded"].is_string(), "{post}");
     for _ in 0..2 {
         federation.stop(rustix::process::Signal::TERM);
         federation.run("dev recover").says(0, "resumes it");
         federation.resume();
-        assert_eq!(told(), first);
+        assert_eq!(posts(&receiver, 1)[0].0, id);
     }
+}
+
+#[test]
+fn pallets_whose_owner_has_left_are_posted_under_one_id_through_recoveries() {
+    post_stranded_pallets_through_recoveries(|federation| _ = federation.out("leave b5 --broker b5"));
+}
+
+#[test]
+fn pallets_that_a_run_leaves_off_are_posted_under_one_id_through_recoveries() {
+    let run = json!({"trailer": "T", "pallets": 1, "sold": []});
+    post_stranded_pallets_through_recoveries(|it| _ = it.sign(5, &publishing(Kind::Trailer, &run)).unwrap());
 }
