@@ -226,7 +226,7 @@ impl Schedule {
         self.rules_conflict(span).map_or(Ok(()), |why| Err(Error::Conflict(why)))
     }
 
-    fn rules_conflict(&self, span: Span) -> Option<String> {
+    pub fn rules_conflict(&self, span: Span) -> Option<String> {
         let owners = &self.zone_rules.as_ref()?.release;
         let at = span.cells(self.cell_minutes()).find(|cell| self.owner_ahead(*cell) != 0)?;
         Some(format!(

@@ -320,6 +320,7 @@ impl Terms {
     }
 
     /// The same as [`Self::strands`], by the time zone rules that they were saved with, whatever this program's are.
+    /// A conflict between the two counts only if a later plan than the appointment's has brought it, as a false record does.
     pub fn strands_by_own_rules(
         &self,
         door: &Name,
@@ -329,7 +330,14 @@ impl Terms {
         now: Minute,
     ) -> Option<String> {
         let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..span };
-        self.schedule.strands(door, rest).or_else(|| self.shift(span, holder, changed, now))
+        let new_conflict = || {
+            let booked_under = self.earlier_clocks.proven(changed)?;
+            self.schedule.rules_conflict(rest).filter(|_| booked_under.rules_conflict(rest).is_none())
+        };
+        self.schedule
+            .strands(door, rest)
+            .or_else(|| self.shift(span, holder, changed, now))
+            .or_else(new_conflict)
     }
 
     pub fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {

@@ -32,7 +32,7 @@ const TURN_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Placed {
     /// Why the plan in force does not allow this newest revision. The owner's time zone rules decide, so that all of the
-    /// holder's programs agree.
+    /// holder's programs agree, unless the plan has broken with this program's rules since the booking.
     pub fn stranding(&self, now: Minute) -> Option<String> {
         if self.is_owner_gone {
             return self.lacks_owner();

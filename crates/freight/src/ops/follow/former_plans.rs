@@ -116,13 +116,14 @@ impl Freight {
         // An imported row was written under a plan that this log may never have had.
         let mut written =
             BTreeMap::from_iter(own.filter_map(|it| Some((it.time, self.height_of(it.moment())?))));
-        written.retain(|_, height| *height < published.row.position.height);
+        written.retain(|_, height| *height <= published.row.position.height);
         if written.is_empty() {
             return site.clone();
         }
         let (mut clocks, deadline) = ((*published.earlier_clocks).clone(), archive_deadline());
         for (time, height) in written {
-            let plan = match self.plans_since(site, height, deadline).await.as_deref() {
+            // No holder can have read a plan of its row's own block, whichever of the two is first there.
+            let plan = match self.plans_since(site, height.previous(), deadline).await.as_deref() {
                 Some([saved, ..]) => self.former_plan(site, *saved, deadline).await,
                 Some([]) => continue,
                 None => None,
