@@ -149,12 +149,12 @@ class Space:
     current: "Space | None" = field(default=None, compare=False)
     """For a repeat, the space as it is now, if it has since been stranded or given back. The latter leaves it no pallets."""
     stranded: str | None = None
-    """Why the pallets will not be carried, once the run's owner has left the federation."""
+    """Why the pallets will not be carried, as when the run leaves them off or its owner has left the federation."""
 
 
 @dataclass(frozen=True)
 class StrandedSpace:
-    """This broker's pallets on a run whose owner has left the federation, or has `evicted` them."""
+    """This broker's pallets on a run whose owner has left the federation, has left them off, or has `evicted` them."""
 
     height: int
     trailer: str

@@ -1095,7 +1095,7 @@ export interface components {
              */
             height: number;
             /**
-             * @description This broker's pallets on runs whose owners have left the federation. A new feed tells of them again, until they are
+             * @description This broker's pallets on runs that leave them off, or whose owners have left the federation. A new feed tells of them again, until they are
              *     given back or their day is past. Also those that an owner has evicted.
              */
             stranded_spaces?: components["schemas"]["StrandedSpace"][];
@@ -2126,7 +2126,7 @@ export interface components {
             load?: string | null;
             /** Format: int32 */
             pallets: number;
-            /** @description Why the pallets will not be carried. The run's owner has taken some back, has oversold the run, or has left the federation. */
+            /** @description Why the pallets will not be carried. The run's owner has taken some back, has saved the run without room for them, or has left the federation. */
             stranded?: string | null;
         };
         /** @description What a broker asks of a run. */
@@ -2229,7 +2229,7 @@ export interface components {
             /** @description The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none. */
             unreadable_shards: number[];
         };
-        /** @description Pallets that this broker has on a run whose owner is no longer in the federation, or has evicted them. */
+        /** @description Pallets that this broker has on a run whose owner is no longer in the federation, has left them off the run, or has evicted them. */
         StrandedSpace: {
             day: string;
             /** @description Present, as true, if the owner took some or all of the pallets back. `space` has those that are left. */

@@ -17,7 +17,7 @@ use client::Kind;
 use freight::{AppointmentChange, AppointmentChanges, StrandedSpace};
 use futures::future::Either;
 use jiff::Timestamp;
-use proofs::{BlockId, Height, Protocol, Time};
+use proofs::{BlockId, BrokerId, Height, Protocol, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -97,6 +97,9 @@ pub struct Subscription {
     root: Option<String>,
     /// The height and the root of the last block whose changes may have been posted, whether or not that was answered.
     posted: Option<(u64, String)>,
+    /// The number of each owner whose leaving it has posted, with the [`tag`] of those posts' ids.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    owners_gone: Vec<(u32, String)>,
     /// The name of the token that added it.
     #[serde(default)]
     made_by: String,
@@ -316,11 +319,16 @@ impl Sender {
             return Ok(());
         }
         let posted = Some((height.0, block_at(&self.gateway, height).await?.root.to_string()));
-        while let Err(Refusal(_, why)) = self.store(|own| own.posted.clone_from(&posted)) {
-            self.rest(format!("cannot store how far it has got: {why}"), Duration::ZERO).await;
-        }
+        self.store_surely(|own| own.posted.clone_from(&posted)).await;
         self.to.posted = posted;
         Ok(())
+    }
+
+    /// Returns once `change` is on disk.
+    async fn store_surely(&mut self, change: impl Fn(&mut Subscription)) {
+        while let Err(Refusal(_, why)) = self.store(&change) {
+            self.rest(format!("cannot store how far it has got: {why}"), Duration::ZERO).await;
+        }
     }
 
     /// The furthest block that this webhook has got to, unless this log has that.
@@ -415,18 +423,51 @@ impl Sender {
         Ok(in_words(self.gateway.client().await?.block_time(height).await?))
     }
 
-    /// An owner leaves only once, so that post has one id at whatever height a feed finds the pallets.
-    async fn message_of_space(&self, stranded: &StrandedSpace) -> Result<Message, Refusal> {
-        let (genesis, timestamp) =
-            (&self.gateway.config.genesis, self.timestamp(Height(stranded.height)).await?);
-        let id = stranded.space.id.as_deref().unwrap_or_default();
-        let (what, log) = match stranded.evicted {
-            true => (format!("evicted-{}", stranded.height), genesis.id_at(Height(stranded.height))),
-            false => ("stranded".into(), genesis.id()),
+    /// The date of the block that `made` an unsaved change, which a feed has found at `height`.
+    async fn unsaved_timestamp(&self, made: Height, height: Height) -> Result<String, Refusal> {
+        let genesis = &self.gateway.config.genesis;
+        // Blocks from before a recovery may be gone.
+        if made <= genesis.federation().settings.origin {
+            return Ok(in_words(genesis.founding().time));
+        }
+        match self.timestamp(made).await {
+            // Nor may the loss of any other old block stop the webhook.
+            Err(_) if made < height => self.timestamp(height).await,
+            timestamp => timestamp,
+        }
+    }
+
+    /// The state does not say in which federation an `owner` left. So posts name the one in which this webhook first found
+    /// that, which is on disk before the receiver hears of it.
+    async fn tag_of_leaving(&mut self, BrokerId(owner): BrokerId) -> String {
+        if let Some((_, tag)) = self.to.owners_gone.iter().find(|(gone, _)| *gone == owner) {
+            return tag.clone();
+        }
+        let tag = tag(&self.gateway.config.genesis, self.gateway.config.genesis.id());
+        let gone = [&self.to.owners_gone[..], &[(owner, tag.clone())]].concat();
+        self.store_surely(|own| own.owners_gone.clone_from(&gone)).await;
+        self.to.owners_gone = gone;
+        tag
+    }
+
+    /// A post has one id at whatever height a feed finds the pallets.
+    async fn message_of_space(&mut self, stranded: &StrandedSpace) -> Result<Message, Refusal> {
+        let (gateway, found) = (self.gateway.clone(), Height(stranded.height));
+        let at = |height| {
+            format!("{height}{}", tag(&gateway.config.genesis, gateway.config.genesis.id_at(height)))
         };
+        let (what, timestamp) = match stranded.left_off_at {
+            Some(saved) => (format!("left-off-{}", at(saved)), self.unsaved_timestamp(saved, found).await?),
+            None if stranded.evicted => (format!("evicted-{}", at(found)), self.timestamp(found).await?),
+            None => (
+                format!("stranded{}", self.tag_of_leaving(stranded.owner).await),
+                self.timestamp(found).await?,
+            ),
+        };
+        let data = StrandedSpace { height: stranded.left_off_at.unwrap_or(found).0, ..stranded.clone() };
         Ok(Message {
-            id: format!("{id}-{what}{}", tag(genesis, log)),
-            body: serde_json::json!({"type": "space.stranded", "timestamp": timestamp, "data": stranded})
+            id: format!("{}-{what}", stranded.space.id.as_deref().unwrap_or_default()),
+            body: serde_json::json!({"type": "space.stranded", "timestamp": timestamp, "data": data})
                 .to_string(),
         })
     }
@@ -436,15 +477,9 @@ impl Sender {
         AppointmentChange { kind, height, appointment, unsaved, since, made, .. }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
         let genesis = &self.gateway.config.genesis;
-        let origin = genesis.federation().settings.origin;
-        let timestamp = match Height(*made) {
-            // Blocks from before a recovery may be gone.
-            made if *unsaved && made <= origin => in_words(genesis.founding().time),
-            made => match self.timestamp(made).await {
-                // Nor may the loss of any other old block stop the webhook.
-                Err(_) if made.0 < *height => self.timestamp(Height(*height)).await?,
-                timestamp => timestamp?,
-            },
+        let timestamp = match unsaved {
+            true => self.unsaved_timestamp(Height(*made), Height(*height)).await?,
+            false => self.timestamp(Height(*height)).await?,
         };
         let mut body = serde_json::json!({
             "type": format!("{}.{kind}", if appointment.holder.is_some() { "visit" } else { "appointment" }),

@@ -15,3 +15,4 @@ Version 1's edits made no revisions, so after an upgrade every gateway finds suc
 To keep both the order and the plan's height, a feed would have to wait for every facility's plan at each step.
 
 **Left.** The registry says that an owner has left, and not when. That stranding, like `space.stranded`, is still posted with the height at which it was found.
+For the same reason, a webhook that first hears of it after a recovery [names another federation in the id](stranded-pallets-got-a-new-id.md) than one that heard before.

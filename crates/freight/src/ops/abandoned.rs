@@ -1,14 +1,16 @@
-//! Telling a feed of its broker's pallets that an owner has evicted, or whose owner has left the federation or been expelled.
+//! Telling a feed of its broker's pallets that an owner has evicted or left off its run, or whose owner has left the federation or
+//! been expelled.
 //!
-//! Pallets have no revisions, and an owner never comes back. So nothing is written, and each feed tells of each booking once.
+//! Pallets have no revisions, so nothing is written. Each feed tells of a booking once for each save of the run that leaves it
+//! off, and once if its owner goes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::TimeZone;
 use parking_lot::Mutex;
-use proofs::Height;
 use proofs::claims::{Copies, Edit, Entry, Fact, Kind, Page, Party, Resource, Sheet};
 use proofs::row::Row;
+use proofs::{BrokerId, Height, Shard};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,10 +18,10 @@ use crate::model::name::{Id, Name};
 use crate::model::time::Minute;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
-use crate::ops::run::{PALLETS_MAX, Run, Space, Which, end_of_run};
+use crate::ops::run::{Space, Which, end_of_run};
 use crate::{Error, Freight};
 
-/// Pallets that this broker has on a run whose owner is no longer in the federation, or has evicted them.
+/// Pallets that this broker has on a run whose owner is no longer in the federation, has left them off the run, or has evicted them.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StrandedSpace {
     /// The certified height that was read, or that of the eviction.
@@ -30,31 +32,69 @@ pub struct StrandedSpace {
     /// Present, as true, if the owner took some or all of the pallets back. `space` has those that are left.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub evicted: bool,
+    /// The run's owner.
+    #[serde(skip)]
+    pub owner: BrokerId,
+    /// If a save of the run has left the pallets off, the height of that, which is the same in every feed.
+    #[serde(skip)]
+    pub left_off_at: Option<Height>,
 }
 
-/// The runs on which a broker has booked pallets, each with whether its feed has been told that the owner is gone.
+/// A trailer, and a day on which it may have a run.
+pub type RunId = (Resource, Page);
+
+/// The runs on which a broker has booked pallets.
 #[derive(Default)]
-pub struct BookedRuns(Mutex<BTreeMap<(Resource, Page), bool>>);
+pub struct BookedRuns(Mutex<BTreeMap<RunId, Booked>>);
+
+#[derive(Clone, Copy)]
+struct Booked {
+    /// The height of the broker's first claim. An earlier save of the run has left none of its bookings off.
+    since: Height,
+    /// The height of the last save that the bookings have been held to.
+    checked: Option<Height>,
+    /// Whether the feed has been told that the owner is gone.
+    is_abandoned: bool,
+}
 
 impl BookedRuns {
-    pub fn add(&self, resource: Resource, page: Page) {
-        self.0.lock().entry((resource, page)).or_default();
+    /// Adds a claim that was made at `height`.
+    pub fn add(&self, run: RunId, height: Height) {
+        let runs = &mut *self.0.lock();
+        let booked = runs.entry(run).or_insert(Booked { since: height, checked: None, is_abandoned: false });
+        booked.since = booked.since.min(height);
     }
 
     pub fn count(&self) -> usize {
         self.0.lock().len()
     }
 
-    /// The stranded bookings that no earlier poll gave. What cannot be read is left for the next poll.
-    pub async fn poll(&self, freight: &Freight) -> Vec<StrandedSpace> {
-        let (now, mut found) = (freight.now(), Vec::new());
-        self.0.lock().retain(|(_, page), _| now < end_of_run(*page));
-        let untold =
-            Vec::from_iter(self.0.lock().iter().filter(|(_, is_told)| !**is_told).map(|it| it.0.clone()));
-        for run in untold {
-            if let Ok(Some(stranded)) = Box::pin(freight.stranded_on(&run)).await {
+    /// The runs of which there may be more to tell. One proof gives the plans in one shard.
+    pub fn by_shard(&self, freight: &Freight) -> BTreeMap<Shard, Vec<RunId>> {
+        let (now, shards) = (freight.now(), freight.client().genesis().federation().settings.shards);
+        let (runs, mut by_shard) = (&mut *self.0.lock(), BTreeMap::<_, Vec<_>>::new());
+        runs.retain(|(_, page), _| now < end_of_run(*page));
+        for (run, _) in runs.iter().filter(|(_, booked)| !booked.is_abandoned) {
+            by_shard.entry(shards.of(&run.0.folder().hash())).or_default().push(run.clone());
+        }
+        by_shard
+    }
+
+    /// The stranded bookings on `runs` that no earlier poll gave. What cannot be read is left for the next poll.
+    pub async fn poll(&self, freight: &Freight, runs: &[RunId]) -> Vec<StrandedSpace> {
+        let keys = Vec::from_iter(runs.iter().map(|(resource, page)| resource.plan_key(Some(*page))));
+        let read = async { Ok::<_, Error>(freight.at_tip().snapshot().await?.rows(&keys).await?) };
+        let (plans, client, mut found) = (read.await.unwrap_or_default(), freight.client(), Vec::new());
+        for (run, plan) in runs.iter().zip(plans) {
+            let Some(booked) = self.0.lock().get(run).copied() else { continue };
+            let Ok(is_abandoned) = client.is_expelled(run.0.owner, &client.tip()).await else { continue };
+            let saved = plan.map(|row| row.position.height);
+            let is_due = is_abandoned || Some(booked.since) <= saved && booked.checked < saved;
+            if is_due && let Ok((stranded, read)) = Box::pin(freight.stranded_on(run, is_abandoned)).await {
                 found.extend(stranded);
-                self.0.lock().insert(run, true);
+                self.0
+                    .lock()
+                    .insert(run.clone(), Booked { checked: saved.max(read), is_abandoned, ..booked });
             }
         }
         found
@@ -117,42 +157,46 @@ impl Freight {
                     stranded: Some(format!("the owner of trailer {trailer} has taken pallets back")),
                 };
                 let (height, day) = (cut.position.height.0, which.day.to_string());
-                found.push(StrandedSpace { height, trailer, day, space, evicted: true });
+                found.push(StrandedSpace {
+                    height,
+                    trailer,
+                    day,
+                    space,
+                    evicted: true,
+                    owner: resource.owner,
+                    left_off_at: None,
+                });
             }
         }
         Ok(found)
     }
 
-    /// This broker's bookings on a run, unless its owner is still a member.
+    /// This broker's bookings that a run leaves off, or all of them if it `is_abandoned`. Also the height of the save that was read.
     async fn stranded_on(
         &self,
-        (resource, page): &(Resource, Page),
-    ) -> Result<Option<Vec<StrandedSpace>>, Error> {
-        let is_gone = self.client().is_expelled(resource.owner, &self.client().tip()).await?;
-        let Some(trailer) = Name::of_label(&resource.name.label).filter(|_| is_gone) else { return Ok(None) };
-        let which = &Which { trailer: trailer.clone(), day: day_of(*page), page: *page };
+        (resource, page): &RunId,
+        is_abandoned: bool,
+    ) -> Result<(Vec<StrandedSpace>, Option<Height>), Error> {
+        let Some(trailer) = Name::of_label(&resource.name.label) else { return Ok(Default::default()) };
+        let which = &Which { trailer, day: day_of(*page), page: *page };
         let survey = self.run_survey(&self.at_tip().snapshot().await?, which).await?;
         let Some(survey) = survey.filter(|it| it.title.resource == *resource) else {
-            return Ok(Some(Vec::new()));
+            return Ok(Default::default());
         };
-        // The owner may have spoiled its run before it went.
-        let run = survey.run.unwrap_or(Run {
-            trailer,
-            pallets: PALLETS_MAX,
-            written: Default::default(),
-            after: None,
-            sold: None,
-        });
-        let run = self.show_run(which, resource.owner, &run, &survey.view, survey.header.height).await?;
-        let own =
-            run.bookings.into_iter().filter(|it| it.holder == self.broker_name() && it.stranded.is_some());
+        let mut lots = self.own_lots(&survey).await?;
+        lots.retain(|_, lot| is_abandoned || lot.left_off.is_some());
+        let trailer = survey.run.as_ref().map_or(&which.trailer, |run| &run.trailer);
+        let (height, saved) = (survey.header.height, survey.plan.as_ref().map(|row| row.position.height));
+        let spaces = self.show_lots((trailer, *page), resource.owner, lots, height).await?;
         let tell = |space| StrandedSpace {
-            height: run.height,
-            trailer: run.trailer.clone(),
-            day: run.day.clone(),
+            height: height.0,
+            trailer: trailer.to_string(),
+            day: which.day.to_string(),
             space,
             evicted: false,
+            owner: resource.owner,
+            left_off_at: saved.filter(|_| !is_abandoned),
         };
-        Ok(Some(own.map(tell).collect()))
+        Ok((spaces.into_iter().filter(|it| it.stranded.is_some()).map(tell).collect(), saved))
     }
 }

@@ -85,7 +85,7 @@ pub struct AppointmentChanges {
     /// A new feed from here misses nothing. It repeats no revision, unless something is `unread`.
     pub height: u64,
     pub changes: Vec<AppointmentChange>,
-    /// This broker's pallets on runs whose owners have left the federation. A new feed tells of them again, until they are
+    /// This broker's pallets on runs that leave them off, or whose owners have left the federation. A new feed tells of them again, until they are
     /// given back or their day is past. Also those that an owner has evicted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stranded_spaces: Vec<StrandedSpace>,

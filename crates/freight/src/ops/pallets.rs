@@ -1,9 +1,12 @@
 //! What the claims in a run's page mean. Seats accept a claim of any lanes for any minutes, but a pallet is a lane of the run
 //! for the whole page.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use proofs::claims::{Claim, Lane, PAGE_MINUTES, Position, Target, View};
+use proofs::BrokerId;
+use proofs::claims::{Claim, Lane, PAGE_MINUTES, Position, State, Target, View};
+
+use crate::model::name::Id;
 
 /// What decides a run's lanes.
 #[derive(Clone, Copy)]
@@ -13,6 +16,54 @@ pub struct Extent<'a> {
     pub after: Option<Position>,
     /// The lanes that were sold by then, unless those are all that were claimed.
     pub sold: Option<&'a BTreeSet<u16>>,
+}
+
+/// What one booking has on a run.
+#[derive(Default)]
+pub struct Lot {
+    pub pallets: BTreeSet<Lane>,
+    is_cut: bool,
+    /// Why the run, as its owner last saved it, does not carry them. While one save is in force, this can only clear.
+    pub left_off: Option<&'static str>,
+}
+
+/// A run's bookings, by holder and id.
+pub type Lots = BTreeMap<(BrokerId, Option<Id>), Lot>;
+
+impl Lot {
+    /// Why it will not be carried as it was booked.
+    pub fn loss(&self) -> Option<String> {
+        let cut = "some of its pallets have been taken back, or were not booked for the whole run";
+        self.is_cut.then_some(cut).or(self.left_off).map(String::from)
+    }
+}
+
+/// The bookings that the broker `reader` is shown. There is no `run` if its owner has not made it usable.
+///
+/// A claim outside the run is either a modified client's, or a booking that the owner has left off. The page does not tell
+/// which, and the owner's word cannot be taken. So its holder is always shown it, as stranded, and no one else is.
+pub fn lots(view: &View, run: Option<Extent>, reader: BrokerId) -> Lots {
+    let (aboard, size) = run.map(|run| (lanes_of_run(view, run), run.pallets.into())).unwrap_or_default();
+    let (mut lots, mut loaded) = (Lots::new(), BTreeSet::new());
+    for claim in view.live() {
+        let (is_aboard, pallets) = (lies_within(claim, &aboard), pallets_of(claim));
+        // A queued claim takes up room already, so that it pushes no one off when it comes to stand.
+        loaded.extend(pallets.iter().copied().filter(|_| is_aboard));
+        if claim.state == State::Queued || !is_aboard && claim.holder != reader {
+            continue;
+        }
+        let lot = lots.entry((claim.holder, Id::in_tag(claim.tag))).or_default();
+        lot.is_cut |= pallets.len() < claim.area.lanes.len();
+        lot.pallets.extend(pallets);
+        if run.is_none() {
+            lot.left_off = Some("the run's owner has not kept the run usable");
+        } else if !is_aboard {
+            lot.left_off = Some("the run, as its owner has saved it, leaves these pallets off");
+        } else if loaded.len() > size {
+            lot.left_off = Some("the run's owner has sold more pallets than the run takes");
+        }
+    }
+    lots
 }
 
 /// The lanes that `claim` has for the whole page.
@@ -41,7 +92,7 @@ pub fn sold_on(view: &View, run: Option<Extent>) -> BTreeSet<Lane> {
     lanes(view.live().filter(|claim| aboard.as_ref().is_none_or(|aboard| lies_within(claim, aboard))))
 }
 
-pub fn lies_within(claim: &Claim, lanes: &BTreeSet<Lane>) -> bool {
+fn lies_within(claim: &Claim, lanes: &BTreeSet<Lane>) -> bool {
     claim.live.iter().flat_map(|area| area.lanes.iter()).all(|lane| lanes.contains(&lane))
 }
 

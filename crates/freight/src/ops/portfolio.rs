@@ -93,8 +93,9 @@ pub struct Polls {
     running: JoinSet<(Option<Shard>, Suspects)>,
     /// The shards that are being polled. `None` stands for a search for owners.
     shards: BTreeSet<Option<Shard>>,
-    /// At most one poll of the broker's trailer runs.
-    of_runs: JoinSet<Vec<StrandedSpace>>,
+    /// The polls of the broker's trailer runs, and the shards of those.
+    of_runs: JoinSet<(Option<Shard>, Vec<StrandedSpace>)>,
+    shards_of_runs: BTreeSet<Option<Shard>>,
     /// Names the former plans that polls keep failing to read. The feed cannot tell what those have done.
     pub lost_plans: Vec<String>,
 }
@@ -116,28 +117,29 @@ impl Polls {
     ) -> (Suspects, Vec<StrandedSpace>) {
         loop {
             tokio::select! {
-                biased;
-                Some(ended) = self.running.join_next() => {
-                    let (shard, suspects) = found_by(ended);
-                    self.shards.remove(&shard);
-                    let were_lost = std::mem::replace(&mut self.lost_plans, portfolio.lost_plans());
-                    if !suspects.is_empty() || were_lost != self.lost_plans {
-                        return (suspects, Vec::new());
-                    }
-                }
-                Some(ended) = self.of_runs.join_next() => {
-                    let spaces = found_by(ended);
-                    if !spaces.is_empty() {
-                        return (Suspects::new(), spaces);
-                    }
-                }
-                () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => {
-                    self.begin(portfolio, &followed);
-                    if self.running.is_empty() && !std::mem::take(&mut self.lost_plans).is_empty() {
-                        return Default::default();
-                    }
-                }
-            }
+                           biased;
+                           Some(ended) = self.running.join_next() => {
+                               let (shard, suspects) = found_by(ended);
+                               self.shards.remove(&shard);
+                               let were_lost = std::mem::replace(&mut self.lost_plans, portfolio.lost_plans());
+                               if !suspects.is_empty() || were_lost != self.lost_plans {
+                                   return (suspects, Vec::new());
+                               }
+                           }
+                           Some(ended) = self.of_runs.join_next() => {
+                               let (shard, spaces) = found_by(ended);
+            self.shards_of_runs.remove(&shard);
+                               if !spaces.is_empty() {
+                                   return (Suspects::new(), spaces);
+                               }
+                           }
+                           () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => {
+                               self.begin(portfolio, &followed);
+                               if self.running.is_empty() && !std::mem::take(&mut self.lost_plans).is_empty() {
+                                   return Default::default();
+                               }
+                           }
+                       }
         }
     }
 
@@ -152,9 +154,15 @@ impl Polls {
                 (None, Suspects::new())
             });
         }
-        if portfolio.runs.count() > 0 && self.of_runs.is_empty() {
+        let runs = portfolio.runs.by_shard(&portfolio.freight).into_iter();
+        for ((shard, runs), nth) in
+            runs.filter(|(shard, _)| self.shards_of_runs.insert(Some(*shard))).zip(0..)
+        {
             let portfolio = portfolio.clone();
-            self.of_runs.spawn(async move { portfolio.runs.poll(&portfolio.freight).await });
+            self.of_runs.spawn(async move {
+                sleep(SHARD_PAUSE * nth).await;
+                (Some(shard), portfolio.runs.poll(&portfolio.freight, &runs).await)
+            });
         }
         let idle = portfolio.by_shard().into_iter().filter(|(shard, _)| self.shards.insert(Some(*shard)));
         for ((shard, resources), nth) in idle.zip(0..) {
@@ -251,7 +259,7 @@ impl Portfolio {
                     Kind::Facility => self.hold(resource, [page], row.position.height),
                     Kind::Trailer => {
                         self.owners.lock().known.insert(resource.owner);
-                        self.runs.add(resource, page);
+                        self.runs.add((resource, page), row.position.height);
                     }
                 }
             }

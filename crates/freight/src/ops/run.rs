@@ -1,12 +1,12 @@
 //! A trailer's run on one day, and who has space on it. A run is one page of its trailer, and each pallet is a lane.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use client::{KeyRange, Snapshot};
 use futures::TryFutureExt;
 use futures::future::try_join;
 use jiff::civil::Date;
-use proofs::claims::{self, Claims, Entry, Page, Sheet, State, View};
+use proofs::claims::{self, Claims, Entry, Page, Sheet, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Height, Position};
@@ -21,7 +21,7 @@ use crate::model::old_keys;
 use crate::model::time::{Minute, Span};
 use crate::model::title::{Title, why_abandoned};
 use crate::ops::load::Load;
-use crate::ops::pallets::{Extent, lanes_of_run, lies_within, pallets_of, unsold};
+use crate::ops::pallets::{Extent, Lots, lanes_of_run, lots, unsold};
 use crate::ops::room::PagesRead;
 use crate::ops::survey::{counted, header_of, sheets};
 use crate::{DetailsText, Error, Freight};
@@ -74,7 +74,7 @@ pub struct Space {
     pub load: Option<String>,
     #[schema(value_type = Option<Object>)]
     pub details: Option<DetailsText>,
-    /// Why the pallets will not be carried. The run's owner has taken some back, has oversold the run, or has left the federation.
+    /// Why the pallets will not be carried. The run's owner has taken some back, has saved the run without room for them, or has left the federation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stranded: Option<String>,
 }
@@ -192,51 +192,52 @@ impl Freight {
         view: &View,
         height: Height,
     ) -> Result<TrailerRun, Error> {
-        let (aboard, mut lanes) = (lanes_of_run(view, run.extent()), BTreeMap::<_, (BTreeSet<_>, _)>::new());
-        let mut loaded = BTreeSet::new();
-        for claim in view.live().filter(|claim| claim.state != State::Queued) {
-            if lies_within(claim, &aboard) {
-                let ((all, loss), pallets) =
-                    (lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default(), pallets_of(claim));
-                loaded.extend(pallets.iter().copied());
-                if pallets.len() < claim.area.lanes.len() {
-                    *loss = Some(
-                        "some of its pallets have been taken back, or were not booked for the whole run",
-                    );
-                } else if loaded.len() > run.pallets.into() {
-                    *loss = Some("the run's owner has sold more pallets than the run takes");
-                }
-                all.extend(pallets);
-            }
-        }
-        let places = Vec::from_iter(lanes.keys().map(|(holder, id)| self.may_open(owner, *holder, *id)));
-        let (stranded, mut bookings) =
-            (self.why_stranded(&run.trailer, which.page, owner).await?, Vec::new());
-        for (load, ((holder, id), (lanes, loss))) in self.loads(&places, height).await?.into_iter().zip(lanes)
-        {
-            let (id, (load, details)) = (id.map(|id| id.to_string()), Load::split(load));
-            bookings.push(Space {
-                id,
-                holder: self.name_of(holder).await?,
-                pallets: lanes.len() as u16,
-                load,
-                details,
-                stranded: loss.map(String::from).or(stranded.clone()),
-            });
-        }
+        let lots = lots(view, Some(run.extent()), self.broker_id());
         Ok(TrailerRun {
             height: height.0,
             trailer: run.trailer.to_string(),
             day: which.day.to_string(),
             owner: self.name_of(owner).await?,
             pallets: run.pallets,
-            free: unsold(view, &aboard).len() as u16,
-            bookings,
+            free: unsold(view, &lanes_of_run(view, run.extent())).len() as u16,
+            bookings: self.show_lots((&run.trailer, which.page), owner, lots, height).await?,
             version: self.version_of(run.written.height, &run.pallets),
         })
     }
 
-    /// See [`Space::stranded`].
+    /// `lots`, which are of `height`, with the loads that this broker may open.
+    pub(crate) async fn show_lots(
+        &self,
+        (trailer, page): (&Name, Page),
+        owner: BrokerId,
+        lots: Lots,
+        height: Height,
+    ) -> Result<Vec<Space>, Error> {
+        let places = Vec::from_iter(lots.keys().map(|(holder, id)| self.may_open(owner, *holder, *id)));
+        let (stranded, mut bookings) = (self.why_stranded(trailer, page, owner).await?, Vec::new());
+        for (load, ((holder, id), lot)) in self.loads(&places, height).await?.into_iter().zip(lots) {
+            let (id, (load, details)) = (id.map(|id| id.to_string()), Load::split(load));
+            bookings.push(Space {
+                id,
+                holder: self.name_of(holder).await?,
+                pallets: lot.pallets.len() as u16,
+                load,
+                details,
+                stranded: lot.loss().or(stranded.clone()),
+            });
+        }
+        Ok(bookings)
+    }
+
+    /// This broker's bookings on the surveyed run, whether or not that is usable.
+    pub(crate) async fn own_lots(&self, survey: &RunSurvey) -> Result<Lots, Error> {
+        let view = self.without_expelled(survey, survey.view.clone()).await?;
+        let mut lots = lots(&view, survey.run.as_ref().map(Run::extent), self.broker_id());
+        lots.retain(|(holder, _), _| *holder == self.broker_id());
+        Ok(lots)
+    }
+
+    /// Why nothing on a run will be carried, if its owner has left the federation.
     pub(crate) async fn why_stranded(
         &self,
         trailer: &Name,

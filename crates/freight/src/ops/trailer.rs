@@ -23,7 +23,7 @@ use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::booking::first::guarded;
 use crate::ops::load::Load;
-use crate::ops::pallets::{lanes_of_run, sold, sold_on, unsold};
+use crate::ops::pallets::{Lot, lanes_of_run, sold, sold_on, unsold};
 use crate::ops::repeat::Dated;
 use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, end_of_run};
 use crate::ops::taking::{amend, list};
@@ -272,6 +272,8 @@ impl Freight {
     ) -> Result<Saved<Space>, Error> {
         let survey = async { self.offered(&self.snapshot().await?, which).await };
         let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let lots = Box::pin(self.own_lots(&survey)).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let loss = lots.get(&(self.broker_id(), Some(id))).and_then(Lot::loss);
         let view = survey.view.without(|claim| !self.is_own(claim, id));
         if !is_of_version_1 && view.claims().is_empty() && survey.sheet.evicted(self.broker_id()).is_none() {
             return Err(ask.planted());
@@ -280,7 +282,8 @@ impl Freight {
         let (left, trailer) =
             (sold(&view) as u16, survey.run.as_ref().map_or(&which.trailer, |run| &run.trailer));
         let stranded = self.why_stranded(trailer, which.page, survey.title.resource.owner).await;
-        let stranded = stranded.map_err(|trouble| trouble.under_key(ask.key()))?.filter(|_| left > 0);
+        let stranded =
+            loss.or(stranded.map_err(|trouble| trouble.under_key(ask.key()))?).filter(|_| left > 0);
         let current = (left != pallets || stranded.is_some()).then(|| Space { stranded, ..space(left) });
         Ok(Saved { current, ..Saved::earlier(space(pallets), height) })
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freight::{AppointmentRequest, PlanChanges, Stranding};
-use proofs::{BrokerId, Height};
 use proofs::registry::Action;
+use proofs::{BrokerId, Height};
 use protocol::wire::{Message, Query};
 use tokio::time::{Instant, sleep};
 

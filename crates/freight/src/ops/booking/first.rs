@@ -154,9 +154,11 @@ impl Freight {
         if self.why_stranded(&which.trailer, which.page, survey.title.resource.owner).await?.is_some() {
             return Ok(Vec::new());
         }
-        let mut held = BTreeMap::new();
+        let (lots, mut held) = (Box::pin(self.own_lots(&survey)).await?, BTreeMap::new());
+        let is_carried =
+            |id: &Id| lots.get(&(self.broker_id(), Some(*id))).is_none_or(|it| it.left_off.is_none());
         for claim in survey.view.live().filter(|claim| claim.holder == self.broker_id()) {
-            if let Some(id) = Id::in_tag(claim.tag) {
+            if let Some(id) = Id::in_tag(claim.tag).filter(is_carried) {
                 held.entry(id).or_insert((claim.target, BTreeSet::new())).1.extend(pallets_of(claim));
             }
         }
