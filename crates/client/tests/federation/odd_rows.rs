@@ -173,11 +173,14 @@ async fn an_owners_feed_tells_each_revision_of_hundreds_of_holds_under_one_id() 
     }
     let from = dock.brokers[0].client().vouched_place(from);
     let (mut feed, mut told) = (dock.desks[0].feed(Some("F"), from).await.unwrap(), Vec::new());
-    while told.len() < 150 {
+    while told.len() < 152 {
         let changes = feed.next().await.unwrap().changes.into_iter().map(|it| it.appointment);
         told.extend(changes.map(|it| (it.sequence, it.state, it.minutes)));
     }
-    assert_eq!(told, Vec::from_iter((0..150).map(|nth| (nth, State::Held, 500.min(10 * nth + 10)))));
+    let mut made = Vec::from_iter((0..150).map(|nth| (nth, State::Held, 500.min(10 * nth + 10))));
+    // The claim under the id of all zeros, and its cut.
+    made.splice(50..50, [0, 1].map(|nth| (nth, State::Booked, 1440)));
+    assert_eq!(told, made);
 }
 
 fn trailer() -> Resource {
