@@ -284,5 +284,5 @@ fn pallets_whose_owner_has_left_are_posted_under_one_id_through_recoveries() {
 #[test]
 fn pallets_that_a_run_leaves_off_are_posted_under_one_id_through_recoveries() {
     let run = json!({"trailer": "T", "pallets": 1, "sold": []});
-    post_stranded_pallets_through_recoveries(|it| _ = it.sign(5, &publishing(Kind::Trailer, &run)).unwrap());
+    post_stranded_pallets_through_recoveries(|it| it.sign(5, &publishing(Kind::Trailer, &run)).unwrap());
 }
