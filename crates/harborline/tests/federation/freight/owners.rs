@@ -257,3 +257,32 @@ fn a_webhook_hears_of_the_doors_and_the_pallets_whose_owner_leaves_or_is_expelle
     has(&book("Left")["current_space"], json!({"pallets": 2, "stranded": why("Left")}));
     federation.run(&format!("trailer show Left {DAY}")).says(0, "STRANDED");
 }
+
+/// Has `strand` strand b0's pallets on b5's run of T. Its webhook must post that again after each recovery, under the same id.
+fn post_stranded_pallets_through_recoveries(strand: impl FnOnce(&Federation)) {
+    let mut federation = Federation::start("--peers 6 --shards 2");
+    let [acme, .., owner] = &federation.peers[..] else { panic!() };
+    owner.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 2}));
+    book_space(acme, "T", 2);
+    let (receiver, _) = add_webhook(acme, "tms");
+    strand(&federation);
+    let (id, post) = posts(&receiver, 1).remove(0);
+    assert!(post["type"] == "space.stranded" && post["data"]["space"]["stranded"].is_string(), "{post}");
+    for _ in 0..2 {
+        federation.stop(rustix::process::Signal::TERM);
+        federation.run("dev recover").says(0, "resumes it");
+        federation.resume();
+        assert_eq!(posts(&receiver, 1)[0].0, id);
+    }
+}
+
+#[test]
+fn pallets_whose_owner_has_left_are_posted_under_one_id_through_recoveries() {
+    post_stranded_pallets_through_recoveries(|federation| _ = federation.out("leave b5 --broker b5"));
+}
+
+#[test]
+fn pallets_that_a_run_leaves_off_are_posted_under_one_id_through_recoveries() {
+    let run = json!({"trailer": "T", "pallets": 1, "sold": []});
+    post_stranded_pallets_through_recoveries(|it| it.sign(5, &publishing(Kind::Trailer, &run)).unwrap());
+}
