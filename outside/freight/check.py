@@ -741,12 +741,16 @@ class Checker:
         self.expect(not (missed := wanted.keys() - dict(found).keys()), f"a {what} missed a change", f"{name}: {sorted(missed)}")
         self.expect(len(found) == len(dict(found)), f"a {what} told of a change twice", name)
         self.expect(not (wrong := [change for key, change in found if wanted.get(key) != change]), f"a {what} told of a change wrongly", f"{name}: {wrong[:2]}")
-        # An unsaved post has the height of its plan, however late a poll found that. It must still lie between its appointment's revisions.
+        # An unsaved post has the height of its plan, however late a poll found that. It shares its revision's sequence, and follows that revision.
         heights = [change[0] for change in changes if not (change[3] and what == "webhook")]
-        sequences = defaultdict(list)
-        for change in changes:
-            sequences[change[2]["id"]].append(change[2]["sequence"])
-        self.expect(all(each == sorted(each) for each in [heights, *sequences.values()]), f"a {what} is out of order", name)
+        places, last = defaultdict(list), {}
+        for height, kind, shown, is_unsaved in changes:
+            # Release 9647447a posts the height at which it found the change, and its successor may then repeat that post with the plan's.
+            is_repeat = self.events[0].get("has_two_releases") and last.get(shown["id"]) == (shown["sequence"], kind, True)
+            last[shown["id"]] = shown["sequence"], kind, is_unsaved
+            if not is_repeat:
+                places[shown["id"]].append((shown["sequence"], height, bool(is_unsaved)))
+        self.expect(all(each == sorted(each) for each in [heights, *places.values()]), f"a {what} is out of order", name)
 
     def webhooks(self):
         bodies = defaultdict(set)

@@ -10,7 +10,7 @@ import copy
 import json
 import pickle
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 
 sys.dont_write_bytecode = True
 from check import NO, SAVED, Checker, awaits_the_switch, load, verdict
@@ -594,6 +594,35 @@ def drop_a_webhook(events):
 @catches("a webhook is out of order")
 def deliver_a_webhook_early(events):
     events.insert(1, posts(events)[-1])
+
+
+def unsaved_posts(events):
+    """An appointment's post, and the two that would follow it if neither its stranding nor the end of that had been noted."""
+    told = defaultdict(list)
+    for post in every(events, "webhook"):
+        told[post["peer"], post["told"]["data"]["appointment"]["id"]].append(post)
+    kinds = lambda posts: [post["told"]["type"] for post in posts if post["taken"]]
+    revision, *notes = next(each[:3] for each in told.values() if kinds(each[:3]) == ["appointment.booked", "appointment.stranded", "appointment.restored"])
+
+    def unsaved(note):
+        data = note["told"]["data"]
+        shown = revision["told"]["data"]["appointment"] | {"stranded": data["appointment"].get("stranded")}
+        return note | {"id": f"{note['id']}-unsaved", "body": json.dumps(note["told"] | {"data": data | {"appointment": shown, "unsaved": True}})}
+
+    return revision, *map(unsaved, notes)
+
+
+@catches("a webhook is out of order")
+def swap_an_unsaved_stranding_and_its_end(events):
+    revision, stranded, restored = unsaved_posts(events)
+    after = events.index(revision) + 1
+    events[after:after] = [restored, stranded]
+
+
+@catches("a webhook is out of order")
+def post_an_unsaved_stranding_ahead_of_its_revision(events):
+    revision, stranded, _ = unsaved_posts(events)
+    events.insert(events.index(revision), stranded)
 
 
 @catches("a webhook's signature is wrong")
