@@ -1,6 +1,7 @@
 # A reading of the changed tests
 
 A model that wrote none of these changes read them at aa0a7495, beside 6668ff8b and release 9647447a, and ran none of the tests, so what their authors say of particular runs is unchecked.
+The findings are of that commit. [What became of them](#what-became-of-them) is below.
 
 | test | change | finding |
 | --- | --- | --- |
@@ -25,3 +26,27 @@ A model that wrote none of these changes read them at aa0a7495, beside 6668ff8b 
 | `outside/freight/check.py` | Unsaved posts are left out of a webhook's order by height. No appointment's sequence may fall | The reason is true, but it is **weaker, and more so than it need be.** Unsaved posts share their revision's sequence, so a `restored` and a `stranded` that are swapped now pass, as does one ahead of its own revision. Each appointment's posts should be ordered by sequence and then height. No fault was planted for this. Feeds lose nothing |
 | `outside/requests/check_log.py` | A peer that may exit must not have died of a signal | Stricter |
 | Three scripts that reproduce findings about backups | They give `backup restore` the `--key` that `backup save` printed | As strict: no assertion changed. The forged backup is tried with the true key, and the true backup must then restore. None tries a restore with no key |
+
+## What became of them
+
+Another model, which had written none of those changes either, made these and ran them. None found a fault in the product.
+
+| test | now |
+| --- | --- |
+| `outside/freight/check.py` | Each appointment's posts are ordered by sequence, then by height, and a revision goes before what is unsaved. Two planted faults were missed before, and are caught: a swapped `stranded` and `restored`, and a `stranded` ahead of its revision. The same posts in the right order raise no such alarm, nor did `freight-upgrade` on seed 7846, with 17 unsaved posts. Beside release 9647447a, which posts the height at which it found a change, a repeat of the last unsaved post may be lower |
+| `limits/`, its unit tests | They test the model, so a vote that waits longer there is harder on the product. But they had become loose. The bulk has its 50,000 bytes again, and each message's arrival is held to the byte. A vote waits for exactly one turn of another connection |
+| `limits/`, the downlink | It drops no repeat, as at the release. The 34 load tests and the scripts on slow links pass or keep to their known issues, but for one: the large snapshot at 5 Mbit/s missed its 150 s. A real sender would be held back there, and would drop those repeats. So that test alone asks for the stand-in, and a twin has the release's model and its 1,800 s |
+| `tests/seeds.rs` | All ten seeds also run with no wait. A read may fail only if it has waited its whole 2 s and there is still no block, as all seven that fail have. No fresh read is possible then, and a start may take 15 s, so that is no known issue |
+| `untold/` | The stranding must be the only change, and in the last batch. Before it may come one notice that the plans cannot be read, and one that they can |
+| `ledger/presence.rs` | The release's assertions hold whole, with no keeper left out, one block before its deadline. The last block may only add one keeper, to the shard whose turn it is |
+| `ledger/serial.rs` | Version 3 must meet every kind of race in the first 60 seeds, and still checks 200. The race for a deed comes in only three of those, so a change to version 3's lots may call for a test that stages it |
+| `old_names.rs` | A name whose every key was deleted 32 times must be made and booked too |
+| `last_copies.rs` | Not changed here. It belongs with [the kiosks' bug](../bugs/storage/kiosks-take-the-shards.md) |
+
+Two later changes had had no separate check.
+
+| test | change | finding |
+| --- | --- | --- |
+| `rows_that_share_a_transaction_get_no_ticket_of_it` | The third row is `failed`, and was `unknown` | **Right.** It is beyond the daily limit, so it waits for the other two and is never signed. But the test took that on trust. It now reads what is sent, and every transaction must have just two takes |
+| `a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_an_unfinished_run`, in `twins.rs` | It expects 409. It was an expected failure that wanted row 2 | **Right.** The same request is also the first run's second step, which is owed row 1, so only a refusal is true to both. It now also requires that the refused step booked nothing |
+| `steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each`, beside it | Its steps with a key each had moved from version 3 to version 2 | **Narrower.** They now run on both |

@@ -1,7 +1,7 @@
 # Eased fault tests, after release 9647447a
 
 **Who found them.** A separate reading of the documents and the history, and then a comparison of the tests with those of 9647447a. [An earlier pass](eased-tests.md) had missed or excused them.
-One model made all of these changes and judgements, and no other has checked them yet. [The tests whose names had gone](tests-that-are-gone.md) have a page of their own.
+One model made all of these changes and judgements. Others have since [read the changes](changed-tests-read.md), and [checked what is still eased](eased-tests-checked.md). [The tests whose names had gone](tests-that-are-gone.md) have a page of their own.
 
 ## The simulation's links
 
@@ -13,7 +13,7 @@ One model made all of these changes and judgements, and no other has checked the
 | Each peer was told its uplink's speed | Only if `upload_kb_per_s` is set | Only with `--limit-uploads`. Each of the four tests among offices runs both ways |
 | A peer's link waited for one client's message at most (b4e12afd) | It waits for the turns that are out, up to 1 ms of them | It waits for 1 ms of them. The first model, in which a vote waited for every client's link, was not put back: `links/src/turns.rs` exists to prevent that |
 
-The model has no flow control, so a downlink's queue stands for the sender's, and drops repeats as that would. A vote can wait behind a socket's worth at both ends, which is harsher than a real link.
+The model has no flow control, so a downlink's queue stood for the sender's, and dropped repeats as that would. Only one test still has that. A vote can wait behind a socket's worth at both ends, which is harsher than a real link.
 Routers' buffers and TCP's slow start are still not modelled.
 
 No limit, seed or workload changed. The 33 load tests pass or keep to their known issues, and the scripts on slow links pass, but for one new test.

@@ -90,7 +90,7 @@ The known issue that `old_names` gained is neither a loss nor a wrong answer. A 
 
 ## Still eased
 
-[A later pass](eased-tests-restored.md) found more, and has a row for each. These remain weaker than their first forms, for the reasons there:
+[A later pass](eased-tests-restored.md) found more, and has a row for each. These remain weaker than their first forms, for the reasons there, which [a third model has checked](eased-tests-checked.md):
 
 - Outside a large pool, peers are read from before all must be within 8 blocks at once.
 - The freight checker excuses 10 s in a stretch that a read has shown to be postdated, and an unsaved `restored` with no `stranded` before it.

@@ -35,4 +35,5 @@ While a busy log moves on without it, members keep a snapshot's sources only for
 
 ## Tests
 
-`sim`: `the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot`, which stood still for all of its 1,800 s before. It now allows 150 s.
+`sim`: `the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot`, which stood still for all of its 1,800 s before. It now allows 150 s, with a stand-in for flow control.
+`the_log_resumes_when_that_peers_repeats_all_queue_in_the_network` has none, takes longer than that, and allows the first 1,800 s.

@@ -101,13 +101,22 @@ async fn rows_that_share_a_transaction_get_no_ticket_of_it() {
     dock.desks[0].change_facility("F", &limit, Default::default(), Stranding::Refuse, None).await.unwrap();
     let rows =
         [480, 540, 600].map(|start| AppointmentRequest::new("F", &time(start), 60, &format!("L{start}")));
+    let ((client, wire), (noting, sent)) = (dock.federation.client(), std::sync::mpsc::channel());
+    wire.tamper(move |_, message| {
+        let Message::Submit { transactions, .. } = message else { return vec![message] };
+        for claims in transactions.iter().filter_map(|it| it.transaction.claims()) {
+            _ = noting.send(claims.takes.len());
+        }
+        Vec::new()
+    });
     let (desk, batch) =
-        (unheard(&dock, 1).await, BatchRequest { appointments: rows.into(), ..Default::default() });
+        (desk_of(&client, 1).await, BatchRequest { appointments: rows.into(), ..Default::default() });
     let rows = in_a_stall(&dock, desk.book_batch(&batch, None)).await.unwrap().rows;
     assert!(rows.iter().all(|row| !row.message.contains("ticket")), "{rows:?}");
     // The third is beyond the limit, so it is in no transaction.
     let wanted = [RowResult::Unknown, RowResult::Unknown, RowResult::Failed];
     assert!(rows.iter().map(|row| &row.result).eq(&wanted), "{rows:?}");
+    assert_eq!(std::collections::BTreeSet::from_iter(sent.try_iter()), [2].into());
 }
 
 #[tokio::test(start_paused = true)]

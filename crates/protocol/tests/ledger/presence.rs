@@ -141,6 +141,7 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
     let mut brokers = [(1, 0); 16];
     brokers[..2].fill((1, 2));
     let mut log = with_snapshots(&brokers, settings);
+    let mut grown = log.tip.registry.clone();
     for turn in 0..90 {
         // Broker 2 enrols far more peers than any other.
         let joining = [2, 3 + turn % 13].map(|broker| {
@@ -148,26 +149,27 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
             log.order(broker, BrokerOp::Enrol { card, may_write: false })
         });
         log.add(&joining[..if turn < 26 { 2 } else { 0 }]);
+        grown = log.tip.registry.clone();
         live(&mut log, 1, |_| true);
         assert!(
             settings.shards.all().all(|shard| holders(&log.tip.registry, shard).len() >= 4),
             "in turn {turn}"
         );
     }
-    let (registry, height) = (&log.tip.registry, log.tip.id.height);
-    // Draws by stake never end. If this very block had one, the keeper that it drew is no part of the growth.
-    let has_draw = height.0.is_multiple_of(settings.keeper_draw_blocks());
-    let drawn = registry.peers().filter(|_| has_draw).find_map(|(id, _)| {
-        let (shard, _) = registry.entry(id)?.filling.iter().find(|(_, since)| *since == height)?;
-        Some((id, *shard))
-    });
+    // Draws by stake never end, and the last block may have one. So the growth must be over before that block, which may
+    // only add one keeper to the shard whose turn it is.
+    let (registry, height, gap) = (&grown, log.tip.id.height.0, settings.keeper_draw_blocks());
+    let in_turn = height.is_multiple_of(gap).then_some(Shard((height / gap % 128) as u16));
     for shard in settings.shards.all() {
-        let keepers =
-            registry.keepers(shard).filter(|it| drawn != Some((registry.find(&it.key).unwrap().0, shard)));
-        assert_eq!((keepers.count(), BTreeSet::from_iter(holders(registry, shard)).len()), (4, 4));
+        assert_eq!(
+            (registry.keepers(shard).count(), BTreeSet::from_iter(holders(registry, shard)).len()),
+            (4, 4)
+        );
+        let [before, after] = [registry, &log.tip.registry].map(|it| BTreeSet::from_iter(holders(it, shard)));
+        assert_eq!(before, after);
+        assert!(log.tip.registry.keepers(shard).count() <= 4 + usize::from(in_turn == Some(shard)));
     }
-    let load = |id| registry.shards_kept_by(id).iter().filter(|shard| drawn != Some((id, **shard))).count();
-    let loads: Vec<_> = registry.peers().map(|(id, _)| load(id)).collect();
+    let loads: Vec<_> = registry.peers().map(|(id, _)| registry.shards_kept_by(id).len()).collect();
     // Broker 2 may have about twice its stake's share of the 512 places, and the other 30 peers share the rest evenly.
     let of_broker_2: usize = registry.peers_of(BrokerId(2)).map(|(_, entry)| entry.shards.len()).sum();
     assert!(loads.iter().all(|load| (1..=15).contains(load)) && of_broker_2 <= 72, "{loads:?}");

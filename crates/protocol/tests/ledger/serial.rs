@@ -200,7 +200,7 @@ impl Model {
     }
 }
 
-/// Every kind of race must come within so many `seeds`.
+/// Every kind of race must come within the first 60 of the `seeds`.
 fn check_across_a_recovery(protocol: Protocol, seeds: u64) {
     let mut raced = BTreeSet::new();
     for seed in 0..seeds {
@@ -211,7 +211,9 @@ fn check_across_a_recovery(protocol: Protocol, seeds: u64) {
         let mut log = log.recovered(&kept);
         (0..10).for_each(|_| model.add_block(&mut log, &mut dice));
         assert_eq!(log.tip.header().protocol, protocol);
-        raced.extend(model.raced.into_iter().map(|name| String::from_utf8(name).unwrap()));
+        raced.extend(
+            model.raced.into_iter().filter(|_| seed < 60).map(|name| String::from_utf8(name).unwrap()),
+        );
     }
     for kind in ["/planE", "/lanes", "~listed/facility/plan  ", "paul/deed", "~held/A/h", ".e."] {
         assert!(raced.iter().any(|name| name.contains(kind)), "no race was for {kind}: {raced:?}");

@@ -120,8 +120,12 @@ impl Office {
 
     pub async fn get(&self, keys: &[Key]) -> Result<(), Error> {
         let (floor, saved) = (self.fresh_floor(), self.sim.oracle().saved);
+        let began = self.sim.now_ms();
         let result = self.client.get(keys, Height(0)).await;
         self.note("read", &result);
+        if result.is_err() && self.sim.oracle().saved == Height(0) && self.sim.now_ms() == began + 2000 {
+            self.sim.count("reads that waited their 2 s before there was a block");
+        }
         let read = result?;
         assert!(self.height() > saved, "a read was proved fresh by a block that was saved before it began");
         self.check_header(&read.header, floor);

@@ -159,6 +159,11 @@ fn an_overload_from_thousands_of_clients_is_not_kept_up_on_version_2_either() {
     assert_not_kept_up(Protocol::V2, 5);
 }
 
+#[test]
+fn an_overload_from_thousands_of_clients_is_not_kept_up_on_version_3_either() {
+    assert_not_kept_up(Protocol::V3, 5);
+}
+
 /// With the peers outside the pool, waits are level at this rate, and grow without end at 10,000 a second.
 const CAPACITY_OF_THOUSANDS: u64 = 9000;
 

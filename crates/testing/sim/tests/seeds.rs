@@ -293,6 +293,19 @@ fn a_read_needs_one_honest_keeper_from_a_federations_first_moment() {
     assert!(report.count("read: done") > 20 && report.count("read: Failed") == 0, "{report:?}");
 }
 
+/// A fresh read needs a block, and some clients give up after 2 s, which may be before the first.
+#[test]
+fn with_one_honest_keeper_no_read_fails_once_a_new_federation_has_a_block() {
+    for seed in 1..=10 {
+        let report = pass(Plan { awaits_first_block: false, ..with_lying_keepers(seed, 3) });
+        let early = report.count("reads that waited their 2 s before there was a block");
+        assert!(
+            report.count("read: done") > 20 && report.count("read: Failed") == early,
+            "{seed}: {report:?}"
+        );
+    }
+}
+
 #[test]
 fn the_window_is_exactly_64_blocks() {
     let sights = ["commits at the window's edge", "conflicts at the window's edge", "verdict: too old"];

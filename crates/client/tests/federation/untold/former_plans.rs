@@ -123,12 +123,20 @@ async fn a_feed_finds_a_silent_change_of_time_zone_once_the_archive_is_back() {
     let (client, wire) = dock.federation.client();
     let mut feed = desk_of(&client, 1).await.changes(from);
     lose_blocks(&wire);
-    for _ in 0..4 {
-        assert_eq!(heard(&mut feed).await, [""; 0]);
+    let mut batches = Vec::new();
+    for seconds in [60, 180] {
+        assert!(batches.iter().all(|it: &freight::AppointmentChanges| it.changes.is_empty()), "{batches:?}");
+        let deadline = Instant::now() + Duration::from_secs(seconds);
+        while let Ok(batch) = tokio::time::timeout_at(deadline, feed.next()).await {
+            batches.push(batch.unwrap());
+        }
+        wire.tamper(|_, message| vec![message]);
     }
-    wire.tamper(|_, message| vec![message]);
-    let told = told(&mut freight::Feed::Own(feed.into()), 180_000).await;
-    assert_eq!(told[0].kind, freight::ChangeKind::Stranded);
+    let (last, notices) = batches.split_last().expect("the feed is silent");
+    assert!(last.changes.iter().map(|it| it.kind).eq([freight::ChangeKind::Stranded]), "{batches:?}");
+    // Before that it may say that the plans cannot be read, and then that they can, and nothing else.
+    let notices = Vec::from_iter(notices.iter().map(|it| (it.changes.len(), it.unread.len())));
+    assert!([(0, 1), (0, 0)].starts_with(&notices) && last.unread.is_empty(), "{batches:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -200,13 +200,16 @@ fn no_facility_is_made_that_a_rivals_earlier_deletions_would_keep_from_being_boo
     let [maker, booker, rival] = [MAKER, BOOKER, RIVAL].map(|broker| &old.federation.peers[broker]);
     for _ in 0..32 {
         rival.put(json!({"facility/ord-7/plan": null, "facility/ord-8/plan/deed": null}));
+        rival.put(
+            json!({"facility/ord-9": null, "facility/ord-9/plan": null, "facility/ord-9/plan/deed": null}),
+        );
     }
     // Version 1's own making was a 33rd write. Now it adds none, so only a 33rd deletion spoils a name.
     for _ in 0..33 {
         rival.put(json!({"facility/ord-5/plan": null, "facility/ord-6/plan/deed": null}));
     }
     old.federation.switch();
-    for id in ["ORD-7", "ORD-8"] {
+    for id in ["ORD-7", "ORD-8", "ORD-9"] {
         maker.expect(200, &format!("PUT /v1/facilities/{id}"), plan(&["A"]));
         booker.appoint(wish(id, "08:00", 30, id));
     }

@@ -86,7 +86,8 @@ impl Peer {
 
 #[test]
 fn steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each() {
-    for (protocol, keys) in [(3, [None; 2]), (2, [Some("one"), Some("two")])] {
+    for (protocol, keys) in [(3, [None; 2]), (3, [Some("one"), Some("two")]), (2, [Some("one"), Some("two")])]
+    {
         let federation = Federation::start(&format!("--protocol {protocol} --peers 2 --shards 2"));
         let [owner, acme] = &federation.peers[..] else { panic!() };
         owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
@@ -110,6 +111,9 @@ fn second_step_of_a_rerun(steps: usize) -> Value {
     owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
     acme.row(wish("F", "08:00", 60, "L1"));
     let second = acme.step(1, None);
+    // A step that is refused books nothing.
+    let booked = acme.lists(&format!("/v1/appointments?day={DAY}"), &["load"]);
+    assert_eq!(booked.as_array().unwrap().len(), if second == 2 { 2 } else { 1 }, "{second}: {booked}");
     assert_eq!([0, 1].map(|offset| acme.step(offset, None)), [1, 2]);
     second
 }

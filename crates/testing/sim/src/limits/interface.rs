@@ -73,7 +73,7 @@ impl<T> Connection<T> {
 /// One direction of a machine's network interface. Connections share it equally, whatever they carry: as on a real link,
 /// lanes order only what one connection has yet to write.
 ///
-/// A full downlink holds a real sender back. What waits for one here stands for the rest of that sender's queue.
+/// A full downlink holds a real sender back. Here there is no flow control, and all that was sent waits for the downlink.
 pub struct Line<K, T> {
     writes: Writes,
     /// Those that have something to send, and their order.
@@ -144,9 +144,25 @@ mod tests {
         (0..1000).for_each(|_| line.push(0, Urgent, 1000, "flood"));
         line.push(0, Bulk, 1000, "behind the flood");
         line.push(1, Urgent, 1000, "vote");
-        line.push(1, Bulk, 48_000, "bulk");
-        let others = |room| Vec::from_iter(line.carry(room).into_iter().filter(|name| *name != "flood"));
-        assert_eq!([100_000; 2].map(others), [vec!["vote", "bulk"], vec!["behind the flood"]]);
+        line.push(1, Bulk, 50_000, "bulk");
+        let mut others = Vec::new();
+        for bytes in 1..=200_000 {
+            others
+                .extend(line.carry(1).into_iter().filter(|name| *name != "flood").map(|name| (name, bytes)));
+        }
+        // Bulk waits for what its socket has, and for the flood's share of one write.
+        let behind = 51_000 + 66_000 + links::TURN_BYTES as u64 + 1000;
+        assert_eq!(others, [("vote", 2000), ("bulk", 102_000), ("behind the flood", behind)]);
+    }
+
+    #[test]
+    fn a_vote_waits_for_one_turn_of_another_connection() {
+        for (room, wanted) in [(TURN_BYTES + 999, None), (TURN_BYTES + 1000, Some("vote"))] {
+            let mut line = Line::new(Writes::under(None));
+            (0..1000).for_each(|_| line.push(0, Urgent, 1000, "flood"));
+            line.push(1, Urgent, 1000, "vote");
+            assert_eq!(line.carry(room).into_iter().find(|name| *name != "flood"), wanted);
+        }
     }
 
     #[test]

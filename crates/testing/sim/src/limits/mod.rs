@@ -117,6 +117,8 @@ struct Machine {
     turns: usize,
     /// The speed of its links, if that is not the others'.
     mbit_s: Option<u64>,
+    /// Whether what waits for its downlink counts as still in the senders' queues, where repeats are dropped.
+    holds_senders_back: bool,
 }
 
 pub struct Machines {
@@ -137,8 +139,13 @@ pub struct Machines {
 impl Machines {
     pub fn new(limits: Limits, peers: usize, federation: Federation) -> Self {
         let writes = Writes::under(limits.sent_bytes_per_s().map(links::Limit::new).as_ref());
-        let machine =
-            |_| Machine { uplink: Line::new(writes), downlink: Line::new(writes), turns: 0, mbit_s: None };
+        let machine = |_| Machine {
+            uplink: Line::new(writes),
+            downlink: Line::new(writes),
+            turns: 0,
+            mbit_s: None,
+            holds_senders_back: false,
+        };
         Self {
             usage: vec![Usage::default(); peers],
             shards: federation.settings.shards,
@@ -197,6 +204,12 @@ impl Machines {
     #[cfg(test)]
     pub fn throttle(&mut self, place: Place, mbit_s: u64) {
         self.machines[place % self.limits.machines].mbit_s = Some(mbit_s);
+    }
+
+    /// Stands in for flow control at the machine of the peer at `place`, as if nothing were queued in the network.
+    #[cfg(test)]
+    pub fn hold_senders_back(&mut self, place: Place) {
+        self.machines[place % self.limits.machines].holds_senders_back = true;
     }
 
     pub fn kill(&mut self, place: Place) {
@@ -287,7 +300,10 @@ impl Machines {
 
     fn arrive(&mut self, packet: Packet, events: &mut Vec<(Place, Event)>) {
         match self.machine(packet.to.0) {
-            Some(machine) => self.enqueue(packet, |machine| &mut machine.downlink, machine),
+            Some(machine) => {
+                let long = packet.long.filter(|_| self.machines[machine].holds_senders_back);
+                self.enqueue(Packet { long, ..packet }, |machine| &mut machine.downlink, machine)
+            }
             None => events.push((packet.to.0, self.read(packet))),
         }
     }

@@ -73,7 +73,7 @@ fn keep_very_busy(sim: &Sim) -> JoinSet<()> {
 
 /// No one lies. The first peer is down for so many heavy `blocks`, and comes back with a link of `mbit_s` as another
 /// goes down. The other links are of 1 Gbit/s, and all hold 16 MiB like real ones.
-fn come_back_to_heavy_blocks(blocks: u64, mbit_s: u64, limit: u64) {
+fn come_back_to_heavy_blocks(blocks: u64, mbit_s: u64, has_flow_control: bool, limit: u64) {
     let limits = Limits { machines: 4, machine_cores: 16, sites: 1, scale: 1, ..Load::default().limits };
     let mut plan = Plan { limits: Some(limits), latency_ms: 1, ..calm(4) };
     (plan.settings.shards, plan.settings.fold_period) = (Shards::new(64).unwrap(), 32);
@@ -88,6 +88,9 @@ fn come_back_to_heavy_blocks(blocks: u64, mbit_s: u64, limit: u64) {
         kill(sim, 3);
         seconds(1).await;
         sim.with(|world| world.outside.machines.as_mut().unwrap().throttle(0, mbit_s));
+        if has_flow_control {
+            sim.with(|world| world.outside.machines.as_mut().unwrap().hold_senders_back(0));
+        }
         start(sim, 0);
         expect_the_log_to_move_within(sim, limit).await;
     });
@@ -95,13 +98,19 @@ fn come_back_to_heavy_blocks(blocks: u64, mbit_s: u64, limit: u64) {
 
 #[test]
 fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
-    come_back_to_heavy_blocks(40, 1000, 300);
+    come_back_to_heavy_blocks(40, 1000, false, 300);
 }
 
 /// The snapshot has 18 parts, and each takes four seconds when it has the link to itself.
 #[test]
 fn the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot() {
-    come_back_to_heavy_blocks(55, 5, 150);
+    come_back_to_heavy_blocks(55, 5, true, 150);
+}
+
+/// Every repeat leaves its sender at once, and so is carried by the slow link.
+#[test]
+fn the_log_resumes_when_that_peers_repeats_all_queue_in_the_network() {
+    come_back_to_heavy_blocks(55, 5, false, 1800);
 }
 
 /// No one lies. Two clocks are a minute slow, and their operators put them right and restart, one after the other.

@@ -109,3 +109,8 @@ fn a_courier_opens_the_next_full_epoch_at_once_while_the_liar_leads_and_the_arch
 fn under_version_2_too_a_courier_opens_the_next_full_epoch_at_once_when_the_liar_stops() {
     assert_eq!(couriers_open_full_epochs_promptly(Protocol::V2, 100), [true; 2]);
 }
+
+#[test]
+fn under_version_3_too_a_courier_opens_the_next_full_epoch_at_once_when_the_liar_stops() {
+    assert_eq!(couriers_open_full_epochs_promptly(Protocol::V3, 100), [true; 2]);
+}
