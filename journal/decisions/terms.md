@@ -71,5 +71,7 @@ With lasting terms, `a_large_pool_with_long_epochs_keeps_its_promises_amid_liars
 - **A round that is not after its parent's** made a tenth term, and a panic. A seat decides a proposal before it checks the parent's certificates, so a leader could name a later block of its own as the parent.
   The test reaches the panic through a delta. Seats now refuse such a proposal, and the rule takes any round.
 - **Left, by arithmetic:** liars that can end any honest term at will, by framing it or attacking its machine, hold up to twice their share. An early end that the draw overtakes moves to the next epoch.
+  **That bound was wrong** for attacks on machines, since liars' terms end early only once in 100 blocks, however many leaders fail. Running the rule alone, a third of the stake led 47% of the rounds with one attack in 100 blocks,
+  and 97% with one in 25, which is the expected failure `liars_that_can_end_any_honest_term_gather_no_more_terms`. Making honest leaders 250 ms late, all at once or one after another, left liars at 45% or less. No fix was tried.
 - **Held, by reading:** members with no seat among proxies, in the archive and in feeds; a switch of versions, a restart and `audit` in mid-term; the trial's deadline, which grows with the timeout and is dropped after ten timeouts;
   parts sent early across an edge; skipped rounds as ranges; reported step times; paced mending.

@@ -364,6 +364,14 @@ mod tests {
         assert!(served < 200, "the handshake waited for {served} calls");
     }
 
+    /// A client has no knock, so nothing tells its call from a flood of its own network's.
+    #[tokio::test]
+    #[should_panic(expected = "the handshake waited for")]
+    async fn a_clients_handshake_does_not_wait_for_a_flood_of_calls_from_its_own_address() {
+        let served = served_before(Some(CALLERS), |_| CALLERS).await;
+        assert!(served < 200, "the handshake waited for {served} calls");
+    }
+
     /// Serves hundreds of links once each, beside a known peer that floods.
     async fn few_long_steps_pass_links_of(broker_of: fn(u32) -> BrokerId) {
         let (turns, long_steps) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));

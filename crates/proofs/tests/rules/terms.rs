@@ -153,3 +153,19 @@ fn liars_that_skip_a_round_to_pass_their_term_to_another_liar_gather_no_more_ter
         assert!(percent <= percent_max, "one broker in {nth} lies, and they led {percent}% of the rounds");
     }
 }
+
+/// Every 25 blocks, the liars attack an honest leader's machine for one round. The limit is the last test's.
+#[test]
+#[should_panic(expected = "a third of the stake led")]
+fn liars_that_can_end_any_honest_term_gather_no_more_terms() {
+    let (lies, mut attacks) = (|broker: u32| broker.is_multiple_of(3), 0);
+    let turns = run_with_foresight(600, (40, 1000), |height, broker, _| {
+        if lies(broker) || height < 25 * attacks {
+            return Deed::Good;
+        }
+        attacks += 1;
+        Deed::Skipped
+    });
+    let percent = 100 * turns.iter().filter(|turn| lies(turn.broker)).count() / turns.len();
+    assert!(percent <= 45, "a third of the stake led {percent}% of the rounds");
+}

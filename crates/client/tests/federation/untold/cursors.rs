@@ -188,6 +188,41 @@ async fn a_list_and_the_feed_from_its_height_add_up_to_the_present_list() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "two bookings have one id and sequence")]
+async fn an_id_that_is_used_again_ten_days_after_its_visit_has_a_higher_sequence() {
+    let (mut dock, ..) = Dock::with_an_appointment().await;
+    let mut names = Vec::new();
+    for day in [0, 10] {
+        dock.wait_until(day * 1440 + 60).await;
+        let from = dock.brokers[0].client().fresh_height().await.unwrap();
+        let mut feed = dock.desks[0].feed(Some("F"), from.into()).await.unwrap();
+        dock.take(2, proofs::claims::Tag([7; 10]), crate::doors::area(0, day * 1440 + 600, 30)).await;
+        let [change] = &told(&mut feed, 5000).await[..] else {
+            panic!("the feed did not tell of one booking")
+        };
+        names.push((change.appointment.id.clone(), change.appointment.sequence));
+    }
+    assert_ne!(names[0], names[1], "two bookings have one id and sequence");
+}
+
+/// A webhook posts `made` as the height.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one stranding has two heights")]
+async fn feeds_that_find_at_different_times_that_an_owner_has_left_give_that_one_height() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    let kiosk = super::kiosk_of(&dock, 1).await;
+    dock.expel(0, 0).await;
+    let mut heights = Vec::new();
+    for _ in 0..2 {
+        let from = dock.brokers[1].client().fresh_height().await.unwrap();
+        let told = told(&mut kiosk.feed(None, from.into()).await.unwrap(), 15_000).await;
+        assert!(told.len() == 1 && told[0].unsaved && told[0].kind == ChangeKind::Stranded, "{told:?}");
+        heights.push(told[0].made);
+    }
+    assert_eq!(heights[0], heights[1], "one stranding has two heights");
+}
+
+#[tokio::test(start_paused = true)]
 async fn claims_of_one_id_on_several_days_have_rising_sequences_from_any_cursor() {
     let (dock, ..) = Dock::with_an_appointment().await;
     let follow = async || {

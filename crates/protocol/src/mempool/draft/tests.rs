@@ -163,3 +163,16 @@ fn copies_of_what_an_earlier_payload_has_are_not_taken_and_use_no_room() {
     assert_eq!(told[0].parts[0][..], [false, false, false, true, true, true]);
     assert_eq!(Vec::from_iter(payload.iter().map(|each| each.id())), ids[3..]);
 }
+
+/// No one may write in a namespace that was never declared, so no broker pays for these.
+#[test]
+#[should_panic(expected = "seats must trim")]
+fn a_leader_seals_no_more_forbidden_writes_than_seats_keep() {
+    let (mut log, mut draft) = (Log::default(), Draft::default());
+    let steps = format!("nowhere/a={}", "x".repeat(1000));
+    let flood = Vec::from_iter((0..600).map(|_| log.sign(0, &steps)));
+    offer(&mut draft, &log, (0, 0), flood, BLOCK_WEIGHT_MAX);
+    let (_, payload) = seal(draft, &log, [BLOCK_WEIGHT_MAX; 2], 0);
+    let kept = log.add(&payload).into_iter().flatten().count();
+    assert!(kept == payload.len(), "seats must trim {} transactions to {kept}", payload.len());
+}
