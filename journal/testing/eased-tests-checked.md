@@ -15,6 +15,11 @@ Most had only moved into a helper, had become stricter, or had followed a rule t
 | `a_courier_opens_the_next_full_epoch_at_once_and_the_archive_catches_up_when_the_liar_stops` | The same | The same |
 | `a_members_handshake_does_not_wait_for_a_flood_of_calls` | Its first form, an expected failure, was deleted when members got a knock. Clients got none | That form is back for a client, beside its known issue |
 
+## Tests whose names had gone
+
+Each of [those that have a successor](tests-that-are-gone.md) was read beside it. They are as strict, or follow a design that replaced theirs: claims for cells, allowances for the client's guesses, and holders that push their pieces.
+One tries fewer cases. `a_rivals_later_claim_hides_no_appointment_whenever_it_is_made` leaves out the two in which the rival comes first, since that claim is now a true booking of the door.
+
 ## What is still different, and why
 
 | test | the reason | how it was checked |

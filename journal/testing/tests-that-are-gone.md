@@ -1,7 +1,7 @@
 # The 70 tests of 882db9df whose names had gone
 
 A model matched each to a successor or to a removed feature, as part of [the restoring of eased tests](eased-tests-restored.md). Three had neither. They are back, and pass.
-Most successors were matched by name, by the commit that removed the old test, and by the likeness of their text. About a dozen were read in full, so the table does not show that each is as strict.
+Most successors were matched by name, by the commit that removed the old test, and by the likeness of their text. About a dozen were read in full then, and [the others since](eased-tests-checked.md#tests-whose-names-had-gone).
 
 The test of a rival's deletions now has them before the switch, and the making after it. A name that was deleted 32 times used to be refused, and can now be made and booked. One that was deleted 33 times is refused.
 
