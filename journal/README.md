@@ -425,11 +425,12 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An owner took a door unseen, behind a mark](bugs/freight/sweep-behind-a-mark.md)
 - [Taking a mark back stranded a visit, and no feed told](bugs/freight/unmarking-stranded-unseen.md)
 - [A corrected time zone put an honest booking beyond the daily limit](bugs/freight/zone-accused-a-broker.md)
-- [What a modified client can still hide, and twins under generated keys](bugs/freight/owners-and-copied-ids.md)
-- [Ids that were copied, all zeros, or named by a generated key](bugs/freight/copied-and-generated-ids.md)
 - [A dry run refused a row that the real run booked](bugs/freight/dry-run-judged-a-row-alone.md)
 - [A mark left a stranding in the feed, and taking one back could invent one](bugs/freight/marks-and-strandings.md)
 - [Two kinds of request raced, and one load got two doors](bugs/freight/twins-of-two-kinds.md)
+- [Two ways to change a facility's time zone unheard](bugs/freight/hidden-changes-of-zone.md)
+- [Ids that were copied, all zeros, or named by a generated key](bugs/freight/owners-and-copied-ids.md)
+- [An owner's run left confirmed pallets off, with no word](bugs/freight/pallets-left-off-a-run.md)
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 
 **Keys and tokens**
@@ -484,6 +485,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The packages departed from their platforms' rules](bugs/gateway/packages.md)
 - [Two consoles booked one load twice](bugs/gateway/two-consoles-one-load.md)
 - [Two gateways posted one unsaved change with different heights](bugs/gateway/unsaved-change-had-two-heights.md)
+- [A recovery gave a post of stranded pallets a new id](bugs/gateway/stranded-pallets-got-a-new-id.md)
 
 **Tests and costs**
 
@@ -512,6 +514,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Eased fault tests, after release 9647447a](testing/eased-tests-restored.md)
 - [The 70 tests of 882db9df whose names had gone](testing/tests-that-are-gone.md)
 - [A reading of the changed tests](testing/changed-tests-read.md)
+- [The fault tests, against those of 882db9df](testing/eased-tests-checked.md)
 
 ## The baseline
 

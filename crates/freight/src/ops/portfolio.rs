@@ -117,29 +117,29 @@ impl Polls {
     ) -> (Suspects, Vec<StrandedSpace>) {
         loop {
             tokio::select! {
-                           biased;
-                           Some(ended) = self.running.join_next() => {
-                               let (shard, suspects) = found_by(ended);
-                               self.shards.remove(&shard);
-                               let were_lost = std::mem::replace(&mut self.lost_plans, portfolio.lost_plans());
-                               if !suspects.is_empty() || were_lost != self.lost_plans {
-                                   return (suspects, Vec::new());
-                               }
-                           }
-                           Some(ended) = self.of_runs.join_next() => {
-                               let (shard, spaces) = found_by(ended);
-            self.shards_of_runs.remove(&shard);
-                               if !spaces.is_empty() {
-                                   return (Suspects::new(), spaces);
-                               }
-                           }
-                           () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => {
-                               self.begin(portfolio, &followed);
-                               if self.running.is_empty() && !std::mem::take(&mut self.lost_plans).is_empty() {
-                                   return Default::default();
-                               }
-                           }
-                       }
+                biased;
+                Some(ended) = self.running.join_next() => {
+                    let (shard, suspects) = found_by(ended);
+                    self.shards.remove(&shard);
+                    let were_lost = std::mem::replace(&mut self.lost_plans, portfolio.lost_plans());
+                    if !suspects.is_empty() || were_lost != self.lost_plans {
+                        return (suspects, Vec::new());
+                    }
+                }
+                Some(ended) = self.of_runs.join_next() => {
+                    let (shard, spaces) = found_by(ended);
+                    self.shards_of_runs.remove(&shard);
+                    if !spaces.is_empty() {
+                        return (Suspects::new(), spaces);
+                    }
+                }
+                () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => {
+                    self.begin(portfolio, &followed);
+                    if self.running.is_empty() && !std::mem::take(&mut self.lost_plans).is_empty() {
+                        return Default::default();
+                    }
+                }
+            }
         }
     }
 
