@@ -4,7 +4,7 @@
 
 use std::io;
 
-use proofs::{FederationId, codec};
+use proofs::{FederationId, Height, codec};
 use protocol::ledger::Snapshot;
 use protocol::storage::Record;
 
@@ -17,9 +17,9 @@ const NAMES: [&str; 2] = ["ledger-0", "ledger-1"];
 /// The block store keeps at least four times as many blocks.
 const PERIOD_BLOCKS: u64 = 512;
 
-/// The period in which a spare was last written. In the first, genesis will do.
+/// The period in which a spare was last written. The first needs one too, since a peer that has joined lacks the first headers.
 #[derive(Default)]
-pub struct Spares(u64);
+pub struct Spares(Option<u64>);
 
 impl Spares {
     /// Writes `snapshot` if it is the first of its period.
@@ -30,10 +30,10 @@ impl Spares {
         snapshot: &Snapshot,
     ) -> io::Result<()> {
         let period = snapshot.height().0 / PERIOD_BLOCKS;
-        if period <= self.0 {
+        if Some(period) <= self.0 || snapshot.height() == Height(0) {
             return Ok(());
         }
-        self.0 = period;
+        self.0 = Some(period);
         let name = NAMES[period as usize % NAMES.len()];
         let sealed = seal(&federation.0.0, Wal::encode(snapshot));
         files.write(name, 0, &sealed)?;

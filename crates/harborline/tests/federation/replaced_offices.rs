@@ -114,3 +114,20 @@ fn a_restored_peer_listens_at_its_socket_though_that_folder_was_lost_too() {
     let _peer = Running::start(&mut federation.command("peer --dir restored"));
     eventually("the socket answers", || UnixStream::connect(federation.path("run/gateway")).ok());
 }
+
+#[test]
+fn a_log_whose_first_office_has_retired_goes_on_though_every_journal_is_lost() {
+    let federation = Federation::start("--peers 1 --shards 2 --epoch-blocks 20");
+    let old = &federation.peers[0];
+    old.book(SLOT, "load L1");
+    let mut office = federation.join("office", "");
+    let done = |words| (federation.run(words).code == Some(0)).then_some(());
+    let tick = || done("put @b0/clock/tick tock --dir office");
+    eventually("the new office has the shards", || tick().and_then(|()| done("retire p0")));
+    eventually("the old office stops by itself", || tick().filter(|()| !old.is_up()));
+    office.stop(Signal::KILL);
+    fs::remove_file(federation.path("office/data/journal")).unwrap();
+    let _office = Running::start(&mut federation.command("peer --dir office --trust-disk"));
+    eventually("the log goes on", tick);
+    assert!(federation.out(&format!("get {SLOT} --dir office")).contains("load L1"));
+}

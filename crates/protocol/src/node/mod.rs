@@ -467,6 +467,9 @@ impl Roles {
                 self.place.receive(from, height, *registry_proof);
             }
             (_, Answer::Share(share)) => _ = self.rebuilder.receive(cx, from, id, Some(share)),
+            (_, Answer::PreRecovery(block)) if cx.chain.is_member(&from) => {
+                _ = self.rebuilder.receive_archived(cx, id, *block)
+            }
             (_, Answer::Cannot(_)) => _ = self.rebuilder.receive(cx, from, id, None),
             (_, Answer::Headers(headers)) if id != MEND_ASK => {
                 cx.chain.handle_headers(cx.now.tick, from, headers.into_vec(), cx.out)

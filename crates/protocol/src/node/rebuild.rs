@@ -15,6 +15,7 @@ use crate::archive::{Rebuilt, Wanted};
 use crate::keeper;
 use crate::runtime::{Disk, Effect, Tick, Urgency, ms};
 use crate::storage::BlockStoreItem;
+use crate::wire::archive::{self, PreRecoveryBlock};
 use crate::wire::{AskId, Message, Query};
 
 const ASK_AGAIN: Duration = ms(700);
@@ -22,6 +23,8 @@ const ASK_AGAIN: Duration = ms(700);
 const FIRST_ASK: u64 = 1 << 62;
 /// After this many tries, a block whose epoch has closed is looked for in the archive.
 const TRIES_MAX: u32 = 3;
+/// How many members are asked at each try for a block that is to be replayed, once its seats have not given it.
+const MEMBERS_ASKED_MAX: usize = 8;
 
 #[derive(Default)]
 struct Rebuilding {
@@ -95,6 +98,9 @@ impl Rebuilder {
             let (tip, (tries, last)) = (cx.chain.tip().height, rebuilding.tries);
             rebuilding.tries = (tries + u32::from(last < tip), tip);
             rebuilding.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
+            if let Some(gathering) = rebuilding.gathering.as_ref().filter(|_| rebuilding.wanted.to_replay) {
+                gathering.ask_present_members(cx);
+            }
             rebuilding.gathering = rebuilding.gathering.take().or_else(|| Gathering::start(cx, *height));
             if let Some(gathering) = &mut rebuilding.gathering {
                 gathering.unasked = gathering.holders.len();
@@ -121,7 +127,19 @@ impl Rebuilder {
             return None;
         }
         gathering.holders.retain(|other| *other != holder);
-        if gathering.pieces.missing() == 0 {
+        self.finish_if_whole(cx, height)
+    }
+
+    /// Takes what a member's archive has of a block that is to be replayed.
+    pub fn receive_archived(&mut self, cx: &mut Context, id: AskId, block: PreRecoveryBlock) -> Option<()> {
+        let height = Height(id.0.checked_sub(FIRST_ASK)?);
+        let gathering = self.blocks.get_mut(&height).filter(|it| it.wanted.to_replay)?.gathering.as_mut()?;
+        _ = block.shares.into_iter().try_for_each(|share| gathering.pieces.add(share));
+        self.finish_if_whole(cx, height)
+    }
+
+    fn finish_if_whole(&mut self, cx: &mut Context, height: Height) -> Option<()> {
+        if self.blocks.get(&height)?.gathering.as_ref()?.pieces.missing() == 0 {
             let Rebuilding { wanted, gathering, .. } = self.blocks.remove(&height)?;
             let (pieces, shards) = (gathering?.pieces, cx.federation().settings.shards);
             cx.out.work(Urgency::Later, move || {
@@ -165,6 +183,19 @@ impl Gathering {
         let first = holders.iter().position(|holder| pool.key(*holder) == cx.me.key);
         holders.rotate_left(first.unwrap_or(cx.random() as usize % holders.len()));
         Some(Self { pieces: Gathered::new(header.body), header, committee, holders, unasked: 0 })
+    }
+
+    /// The block's seats may have retired. Its archivists are not known without the registry, but may be in the pool.
+    fn ask_present_members(&self, cx: &mut Context) {
+        let Some(pool) = cx.chain.pool(cx.chain.tip().epoch).cloned() else { return };
+        let members = Vec::from_iter(pool.members().map(|(_, member)| member.contact.key));
+        let first = cx.random() as usize % members.len();
+        for member in members.iter().cycle().skip(first).take(members.len().min(MEMBERS_ASKED_MAX)) {
+            let query =
+                Query::Archive(archive::Query::PreRecovery { block: self.header.id(), with_pieces: true });
+            let id = AskId(FIRST_ASK + self.header.height.0);
+            cx.out.send(*member, Message::Ask { id, known: cx.chain.tip().height, query });
+        }
     }
 
     /// Asks the holders of the next `wanted` pieces.
