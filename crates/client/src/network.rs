@@ -117,6 +117,10 @@ impl Transport for Network {
         self.links.is_up(peer)
     }
 
+    fn is_receiving(&self, peer: &PeerKey) -> bool {
+        self.links.is_receiving(peer)
+    }
+
     fn counters(&self) -> links::Counters {
         self.links.counters()
     }

@@ -234,6 +234,11 @@ impl Links {
         self.shared.table.lock().is_up(key)
     }
 
+    /// Whether a message from `key` has begun to arrive, and has yet to be handled.
+    pub fn is_receiving(&self, key: &PeerKey) -> bool {
+        self.shared.table.lock().is_receiving(key)
+    }
+
     /// The link version that `key`'s connection speaks, once both ends have greeted. Until then, send only the oldest
     /// version's messages.
     pub fn version_with(&self, key: &PeerKey) -> Option<u16> {

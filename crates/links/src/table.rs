@@ -347,6 +347,13 @@ impl Table {
         self.links.get(key).is_some_and(|link| link.current.as_ref().is_some_and(|line| line.is_greeted()))
     }
 
+    pub fn is_receiving(&self, key: &PeerKey) -> bool {
+        self.links
+            .get(key)
+            .and_then(|link| link.current.as_ref())
+            .is_some_and(|line| line.unread.lock().is_some())
+    }
+
     pub fn version_with(&self, key: &PeerKey) -> Option<u16> {
         self.links.get(key)?.current.as_ref()?.version.get().copied()
     }

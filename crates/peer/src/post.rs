@@ -28,7 +28,7 @@ use crate::readers::{Access, Readers};
 const QUICK_DECODE_BYTES_MAX: usize = 512 << 10;
 /// How many longer messages are decoded at once: from strangers, and from peers in the address book.
 const SLOW_DECODES_MAX: [usize; 2] = [1, 3];
-/// Whoever has a keeper make a longer answer gives way to other clients, for a microsecond a byte.
+/// Whoever has a keeper make a longer answer gives way to other clients, for a microsecond a byte. Shorter answers overtake it.
 const CHEAP_ANSWER_BYTES_MAX: usize = 64 << 10;
 pub const HOLD_BACK: Duration = Duration::from_secs(1);
 /// A link is not read while its proof waits for a header. After this long it is told to ask elsewhere.
@@ -302,14 +302,14 @@ impl Post {
         let mut others = to.iter().filter(|peer| **peer != own).peekable();
         if others.peek().is_some() {
             let bytes = Bytes::from(codec::encode(&message));
+            let is_dear = matches!(message, Message::Answer { answer: Answer::Keeper(_), .. })
+                && bytes.len() > CHEAP_ANSWER_BYTES_MAX;
             let lane = match &message {
                 _ if message.is_background() => Lane::background(bytes.len()),
-                _ if message.is_bulk() => Lane::Bulk,
+                _ if message.is_bulk() || is_dear => Lane::Bulk,
                 _ => Lane::Urgent,
             };
-            if let (Message::Answer { answer: Answer::Keeper(_), .. }, [client]) = (&message, to)
-                && bytes.len() > CHEAP_ANSWER_BYTES_MAX
-            {
+            if let (true, [client]) = (is_dear, to) {
                 let time = Duration::from_micros(bytes.len() as u64);
                 self.keepers.iter().for_each(|keeper| keeper.hold_back(*client, time));
             }

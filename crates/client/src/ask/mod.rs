@@ -22,7 +22,7 @@ use crate::{Error, Trouble};
 
 /// The longest wait between one peer and the next, or between two turns round them all.
 const GAP_MAX: Duration = Duration::from_secs(1);
-/// After this, a query is taken to be lost.
+/// After this, a query is taken to be lost, unless its peer is in the middle of sending something.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A refusal that takes longer has cost time as a silence does.
 const QUICK_REFUSAL: Duration = Duration::from_millis(50);
@@ -89,6 +89,7 @@ impl Core {
         loop {
             self.unhalted()?;
             let now = Instant::now();
+            survey.note_senders(|key| self.transport.is_receiving(key));
             let wait = if let Some(remote) = survey.next(peers, now) {
                 survey.begin(remote.clone(), now);
                 let (answer, gap) =
@@ -194,6 +195,8 @@ struct Survey {
     /// Whether no peer has been heard from since the last query.
     is_silent: bool,
     waiting: Vec<(Arc<Remote>, Instant)>,
+    /// Those of them whose answers may be arriving, or be queued behind one that is. Another copy would only lengthen that queue.
+    sending: Vec<PeerKey>,
     /// The latest from each peer.
     troubles: Vec<(Arc<Remote>, Trouble)>,
 }
@@ -201,12 +204,16 @@ struct Survey {
 impl Survey {
     /// Whom to ask next in this turn. Only lost time has a peer asked twice, so quick refusals bring no more queries.
     fn next(&self, peers: &PeerRanking, now: Instant) -> Option<Arc<Remote>> {
-        let next = peers.pick(&self.passed)?;
+        let next = peers.pick(&[&self.passed[..], &self.sending].concat())?;
         if !self.is_silent && self.newly_asked.is_none_or(|asked| now - asked <= QUICK_REFUSAL) {
             return Some(next);
         }
         let excluded = self.excluded(now);
         peers.owed_before(&next, &self.passed, |key| !excluded.contains(key)).or(Some(next))
+    }
+
+    fn note_senders(&mut self, is_sending: impl Fn(&PeerKey) -> bool) {
+        self.sending = self.waiting.iter().map(|(remote, _)| remote.key).filter(is_sending).collect();
     }
 
     fn begin(&mut self, remote: Arc<Remote>, now: Instant) {
@@ -291,7 +298,9 @@ impl Survey {
         let waiting = self
             .waiting
             .iter()
-            .filter(|(_, asked)| now - *asked < self.parked + SILENCE)
+            .filter(|(remote, asked)| {
+                now - *asked < self.parked + SILENCE || self.sending.contains(&remote.key)
+            })
             .map(|(remote, _)| remote);
         let useless =
             self.troubles.iter().filter(|(_, trouble)| trouble.is_final()).map(|(remote, _)| remote);

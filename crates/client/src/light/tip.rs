@@ -81,13 +81,13 @@ impl Core {
         _ = timeout(CANVASS_TIME_MAX, async { while !has_moved() && tips.next().await.is_some() {} }).await;
     }
 
-    /// Whether the members left `header` behind a good while ago.
-    pub async fn is_outdated(&self, header: &CertifiedHeader) -> bool {
-        if self.age(header) <= FRESH {
+    /// Whether the members left `header` behind a good while ago, besides the time that it spent in `transit`.
+    pub async fn is_outdated(&self, header: &CertifiedHeader, transit: Duration) -> bool {
+        if self.age(header) <= FRESH + transit {
             return false;
         }
         self.canvass().await;
-        self.tip().time.since(header.time) > FRESH / 2
+        self.tip().time.since(header.time) > FRESH / 2 + transit
     }
 
     /// Overdue transactions wait for this, so it polls twice as often as a canvass does.

@@ -17,6 +17,7 @@ pub mod watch;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -26,7 +27,7 @@ use proofs::row::Row;
 use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, Shard};
 use protocol::wire;
 use protocol::wire::Cannot;
-use protocol::wire::forward::{Forward, is_forwardable};
+use protocol::wire::forward::{ANSWER_BYTES_MAX, Forward, is_forwardable};
 pub use protocol::wire::keeper::At;
 use protocol::wire::keeper::{Answer, Query};
 use tokio::time::Instant;
@@ -310,6 +311,8 @@ impl Core {
                     None => wire::Query::Keeper(query),
                 };
                 let reply = self.ask(&from, query).await?;
+                // A long answer ages on its way, and so would a second copy.
+                let transit = if reply.size > ANSWER_BYTES_MAX { asked.elapsed() } else { Duration::ZERO };
                 let wire::Answer::Keeper(answer) = reply.answer else {
                     return Err(Trouble::OFF_THE_POINT);
                 };
@@ -323,11 +326,11 @@ impl Core {
                 }
                 let (header, answer) =
                     self.certify_holding((answer, reply.size), &from, height, reply.advance).await?;
-                Ok((check(answer, header.table)?, header, rank.is_none().then_some((from, asked))))
+                Ok((check(answer, header.table)?, header, transit, rank.is_none().then_some((from, asked))))
             };
             let directly = self.ask_any_keeper(shard, (pace, grace), deadline, |keeper| ask(keeper, None));
             let members = self.forwarders(shard);
-            let (proven, header, keeper) = if members.is_empty() || !is_forwardable(&query(at)) {
+            let (proven, header, transit, keeper) = if members.is_empty() || !is_forwardable(&query(at)) {
                 directly.await?
             } else {
                 let patience = deadline.saturating_duration_since(Instant::now()) / 2;
@@ -339,7 +342,10 @@ impl Core {
             if pace == Pace::Prompt && !bulk::is_bulk() {
                 self.allowances.read_lag.lock().note(Instant::now(), began.elapsed());
             }
-            if !matches!(at, At::AtLeast(_)) || is_second_try || !Box::pin(self.is_outdated(&header)).await {
+            if !matches!(at, At::AtLeast(_))
+                || is_second_try
+                || !Box::pin(self.is_outdated(&header, transit)).await
+            {
                 return Ok((header, proven));
             }
             keeper.map(|(keeper, asked)| keeper.standing.blame(Blame::STALE, asked));

@@ -15,6 +15,11 @@ pub trait Transport: Send + Sync + 'static {
         true
     }
 
+    /// Whether part of a message from `peer` has arrived, and the rest is on its way.
+    fn is_receiving(&self, _peer: &PeerKey) -> bool {
+        false
+    }
+
     /// What has gone over this transport's links so far.
     fn counters(&self) -> links::Counters {
         links::Counters::default()

@@ -23,6 +23,7 @@ mod http;
 mod keepers;
 mod laptops;
 mod last_copies;
+mod long_answers;
 mod office;
 mod old_copies;
 mod overload;
