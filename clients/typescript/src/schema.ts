@@ -4466,7 +4466,7 @@ export interface operations {
             query?: {
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
                 min_height?: number;
-                /** @description Read at exactly this height, which must be one of the last 64. */
+                /** @description Read at exactly this height, which must be one of the last 64 unless `after` is given. */
                 height?: number;
                 /** @description Start after this key. */
                 after?: string;

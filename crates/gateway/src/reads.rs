@@ -42,7 +42,7 @@ pub struct Fresh {
 pub struct Page {
     /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
     min_height: Option<u64>,
-    /// Read at exactly this height, which must be one of the last 64.
+    /// Read at exactly this height, which must be one of the last 64 unless `after` is given.
     height: Option<u64>,
     /// Start after this key.
     after: Option<String>,
@@ -67,10 +67,11 @@ impl Gateway {
         }
     }
 
-    /// Makes a read at the height that was asked for.
+    /// Makes a read at the height that was asked for. One that `goes_on` with a listing may be of any age.
     async fn read<T>(
         &self,
         Fresh { min_height, height }: Fresh,
+        goes_on: bool,
         read: impl AsyncFnOnce(&Client, At) -> Result<T, client::Error>,
     ) -> Result<T, Refusal> {
         let client = self.client().await?;
@@ -83,10 +84,13 @@ impl Gateway {
         }
         let origin = self.config.genesis.federation().settings.origin;
         let is_kept = || wanted >= self.floor().minus(WINDOW_BLOCKS).max(origin);
-        let found =
-            if is_kept() { read(client, At::Exactly(wanted)).await } else { Err(client::Error::NotHeld) };
+        let found = if goes_on || is_kept() {
+            read(client, At::Exactly(wanted)).await
+        } else {
+            Err(client::Error::NotHeld)
+        };
         found.map_err(|error| match error {
-            client::Error::NotHeld if !is_kept() => {
+            client::Error::NotHeld if wanted < origin || !goes_on && !is_kept() => {
                 let why = format!(
                     "height {wanted} is not among the last {WINDOW_BLOCKS}, and will never be served again: read \
                      without `height`, or ask for a key's history"
@@ -290,7 +294,7 @@ pub async fn key(
         At::AtLeast(height) => client.get(keys, height).await,
         At::Exactly(height) | At::Preferably(height) => client.get_at(keys, height).await,
     };
-    let read = gateway.read(fresh, get).await?;
+    let read = gateway.read(fresh, false, get).await?;
     gateway.meet_writers(read.rows[0].row()).await?;
     let (row, height) = (gateway.row(&key, read.rows[0].row()), read.header.height);
     Ok(Json(Reading { row, height: height.0, federation: gateway.config.genesis.id().to_string() }))
@@ -316,7 +320,8 @@ pub async fn folder(
     let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
     let range = bounds.within(folder)?;
     let list = async |client: &Client, at| client.page_in(&range, after.as_ref(), at, limit).await;
-    let listing = gateway.read(Fresh { min_height: page.min_height, height: page.height }, list).await?;
+    let fresh = Fresh { min_height: page.min_height, height: page.height };
+    let listing = gateway.read(fresh, after.is_some(), list).await?;
     gateway.meet_writers(&listing.rows).await?;
     Ok(Json(Listing {
         height: listing.header.height.0,

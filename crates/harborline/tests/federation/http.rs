@@ -64,7 +64,6 @@ fn a_transaction_may_be_as_large_as_promised_and_a_long_folder_is_paged() {
 }
 
 #[test]
-#[should_panic(expected = "the listing cannot go on")]
 fn a_listing_goes_on_though_its_pages_outlast_64_blocks() {
     let federation = Federation::start("--peers 2 --shards 2");
     let ann = &federation.peers[0];
