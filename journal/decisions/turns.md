@@ -15,7 +15,7 @@ The lottery is fair only among transactions whose reads are still good, and a sl
 | A loser gets a turn if it asks | Chosen |
 | A choice that only reads stops the offer if any of its keys was deleted | Chosen too |
 
-We looked for one rule, and need two. A turn must not cover keys that are only read, or anyone could keep a holder from its own booking. So it does nothing about rewrites of better choices.
+We looked for one rule, and need two. A turn must not cover keys that a rival holds, or anyone could keep a holder from its own booking. So it does nothing about rewrites of better choices.
 The second rule says in two choices what took a choice for each subset.
 
 A turn is asked for by reading a key that no one can write, is kept as marks in the window, and makes others' writes `Full`, which clients retry and no request key stores. So no encoding changes.
@@ -31,7 +31,6 @@ A liar can hold up writes to a key that it may write for 20 blocks in every 60, 
 
 ## What is left
 
-By reading: three liars can keep a key's turn among them. A rival that has several better choices can keep releasing the ones that the offer only reads. A client that needs over 20 blocks for an attempt cannot use its turn.
+By reading: three liars can keep a key's turn among them. A client that needs over 20 blocks for an attempt cannot use its turn.
 
-`a_rival_that_keeps_leaving_and_retaking_better_choices_starves_no_booking` shows the second, and is expected to fail. A turn at every freed key that the offer read would need two marks for a read, whose weight pays for one.
-A turn at only the key that the conflict names fits, but the rival then leaves another. Neither was built.
+What is only read gets [a reader's turn](../bugs/consensus/reader-of-a-busy-key.md#what-is-left), which one liar can spoil.

@@ -95,21 +95,31 @@ struct Staleness {
     is_unproved: bool,
 }
 
-/// A turn that the block at `height` may have given. It is given back at the keys that are left when this is dropped.
+/// A turn that the block at `height` may have given. It is given back at the names that are left when this is dropped.
 struct Turn {
     broker: Broker,
-    keys: BTreeSet<Key>,
+    names: BTreeSet<Read>,
     height: Height,
+}
+
+impl Turn {
+    /// What a turn for `offer` may cover, and where `offer` ends a turn: all that its common part and its best choice name.
+    fn names_of(offer: &Offer) -> impl Iterator<Item = Read> {
+        let names = offer.parts().take(2).flat_map(|part| {
+            part.reads.iter().cloned().chain(part.writes.iter().map(|write| Read::Key(write.key.clone())))
+        });
+        names.filter(|name| name.as_str() != Read::TURN)
+    }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let Some(runtime) = tokio::runtime::Handle::try_current().ok().filter(|_| !self.keys.is_empty())
+        let Some(runtime) = tokio::runtime::Handle::try_current().ok().filter(|_| !self.names.is_empty())
         else {
             return;
         };
         let Broker { client, pen, .. } = self.broker.clone();
-        let reads = Key::new(Read::TURN).into_iter().chain(std::mem::take(&mut self.keys)).map(Read::Key);
+        let reads = Key::new(Read::TURN).map(Read::Key).into_iter().chain(std::mem::take(&mut self.names));
         let common = Part { reads: List::first_of(reads), ..Part::default() };
         let (nonce, read_height, (choices, holders)) = (client.core.nonce(), self.height, Default::default());
         let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
@@ -423,7 +433,7 @@ impl<'a> Request<'a> {
         let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
         let doubt = PendingTransaction { ticket, absent_through: core.height() };
         if let Some(mut turn) = turn.take() {
-            offer.writes(0).for_each(|write| _ = turn.keys.remove(&write.key));
+            Turn::names_of(&offer).for_each(|name| _ = turn.names.remove(&name));
         }
         let wants_turn = offer.common.reads.iter().any(|read| read.as_str() == Read::TURN);
         // A caller whose abort is final gets it certified, even if a batcher could see it coming. Only a block gives a turn.
@@ -435,8 +445,8 @@ impl<'a> Request<'a> {
             self.is_fresh = true;
             // A caller that makes its own retries keeps its turn for them.
             if wants_turn && self.retries && matches!(receipt.verdict(), Verdict::Conflict { .. }) {
-                let keys = offer.writes(0).map(|write| write.key.clone()).collect();
-                *turn = Some(Turn { broker: self.broker.clone(), keys, height: receipt.position().height });
+                let names = Turn::names_of(&offer).collect();
+                *turn = Some(Turn { broker: self.broker.clone(), names, height: receipt.position().height });
             }
             core.report_receipt(receipt).await;
         }

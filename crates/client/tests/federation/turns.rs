@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use harborline_client::{Broker, Choice, Error, Evidence, Outcome, Tx};
+use proofs::Height;
 use proofs::transaction::Read;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{Federation, key, put, value};
 
@@ -16,6 +17,13 @@ async fn is_held_up(broker: &Broker) -> bool {
     let mut attempts = Vec::new();
     broker.request().record(&mut attempts).put(&[(key(STOCK), Some(value("0")))]).await.unwrap();
     attempts.iter().any(|attempt| attempt.outcome() == Outcome::Refused)
+}
+
+/// Returns the write's height, unless it is held up. A rival that waited would hold up the body that calls it.
+async fn try_write(rival: &Broker, name: &str, text: Option<&str>) -> Option<Height> {
+    let writes = [(key(name), text.map(value))];
+    let done = timeout(Duration::from_secs(1), rival.request().put(&writes)).await.ok()?;
+    Some(done.unwrap().position.unwrap().height)
 }
 
 #[tokio::test(start_paused = true)]
@@ -73,7 +81,6 @@ async fn a_keyed_transaction_that_gets_a_turn_stores_its_conflict_without_waitin
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was starved")]
 async fn a_rival_that_keeps_leaving_and_retaking_better_choices_starves_no_booking() {
     let federation = Federation::start().await;
     let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
@@ -81,13 +88,15 @@ async fn a_rival_that_keeps_leaving_and_retaking_better_choices_starves_no_booki
     put(&rival, slots[1], "L2").await;
     let offer = async |tx: Tx| {
         let nth = tries.replace(tries.get() + 1);
-        broker.client().header(put(&rival, slots[nth % 2], "L2").await).await?;
+        if let Some(height) = try_write(&rival, slots[nth % 2], Some("L2")).await {
+            broker.client().header(height).await?;
+        }
         let mut free = Vec::new();
         for slot in slots {
             let choice = Choice { takes: vec![key(slot)], value: value("L1"), also: Vec::new() };
             free.extend(tx.choose(choice, &[]).await?.is_none().then_some(()));
         }
-        rival.request().put(&[(key(slots[(nth + 1) % 2]), None)]).await.unwrap();
+        try_write(&rival, slots[(nth + 1) % 2], None).await;
         Ok(free)
     };
     let evidence = Evidence { places: &|()| Vec::new(), is_borne_out: &|(), _| None };
@@ -96,4 +105,43 @@ async fn a_rival_that_keeps_leaving_and_retaking_better_choices_starves_no_booki
     let losses = attempts.iter().filter(|attempt| attempt.outcome() == Outcome::Conflict).count();
     assert!(booked.is_ok() || losses < 10, "it was starved");
     booked.unwrap();
+}
+
+/// One broker keeps writing `busy`. Another reads that key or lists its folder, works for half a second, and saves a total.
+async fn add_up_beside_a_writer_of(busy: &'static str, lists: bool) {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    tokio::spawn(async move {
+        for count in 0.. {
+            put(&rival, busy, &format!("{count}")).await;
+        }
+    });
+    let add_up = async |tx: Tx| {
+        match lists {
+            true => _ = tx.list(&key(busy).folder()).await?,
+            false => _ = tx.get(&key(busy)).await?,
+        }
+        sleep(Duration::from_millis(500)).await;
+        tx.put(key("@b0/totals/day"), value("1"));
+        Ok(())
+    };
+    let saved = broker.transact(add_up).await;
+    assert!(!matches!(saved, Err(Error::Conflict { .. })), "it was starved");
+    saved.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_of_a_busy_key_is_saved() {
+    add_up_beside_a_writer_of(STOCK, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_of_a_busy_folder_is_saved() {
+    add_up_beside_a_writer_of(STOCK, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was starved")]
+async fn a_slow_reader_of_a_busy_key_that_only_a_rival_may_write_is_saved() {
+    add_up_beside_a_writer_of("@b1/d/stock", false).await;
 }

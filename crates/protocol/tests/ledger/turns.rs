@@ -144,6 +144,102 @@ fn there_is_a_turn_at_a_held_key_that_is_free_again_or_still_its_brokers() {
     }
 }
 
+/// Broker 0 has lost a read of `name`, which covers `dock/d/1`, and has asked for a turn.
+fn with_a_reader_of(name: &str) -> Log {
+    let mut log = Log::default();
+    log.submit(log.sign(1, "dock/d/1=b"));
+    wanting(&mut log, 0, &format!("{name} dock/quiet dock/total:=1"), 0);
+    log
+}
+
+#[test]
+fn a_reader_of_a_busy_key_or_folder_gets_a_turn_at_all_that_it_reads() {
+    for (name, neighbour) in [("dock/d/1", COMMITTED), ("dock/d/", WAITS)] {
+        let mut log = with_a_reader_of(name);
+        assert_eq!(log.submit(log.sign(1, "dock/d/1:=b")), WAITS);
+        assert_eq!(in_turn(&mut log, 1, "dock/quiet:=b"), WAITS);
+        assert_eq!(log.submit(log.sign(1, "dock/d/2:=b")), neighbour);
+        assert_eq!(log.submit(log.sign(1, "dock/d/below/1:=b")), COMMITTED);
+        assert_eq!(in_turn(&mut log, 0, &format!("{name} dock/quiet dock/total:=1")), COMMITTED);
+        assert_eq!(log.submit(log.sign(1, "dock/d/1:=b dock/quiet:=b dock/total:=b")), COMMITTED);
+    }
+}
+
+#[test]
+fn a_reader_may_write_in_the_folder_whose_turn_it_has() {
+    let mut log = with_a_reader_of("dock/d/");
+    assert_eq!(in_turn(&mut log, 0, "dock/d/ dock/d/2:=a"), COMMITTED);
+    assert_eq!(log.submit(log.sign(1, "dock/d/1:=b")), COMMITTED);
+}
+
+#[test]
+fn readers_together_hold_a_folder_up_for_only_a_third_of_the_blocks() {
+    let (mut log, mut waits) = (with_a_reader_of("dock/d/"), 0);
+    for block in 0..6 * TURN_BLOCKS {
+        // One that has read before its turn was given does not end it.
+        let ask = format!("{} dock/d/ dock/total:={block}", Read::TURN);
+        let mut all =
+            [0, 2, 3].map(|broker| log.draft(broker, &ask).read_at(block.saturating_sub(50)).sign()).to_vec();
+        let key = format!("dock/d/new{block}");
+        all.push(log.sign(1, &format!("{key}:=b")));
+        let block = log.decide(&[log.batch(&all)]).block;
+        log.push(block);
+        waits += u64::from(log.get(&key).is_none());
+    }
+    assert_eq!(waits, 2 * TURN_BLOCKS);
+}
+
+#[test]
+fn a_readers_turn_does_not_spoil_a_writers() {
+    for name in ["dock/1", "dock/"] {
+        let mut log = with_a_turn_of_broker_0();
+        wanting(&mut log, 2, &format!("{name} dock/e/total:=1"), 0);
+        assert_eq!(in_turn(&mut log, 0, "dock/1:=a"), COMMITTED);
+    }
+}
+
+#[test]
+#[should_panic(expected = "its turn was spoiled")]
+fn a_rival_that_asks_for_turns_itself_does_not_spoil_a_readers() {
+    let mut log = with_a_turn_of_broker_0();
+    wanting(&mut log, 2, "dock/ dock/e/total:=1", 0);
+    let total = log.sign(2, &format!("{} dock/ dock/e/total:=1", Read::TURN));
+    in_turn(&mut log, 0, "dock/1:=a");
+    assert_eq!(log.submit(total), COMMITTED, "its turn was spoiled");
+}
+
+#[test]
+fn a_broker_does_not_follow_its_turn_as_a_reader_with_one_as_a_writer() {
+    let mut log = with_a_reader_of("dock/d/");
+    (0..TURN_BLOCKS).for_each(|_| _ = log.submit(log.sign(1, "dock/d/1:=b")));
+    wanting(&mut log, 0, "dock/d/1:=a", 0);
+    assert_eq!(log.submit(log.sign(1, "dock/d/1:=b")), COMMITTED);
+    wanting(&mut log, 2, "dock/d/1:=c", 0);
+    assert_eq!(log.submit(log.sign(1, "dock/d/1:=b")), WAITS);
+}
+
+#[test]
+fn a_reader_gets_no_turn_at_what_only_a_rival_may_write_nor_if_it_writes_nothing() {
+    let own = format!("@{}/d/", fixtures::broker(1, 1).name);
+    let mut log = Log::default();
+    let write = |log: &mut Log| log.submit(proved(log, 1, &format!("held/1:=b {own}1:=b dock/1:=b")));
+    write(&mut log);
+    wanting(&mut log, 0, &format!("{own} {own}1 held/ held/1 dock/e/total:=1"), 0);
+    wanting(&mut log, 2, "dock/1", 0);
+    assert_eq!(write(&mut log), COMMITTED);
+}
+
+#[test]
+fn a_reader_gets_a_turn_at_a_held_key_that_has_been_released() {
+    let mut log = Log::default();
+    log.submit(proved(&log, 1, "held/1:=b"));
+    log.submit(proved(&log, 1, "held/1:="));
+    wanting(&mut log, 0, "held/1 dock/total:=1", 1);
+    assert_eq!(log.submit(proved(&log, 1, "held/1:=b")), WAITS);
+    assert_eq!(log.submit(proved(&log, 0, &format!("{} held/1:=a", Read::TURN))), COMMITTED);
+    assert_eq!(log.submit(proved(&log, 0, "held/1:=")), COMMITTED);
+}
+
 #[test]
 fn a_loser_that_does_not_ask_gets_no_turn() {
     let mut log = Log::default();
