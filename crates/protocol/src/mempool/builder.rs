@@ -14,7 +14,7 @@ use proofs::{BrokerId, Epoch, FederationId, Round, Shard, Time};
 
 use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
-use super::{Host, LIGHT_WEIGHT_MAX};
+use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
 use super::{LATE_ROUNDS, is_large};
 use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
 use crate::dissemination::{Payloads, Sealed, Supply};
@@ -69,8 +69,8 @@ pub struct Builder {
     /// Each batcher is named with its stake. Its brokers take turns too, so what is left unchecked is the busiest's.
     /// Heavy transactions queue apart from light ones.
     unchecked: fair::Queue<(), (MemberId, u32), (Option<BrokerId>, bool), Unchecked>,
-    /// Each batcher's last large transaction that came after its payload was sealed. On a slow link every copy would.
-    late: BTreeMap<MemberId, (Round, Transaction)>,
+    /// The large transactions of each batcher's last part that came after its payload was sealed. On a slow link every copy would.
+    late: BTreeMap<MemberId, (Round, Vec<Transaction>)>,
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
     /// There is one job at a time, so the busier the leader is, the less each signature costs.
     is_checking: bool,
@@ -172,8 +172,14 @@ impl Builder {
             return;
         }
         let Some(open) = self.open(schedule, round) else {
-            let large = transactions.into_iter().rfind(is_large);
-            return self.late.extend(large.map(|large| (from, (schedule.round(), large))));
+            let (mut large, mut bytes) = (Vec::new(), 0);
+            for transaction in transactions.into_iter().filter(is_large) {
+                if bytes < PART_WEIGHT {
+                    bytes += transaction.encoded_len();
+                    large.push(transaction);
+                }
+            }
+            return self.late.extend((bytes > 0).then(|| (from, (schedule.round(), large))));
         };
         if open.draft.open_part(from, number) {
             let mut admits = open.draft.admitter(schedule.pool(), from, cap);
@@ -198,8 +204,8 @@ impl Builder {
             && let Some(round) = rounds.find(|round| self.open(schedule, *round).is_some())
         {
             let (epoch, number) = (schedule.pool().epoch(), (PARTS_MAX - 1) as u8);
-            for (from, (_, transaction)) in std::mem::take(&mut self.late) {
-                let part = Part { epoch, round, number, transactions: List::first_of([transaction]) };
+            for (from, (_, large)) in std::mem::take(&mut self.late) {
+                let part = Part { epoch, round, number, transactions: List::first_of(large) };
                 self.handle_part((schedule, tip), cap, from, part);
             }
         }

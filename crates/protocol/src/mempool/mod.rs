@@ -49,7 +49,8 @@ pub(crate) trait Host: RoleHost<Done: From<Vec<Arrival>> + From<CheckedParts> + 
 /// A leader keeps a large transaction that came late for this many rounds, in which it leads again. Its batcher waits as long.
 const LATE_ROUNDS: u32 = 2 * proofs::pool::LEADERS as u32;
 
-/// Whether a slow link may need longer for `transaction` than a payload is open.
+/// Whether a slow link may need longer for `transaction` than a payload is open. A batcher gives up on a heavy one after a few
+/// misses, so every one that is heavy by its length must count.
 fn is_large(transaction: &proofs::transaction::Transaction) -> bool {
-    transaction.encoded_len() > PART_WEIGHT / 2
+    transaction.encoded_len() > LIGHT_WEIGHT_MAX
 }

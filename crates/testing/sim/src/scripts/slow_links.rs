@@ -109,6 +109,44 @@ fn large_writes_are_saved_beside_bookings_among_twelve_offices_with_no_upload_li
     book_beside_large_writes(offices(12, 5, Uploads::Unlimited), 12_000);
 }
 
+/// One broker makes eight writes of so many `rows` of 16 KB, beside another's bookings. Each must be saved.
+/// Returns the milliseconds of the slowest.
+fn slowest_write(plan: Plan, rows: usize) -> u64 {
+    let mut slowest = 0;
+    play(plan, async |sim| {
+        reach(sim, 10).await;
+        let writer = Office::open(sim, 1, Rc::default(), PATIENCE);
+        let write = async {
+            for _ in 0..8 {
+                let value = || String::from_iter((0..16_000).map(|_| sim.within('!'..='~')));
+                let row = |nth| (text(format!("@b1/documents/{nth}")), Some(text(value())));
+                let (rows, began) = (Vec::from_iter((0..rows).map(row)), sim.now_ms());
+                let saved = writer.broker.request().put(&rows).await;
+                slowest = slowest.max(sim.now_ms() - began);
+                assert!(saved.is_ok(), "a write took {slowest} ms, and ended in {saved:?}");
+            }
+        };
+        book_during(sim, write).await;
+    });
+    slowest
+}
+
+#[test]
+fn writes_of_just_under_64_kib_are_saved_among_slow_offices() {
+    for peers in [3, 4, 12] {
+        println!("the slowest took {} ms", slowest_write(offices(peers, 2, Uploads::Limited), 4));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a write took")]
+fn writes_of_just_under_64_kib_are_prompt_among_slow_offices_with_no_upload_limit() {
+    for peers in [4, 8, 12] {
+        let slowest = slowest_write(offices(peers, 2, Uploads::Unlimited), 4);
+        assert!(slowest < 10_000, "a write took {slowest} ms");
+    }
+}
+
 /// The last `liars` peers win terms honestly, and then propose 720 KB of their own in each of their rounds. They withhold the
 /// first `withheld` of those payloads, and send each later one 4 s late.
 fn pose_as_slow(sim: &Sim, liars: usize, mut withheld: usize) {
