@@ -10,7 +10,7 @@ Found by a separate test of the core.
 | A page went in the urgent lane, ahead of every later read | A keeper's answer of over 64 KB goes in the bulk lane |
 | A page that took 4 s to arrive looked like a stale keeper's, so it was fetched again and its keeper was blamed | A long answer's time on the way does not count towards its age |
 
-The listing now takes 13 s, keepers send 12 MB, and the slowest booking takes 0.3 s. No encoding changed. The second fix needs the keepers to have it.
+The listing now takes 13 s, keepers send 12 MB, and the slowest booking takes 0.3 s. No encoding changed. The second fix needs the keepers to have it: beside keepers of release 9647447a the listing takes as long, and a booking up to 4.3 s.
 
 **Wrong guess.** We took the first two for the whole cause. With those alone the listing ended, but in 26 s, which is twice what the links need.
 
