@@ -19,6 +19,13 @@
 **Wrong guesses.** To replay from genesis, as `audit` does, serves only a young log: old blocks are in the archive, and only the lost registry says who holds that.
 To label every journal of protocol version 2 anew would have shut out 9647447a, which operators may still go back to.
 
+## After every office was replaced
+
+A separate test of the operator's tools replaced all four offices of a young log, and then damaged every journal. Nothing moved, and a draft found no state.
+No spare was written in the first 512 blocks, since genesis was thought to do, but a peer that has joined lacks the first headers. And a replay asked only each block's own seats, which had retired.
+A member's first snapshot is now a spare too, and a block that its seats do not give is asked of the present members' archives. That costs one more write in a peer's life, and eight queries a try during a replay.
+The test is `a_log_whose_first_office_has_retired_goes_on_though_every_journal_is_lost`. The first guess was that the second change was enough, and the test still failed.
+
 ## What is left
 
 On a log that switched under 9647447a, 882db9df still sets the journal aside. So it does on a peer that was outside the pool from its start until the switch. The log then resumes with `--trust-disk`.
