@@ -65,6 +65,29 @@ pub fn is_seated(asked: &Peer, name: &str) -> bool {
 }
 
 #[test]
+fn an_invitation_works_though_its_peers_lack_the_header_that_it_pins_and_a_false_pin_does_not() {
+    use operator::members::code::{self, Code};
+    let federation = Federation::start("--epoch-blocks 6 --shards 2");
+    let archived = |epoch: u64| {
+        eventually("the epoch is archived", || {
+            (federation.peers[0].get("/v1/status")["archive"]["archived_epoch"].as_u64()? >= epoch)
+                .then_some(())
+        })
+    };
+    archived(1);
+    let mut old: Code = code::read(&federation.out("invite")).unwrap();
+    archived(old.pin.height.0 / 6 + 4);
+    // A peer that joined since lacks that header, as does one that has pruned it.
+    let _late = federation.join("late", "--kiosk");
+    old.contacts = List::first_of(home::Home::at(federation.path("late")).contact().unwrap());
+
+    let _ann = federation.serving(&format!("join {} --dir ann --name ann", code::write(&old)));
+    assert_eq!(home::Home::at(federation.path("ann")).pin().unwrap().unwrap().id(), old.pin);
+    old.pin.height.0 += 6;
+    federation.run(&format!("join {} --dir bob", code::write(&old))).says(1, "nor the archive");
+}
+
+#[test]
 fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
     let federation = Federation::start("--epoch-blocks 10");
     let code = federation.out("invite --broker b1");

@@ -8,20 +8,25 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Client;
 use home::{Home, Secrets, Settings};
 use links::{Event, Lane};
 use proofs::bls::VotingSecret;
-use proofs::registry::{Card, Name, Voter};
-use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
-use protocol::wire::{Advance, Answer, AskId, Message, Query};
+use proofs::registry::{Bundle, Card, Name, Voter};
+use proofs::{
+    Address, BlockId, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec,
+};
+use protocol::archive::View;
+use protocol::wire::{Advance, Answer, AskId, Message, Query, archive};
 
 use super::code::{self, Code};
 use crate::Unfinished;
 
 /// How long a contact gets to send what a code lacks.
 const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
+/// On one peer's word, so that a liar who names silent ones costs little time.
+const ARCHIVISTS_ASKED_MAX: usize = 8;
 /// A seat at the peak keeps two cores busy, and each more that a peer may use costs it three threads' memory.
 const THREADS_MAX: NonZero<usize> = NonZero::new(8).unwrap();
 
@@ -226,6 +231,62 @@ pub async fn fetch_genesis(federation: FederationId, contacts: &[Contact]) -> Re
         Genesis::from_front(&mut &front[..]).ok().filter(|genesis| genesis.id() == federation)
     })
     .await
+    .ok_or_else(|| unanswered(contacts))
+}
+
+fn unanswered(contacts: &[Contact]) -> anyhow::Error {
+    let Some(first) = contacts.first() else { return anyhow!("the code names no peer: ask for a new one") };
+    anyhow!(
+        "nothing changed: no peer in the code answered, not even {}. Check your connection, or ask for a new code",
+        first.address
+    )
+}
+
+/// The header that `code` pins. The code has its hash, so no one who sends it, or says where it is, need be believed.
+async fn fetch_pin(code: &Code, genesis: &Genesis) -> Result<CertifiedHeader> {
+    let pinned =
+        |advance: Option<Box<Advance>>, _| CertifiedHeader::vouched(advance?.header.leaf, code.pin).ok();
+    if let Some(pin) = fetch(code.federation, &code.contacts, Query::Header(code.pin.height), pinned).await {
+        return Ok(pin);
+    }
+    for contact in code.contacts.chunks(1) {
+        // Only members know who the archivists are, and the code's peers may have left the pool.
+        let query = Query::Checkpoint { from: code.pin.height };
+        let named = |_, answer| match answer {
+            Answer::Checkpoint { members, .. } => Some(members.into_vec()),
+            _ => None,
+        };
+        let Some(members) = fetch(code.federation, contact, query, named).await else { continue };
+        for guide in contact.iter().chain(&members) {
+            if let Some(pin) = fetch_archived(genesis, code.pin, guide).await {
+                return Ok(pin);
+            }
+        }
+    }
+    bail!(
+        "nothing changed: neither the code's peers nor the archive gave block {}, which the code starts from. Try again, \
+         or ask for a new code",
+        code.pin.height
+    )
+}
+
+/// The header of `block`, from the archivists that `guide` names.
+async fn fetch_archived(genesis: &Genesis, block: BlockId, guide: &Contact) -> Option<CertifiedHeader> {
+    let federation = genesis.federation();
+    let (epoch, shards) = (federation.settings.epoch_of(block.height), federation.settings.shards);
+    let whereabouts =
+        |_, answer| View::unproved(epoch, shards, answer)?.whereabouts(epoch, rand::random::<u8>().into());
+    let query = Query::Registry(View::topic(epoch, shards));
+    let (digest, mut archivists) =
+        fetch(federation.id, std::slice::from_ref(guide), query, whereabouts).await?;
+    archivists.truncate(ARCHIVISTS_ASKED_MAX);
+    let query = Query::Archive(archive::Query::Manifest(Bundle::Epoch(epoch)));
+    fetch(federation.id, &archivists, query, |_, answer| {
+        let Answer::Manifest(manifest) = answer else { return None };
+        let closing = manifest.check(federation, Bundle::Epoch(epoch), digest).ok()?.headers().last()?;
+        CertifiedHeader::vouched(closing.leaf, block).ok()
+    })
+    .await
 }
 
 /// Leaves `home` ready to run, with `settings` unless it has its own already.
@@ -234,10 +295,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Cli
         let genesis = fetch_genesis(code.federation, &code.contacts).await?;
         let mut pin = None;
         if code.pin.height > genesis.federation().settings.origin {
-            let pinned = |advance: Option<Box<Advance>>, _| {
-                CertifiedHeader::vouched(advance?.header.leaf, code.pin).ok()
-            };
-            pin = Some(fetch(code.federation, &code.contacts, Query::Header(code.pin.height), pinned).await?);
+            pin = Some(fetch_pin(code, &genesis).await?);
         }
         create(home, &genesis, settings, pin)?;
     }
@@ -255,7 +313,10 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Cli
 async fn get_sealing_key(code: &Code, home: &Home, client: &Client) -> Result<()> {
     ensure!(code.has_sibling, "the invitation was not made through one of its broker's peers");
     let asked = tokio::time::timeout(home.settings()?.patience(), super::sibling::ask(home, client)).await;
-    asked.ok().context("the peer that it was invited through did not answer")?
+    asked
+        .ok()
+        .context("the peer that it was invited through has not answered yet, and this one goes on asking")?
+        .map(drop)
 }
 
 /// The settings come last, and mark the work done.
@@ -286,13 +347,13 @@ fn card(home: &Home, may_vote: bool) -> Result<Card> {
     ))
 }
 
-/// Asks the code's contacts in turn, until one gives an answer that passes `check`.
+/// Asks `contacts` in turn, until one gives an answer that passes `check`.
 async fn fetch<T>(
     federation: FederationId,
     contacts: &[Contact],
     query: Query,
     check: impl Fn(Option<Box<Advance>>, Answer) -> Option<T>,
-) -> Result<T> {
+) -> Option<T> {
     let (links, mut events) = crate::dial::as_stranger(federation, 16);
     let ask = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), query });
     for contact in contacts {
@@ -314,13 +375,9 @@ async fn fetch<T>(
             && let Some(found) = check(advance, answer)
         {
             links.close();
-            return Ok(found);
+            return Some(found);
         }
     }
     links.close();
-    let first = contacts.first().context("the code names no peer: ask for a new one")?;
-    bail!(
-        "nothing changed: no peer in the code answered, not even {}. Check your connection, or ask for a new code",
-        first.address
-    )
+    None
 }
