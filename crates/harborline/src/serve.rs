@@ -177,9 +177,10 @@ async fn serve(
     let unstored = client::Config { header_file: None, ..config.clone() };
     tokio::spawn(sibling::answer_newcomers(home.clone(), peer.clone(), unstored.clone()));
     let handing_over = handover::keep_handing_over(&peer, secret.peer_key(), unstored.clone());
+    let sealing = secrets.for_freight();
+    let asking = sibling::keep_asking(home, &peer, unstored.clone(), sealing.clone());
     let spent = erase::until_spent(home, &peer, secret.peer_key(), unstored);
-    let gateway =
-        Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
+    let gateway = Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, sealing);
     let drain = gateway.drain();
     tokio::spawn(gateway.serve(workers, http, socket, office));
     tokio::spawn(crate::cli::upgrade::pass_on_consent(home.clone(), peer.clone()));
@@ -189,6 +190,7 @@ async fn serve(
     let trouble = tokio::select! {
         trouble = signals.until_stopped(peer.stopped()) => trouble,
         never = handing_over => match never {},
+        never = asking => match never {},
         () = spent => {
             peer.stop().await;
             home.erase_keys().context("this peer is retired, and cannot erase its keys: delete its secrets.toml")?;

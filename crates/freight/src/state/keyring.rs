@@ -6,6 +6,7 @@
 //! row says which key loads are sealed to from now on. Only the root key can write those rows.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
 use client::Client;
 use proofs::read::ProvenRow;
@@ -22,7 +23,7 @@ pub const LACKS_KEY: &str = "this peer has not been granted its broker's present
 #[derive(Clone, Debug)]
 pub struct Secret {
     identity: SealingKey,
-    sealing: Option<SealingKey>,
+    sealing: Arc<OnceLock<SealingKey>>,
 }
 
 /// Every sealing key that a broker has had, oldest first. Never empty.
@@ -36,12 +37,19 @@ pub struct Keyring {
 impl Secret {
     /// `identity` is the program's enrolled key. One that was enrolled by its card has no `sealing` key.
     pub fn new(identity: &SecretKey, sealing: Option<SealingKey>) -> Self {
+        let sealing = Arc::new(sealing.map_or_else(OnceLock::new, OnceLock::from));
         Self { identity: SealingKey::from_seed(identity.seed()), sealing }
+    }
+
+    /// Gives this secret and its clones the `sealing` key that they were made without.
+    pub fn learn(&self, sealing: SealingKey) {
+        _ = self.sealing.set(sealing);
     }
 
     /// The keyring of the broker named `broker`, as of the newest block.
     pub async fn keyring(&self, client: &Client, broker: &str) -> Result<Keyring, Error> {
-        let held: Vec<_> = [&self.identity].into_iter().chain(&self.sealing).collect();
+        let sealing = self.sealing.get();
+        let held: Vec<_> = [&self.identity].into_iter().chain(sealing).collect();
         let places: Vec<_> = held.iter().map(|key| keys::grant(broker, key.public())).collect();
         let grants = client.get(&places, client.latest().await?.height).await?;
         let mut keyring = Keyring { keys: Vec::new(), height: grants.header.height };
@@ -49,7 +57,7 @@ impl Secret {
             let granted = Box::pin(with_older(client, broker, key.open_grant(grant), keyring.height)).await?;
             granted.into_iter().for_each(|key| keyring.add(key));
         }
-        self.sealing.iter().for_each(|key| keyring.add(key.clone()));
+        sealing.into_iter().for_each(|key| keyring.add(key.clone()));
         if keyring.keys.is_empty() {
             let own = self.identity.public();
             let registry = client.known_registry(Topic::Peer(own)).await?;

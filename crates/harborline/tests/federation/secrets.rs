@@ -126,6 +126,45 @@ fn an_invitation_has_no_sealing_key_and_a_sibling_hands_that_to_a_laptop_but_not
 }
 
 #[test]
+fn a_sibling_answers_all_who_wait_in_one_block() {
+    let federation = small();
+    let names = ["ann", "bob", "cid", "dee"];
+    names.iter().for_each(|name| federation.enrol_idle(name, ""));
+    let identity = |folder| SecretKey::from_seed(federation.folder(folder).secret("identity"));
+    let rows = names.map(|folder| format!("@b0/.peers/sealing/{}", identity(folder).peer_key()));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let asker = Client::connect(federation.client_config()).unwrap().broker(identity("p0"));
+        let requests = rows.each_ref().map(|row| (row.parse().unwrap(), Some("wanted".parse().unwrap())));
+        asker.request().put(&requests).await.unwrap();
+    });
+    federation.out("invite");
+    let heights = rows.map(|row| {
+        eventually("the row is answered", || {
+            let read = federation.peers[0].get(&format!("/v1/keys/{row}?fresh=true"));
+            (read["value"] != "wanted").then(|| read["written_at"].as_u64().unwrap())
+        })
+    });
+    assert_eq!(heights, [heights[0]; 4]);
+}
+
+#[test]
+fn a_running_laptop_takes_the_sealing_key_from_a_sibling_that_answers_late() {
+    let federation = small();
+    federation.out(FACILITY);
+    let id = federation.book_load(8, "L1", "p0");
+    let code = federation.out("invite");
+    // Without this file the sibling answers no one.
+    let [inviting, aside] = ["p0/inviting", "inviting"].map(|file| federation.path(file));
+    fs::rename(&inviting, &aside).unwrap();
+    let _ann = federation.serving(&format!("join {code} --dir ann --name ann"));
+    let show = || federation.run(&format!("appointment show {id} --json --dir ann"));
+    show().says(1, "sealing key");
+    fs::rename(&aside, &inviting).unwrap();
+    eventually("the laptop has the key", || (show().code == Some(0)).then_some(()));
+    assert!(federation.load_seen_by("ann", &id) == "L1" && federation.opens_new_loads("ann"));
+}
+
+#[test]
 fn doctor_tells_a_peer_that_no_sibling_gave_the_sealing_key_to_ask_for_a_grant() {
     let federation = small();
     federation.run("invite --dir p1 --root roots").says(0, "harborline grant");

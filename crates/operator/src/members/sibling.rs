@@ -11,16 +11,23 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::{Broker, Client, Tx, Watched};
-use freight::{SealingKey, parse_recipient};
+use freight::{SealingKey, Secret, parse_recipient};
+use futures::future::join_all;
 use home::Home;
 use proofs::registry::Topic;
-use proofs::{Folder, Key, SecretKey, Time, Value, codec};
+use proofs::{BrokerId, Folder, Key, SecretKey, Time, Value, codec};
 use tokio::time::sleep;
 
 /// What a row holds until it is answered.
 const WANTED: &[u8] = b"wanted";
 /// Between looks at the folder for a new invitation, and between tries while the log is out of reach.
 const LOOK_GAP: Duration = Duration::from_secs(1);
+/// Between a newcomer's tries while the log is out of reach.
+const ASK_GAP: Duration = Duration::from_secs(5);
+/// In one transaction.
+const ANSWERS_MAX: usize = 256;
+/// A newcomer's folder has this file from when it first asks until it has the key.
+const ASKING_FILE: &str = "asking";
 
 fn requests(broker: &str) -> Result<Folder> {
     Ok(home::peer_rows::folder(broker, "sealing")?)
@@ -85,55 +92,89 @@ async fn answer_all(home: &Home, config: client::Config) -> Result<Infallible> {
             let key = secrets.for_freight().keyring(&client, &name).await?.find(announced);
             // The key is read first. So a peer that is revoked after this proof gets a key that `revoke` replaces.
             let registry = client.registry(Topic::Broker(broker)).await?;
-            for place in asked {
+            let answer = |place: Key| {
                 let is_entitled = |key: &_| registry.writer(key).is_some_and(|it| it.broker == broker);
-                if let Some((key, newcomer)) =
-                    key.as_ref().zip(parse_recipient(place.name()).filter(is_entitled))
-                {
-                    replace_request(&own, &place, &key.wrap(&place, newcomer)?).await?;
-                }
-            }
+                let newcomer = parse_recipient(place.name()).filter(is_entitled)?;
+                let wrapped = key.as_ref()?.wrap(&place, newcomer).ok()?;
+                Some((place, wrapped))
+            };
+            let answers = Vec::from_iter(asked.into_iter().filter_map(answer));
+            let sent = join_all(answers.chunks(ANSWERS_MAX).map(|some| replace_requests(&own, some))).await;
+            sent.into_iter().collect::<Result<()>>()?;
         }
         client.watch(Watched::Folder(folder.clone()), client.place(&listing.header)).next().await?;
     }
 }
 
-async fn replace_request(own: &Broker, place: &Key, answer: &Value) -> Result<()> {
+async fn replace_requests(own: &Broker, answers: &[(Key, Value)]) -> Result<()> {
+    let places = &Vec::from_iter(answers.iter().map(|(place, _)| place.clone()));
     let replace = |tx: Tx| async move {
-        if tx.get(place).await?.is_some_and(|value| value.as_bytes() == WANTED) {
-            tx.put(place.clone(), answer.clone());
+        for ((place, answer), held) in answers.iter().zip(tx.get_all(places).await?) {
+            if held.is_some_and(|value| value.as_bytes() == WANTED) {
+                tx.put(place.clone(), answer.clone());
+            }
         }
         Ok(())
     };
     Ok(own.transact(replace).await.map(drop)?)
 }
 
-/// Returns once the secrets in `home`, whose peer is enrolled, have the sealing key that is announced.
-pub async fn ask(home: &Home, client: &Client) -> Result<()> {
-    let secrets = home.secrets()?;
+/// Runs beside `peer`. If `join` left off waiting for the key, this goes on, and gives it to `secret` when it comes.
+pub async fn keep_asking(
+    home: &Home,
+    peer: &peer::Peer,
+    config: client::Config,
+    secret: Secret,
+) -> Infallible {
+    let asking = home.dir().join(ASKING_FILE);
+    let attempt = async || {
+        let client = Client::connect(config.clone())?;
+        let broker = BrokerId(home.settings()?.broker);
+        let announced = SealingKey::announced(&client, broker).await?;
+        match secret.keyring(&client, &client.broker_name(broker).await?).await {
+            // The root key has granted it meanwhile.
+            Ok(keyring) if keyring.find(announced).is_some() => home::remove_if_present(&asking).map(drop)?,
+            _ => secret.learn(ask(home, &client).await?),
+        }
+        anyhow::Ok(())
+    };
+    while asking.exists() {
+        if !peer.status().node.seems_revoked
+            && let Err(why) = Box::pin(attempt()).await
+        {
+            tracing::debug!("cannot ask for the sealing key now: {why:#}");
+        }
+        sleep(ASK_GAP).await;
+    }
+    std::future::pending().await
+}
+
+/// Returns the sealing key that is announced, once the secrets in `home`, whose peer is enrolled, have it.
+pub async fn ask(home: &Home, client: &Client) -> Result<SealingKey> {
+    let (secrets, asking) = (home.secrets()?, home.dir().join(ASKING_FILE));
+    home::write_private(&asking, &[])?;
     let identity = SealingKey::from_seed(secrets.identity);
     let own = client.broker(SecretKey::from_seed(secrets.identity));
     let broker = own.id().await?;
     let name = client.broker_name(broker).await?;
     let place = Key::new(&format!("{}{}", requests(&name)?, secrets.key()))?;
-    let mut offered = secrets.sealing.map(|seed| SealingKey::from_seed(seed.0));
+    let mut held = secrets.sealing.map(|seed| SealingKey::from_seed(seed.0));
     loop {
-        if let Some(key) = offered
-            && key.public() == SealingKey::announced(client, broker).await?
-        {
-            home.set_secrets(&secrets.with_sealing(Some(key.seed())))?;
-            // The row is of no further use, and does no harm if it stays.
-            _ = own.request().put(&[(place, None)]).await;
-            return Ok(());
-        }
-        let before = client.place(&client.latest().await?);
-        own.request().put(&[(place.clone(), Some(Value::new(WANTED.to_vec())?))]).await?;
-        let mut watch = client.watch(Watched::Key(place.clone()), before);
-        offered = loop {
-            let Some(row) = watch.next().await?.rows.pop() else { continue };
-            if row.value.as_ref().is_none_or(|value| value.as_bytes() != WANTED) {
-                break row.value.and_then(|answer| identity.unwrap(&place, &answer));
+        let read = client.get(std::slice::from_ref(&place), client.latest().await?.height).await?;
+        let row = read.rows[0].value();
+        let offered = row.and_then(|answer| identity.unwrap(&place, answer));
+        for key in held.take().into_iter().chain(offered) {
+            if key.public() == SealingKey::announced(client, broker).await? {
+                home.set_secrets(&home.secrets()?.with_sealing(Some(key.seed())))?;
+                home::remove_if_present(&asking)?;
+                // The row is of no further use, and does no harm if it stays.
+                _ = own.request().put(&[(place, None)]).await;
+                return Ok(key);
             }
-        };
+        }
+        if row.is_none_or(|value| value.as_bytes() != WANTED) {
+            own.request().put(&[(place.clone(), Some(Value::new(WANTED.to_vec())?))]).await?;
+        }
+        client.watch(Watched::Key(place.clone()), client.place(&read.header)).next().await?;
     }
 }
