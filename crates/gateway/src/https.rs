@@ -26,14 +26,19 @@ pub struct Https {
     pub key: PathBuf,
 }
 
-/// The certificate to answer with. It is read again when its file changes, so a renewal needs no restart.
+/// The certificate to answer with. It is read again when its files change or `https.toml` names others, so a renewal
+/// needs no restart.
 pub struct Certificate {
-    files: [PathBuf; 2],
+    home: Home,
     loaded: Mutex<Loaded>,
 }
 
-/// When each of the two files was last written.
-type Versions = [Option<SystemTime>; 2];
+/// The certificate's file and the key's, and when each was last written.
+#[derive(Clone, PartialEq)]
+struct Versions {
+    files: [PathBuf; 2],
+    written: [Option<SystemTime>; 2],
+}
 
 struct Loaded {
     acceptor: TlsAcceptor,
@@ -52,6 +57,10 @@ impl Https {
         home::read_optional_toml(&Self::file(home))
     }
 
+    fn files(&self, home: &Home) -> [PathBuf; 2] {
+        [&self.certificate, &self.key].map(|file| home.dir().join(file))
+    }
+
     /// Where the office finds the gateway.
     pub fn url(&self) -> String {
         let host = if self.host.contains(':') { format!("[{}]", self.host) } else { self.host.clone() };
@@ -62,18 +71,20 @@ impl Https {
 impl Certificate {
     /// Fails unless the two files hold a certificate and its key.
     pub fn open(home: &Home, https: &Https) -> Result<Self> {
-        let files = [&https.certificate, &https.key].map(|file| home.dir().join(file));
-        let loaded = Loaded { from: versions(&files), acceptor: load(&files)?, warned_of: None };
-        Ok(Self { loaded: Mutex::new(loaded), files })
+        let from = versions(https.files(home));
+        let loaded = Loaded { acceptor: load(&from.files)?, from, warned_of: None };
+        Ok(Self { home: home.clone(), loaded: Mutex::new(loaded) })
     }
 
     /// Until a renewal's files can be loaded, the old certificate goes on serving, and each connection tries them again.
     pub fn acceptor(&self) -> TlsAcceptor {
-        let (found, loaded) = (versions(&self.files), &mut *self.loaded.lock());
+        let named = Https::read(&self.home).ok().flatten().map(|https| https.files(&self.home));
+        let loaded = &mut *self.loaded.lock();
+        let found = versions(named.unwrap_or_else(|| loaded.from.files.clone()));
         if loaded.from != found {
-            match load(&self.files) {
+            match load(&found.files) {
                 Ok(acceptor) => *loaded = Loaded { acceptor, from: found, warned_of: None },
-                Err(_) if loaded.warned_of.replace(found) == Some(found) => {}
+                Err(_) if loaded.warned_of.replace(found.clone()).as_ref() == Some(&found) => {}
                 Err(error) => tracing::warn!("the gateway keeps its old certificate: {error:#}"),
             }
         }
@@ -81,8 +92,8 @@ impl Certificate {
     }
 }
 
-fn versions(files: &[PathBuf; 2]) -> Versions {
-    files.each_ref().map(|file| file.metadata().ok()?.modified().ok())
+fn versions(files: [PathBuf; 2]) -> Versions {
+    Versions { written: files.each_ref().map(|file| file.metadata().ok()?.modified().ok()), files }
 }
 
 fn load([certificate, key]: &[PathBuf; 2]) -> Result<TlsAcceptor> {

@@ -82,6 +82,29 @@ fn a_renewed_certificate_is_taken_up_though_a_connection_comes_between_its_two_f
 }
 
 #[test]
+fn a_running_peer_takes_up_a_certificate_in_other_files_and_keeps_it_until_it_stops() {
+    let mut federation = Federation::start("--peers 2 --shards 1");
+    let port = operator::ports::Claims::for_later(1).unwrap();
+    let https = format!("https 127.0.0.1 --listen 127.0.0.1:{}", port[0]);
+    federation.out(&format!("{https} --dir p0"));
+    federation.stop(Signal::TERM);
+    federation.resume();
+    federation.out(&format!("{https} --dir p1"));
+    let shows = |folder: &str| {
+        let pem = fs::read(federation.path(folder).join("https.crt")).unwrap();
+        let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&pem).unwrap()]);
+        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = Agent::from(config.tls_config(TlsConfig::builder().root_certs(roots).build()).build());
+        agent.get(format!("https://127.0.0.1:{}/v1/health", port[0])).call().is_ok()
+    };
+    assert_eq!(["p0", "p1"].map(shows), [true, false]);
+    federation.out(&format!("{https} --certificate p1/https.crt --key p1/https.key --dir p0"));
+    assert_eq!(["p0", "p1"].map(shows), [false, true]);
+    federation.out("https --off --dir p0");
+    assert_eq!(["p0", "p1"].map(shows), [false, true]);
+}
+
+#[test]
 fn a_stopped_webhook_shows_in_the_metrics_until_it_is_resumed() {
     let mut federation = Federation::start("--peers 1 --shards 1");
     federation.out(&format!("webhook add tms {}/", federation.peers[0].http));

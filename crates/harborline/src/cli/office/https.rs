@@ -59,8 +59,8 @@ pub fn run(args: Args) -> Result<()> {
     Certificate::open(&home, &https).context("nothing changed")?;
     home::write_toml(&file, &https)?;
     say!(
-        "From the peer's next start, its gateway also answers at {}.\nEach person or program needs a token there: \
-         see `harborline token create`.",
+        "From the peer's next start, its gateway also answers at {}. If it has TLS already, it uses this certificate \
+         at once.\nEach person or program needs a token there: see `harborline token create`.",
         https.url()
     );
     Ok(())
