@@ -47,6 +47,57 @@ def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
     assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
 
 
+def test_a_move_form_gives_way_to_a_colleagues_new_load(federation, desk, facility):
+    id = federation.book("b0", facility, at("08:00"), "OLD", door="1")
+    page = desk("b0")
+    cell(page, "08:00", "1").click()
+    button(page, "Move…").click()
+    expect(field(page, "Time")).to_contain_text("09:00")
+    federation.ask("b0", f"PATCH /v1/appointments/{id}", {"load": "NEW"})
+    expect(page.locator("#panel h2")).to_contain_text("NEW")
+    button(page, "Move…").press("Enter")
+    field(page, "Time").select_option(label="14:00")
+    button(page, "Move it").click()
+    expect(result(page)).to_contain_text("Moved NEW to 14:00")
+
+
+@pytest.mark.parametrize("write", ["move", "edit", "cancel", "mark", "evict"])
+def test_racing_loads_refuse_a_write(federation, visit, write):
+    """A colleague changes the load while the write is on its way."""
+    facility, broker = f"race-{write}", "b3" if write in ["mark", "evict"] else "b0"
+    federation.add_facility("b3", facility)
+    id = federation.book("b0", facility, at("08:00"), f"OLD-{write}", door="1")
+    page = visit(federation.run("console", "--broker", broker, "--facility", facility, "--day", DAY))
+    cell(page, "08:00", "1").click()
+    *steps, last = {"move": ["Move…", "Move it"], "edit": ["Edit load…", "Save"], "cancel": ["Cancel appointment…", "Cancel it"], "mark": ["Arrived"], "evict": ["Evict…", "Evict it"]}[write]
+    for step in steps:
+        button(page, step).click()
+    if write == "move":
+        field(page, "Time").select_option(label="14:00")
+    if write == "edit":
+        field(page, "Notes").fill("Fragile")
+    request = hold(page, f"**/appointments/{id}**", {"edit": "PATCH", "cancel": "DELETE"}.get(write, "POST"))
+    button(page, last).click()
+    request()
+    federation.ask("b0", f"PATCH /v1/appointments/{id}", {"load": f"NEW-{write}"})
+    request().continue_()
+    expect(result(page).locator(".bad")).to_be_visible()
+    assert [(each["load"], each["state"], each["start"]) for each in ours(federation, "b0", facility)] == [(f"NEW-{write}", "booked", at("08:00"))]
+
+
+def test_a_confirmation_names_the_load_that_it_has_confirmed(federation, desk, facility):
+    id = federation.book("b0", facility, at("08:00"), "WAS", door="1", hold_seconds=3600)
+    page = desk("b0")
+    cell(page, "08:00", "1").click()
+    request = hold(page, "**/confirm")
+    button(page, "Confirm the hold").click()
+    request()
+    federation.ask("b0", f"PATCH /v1/appointments/{id}", {"load": "IS"})
+    request().continue_()
+    settled(page)
+    assert "Confirmed IS for 08:00" in result(page).inner_text()
+
+
 def test_a_cancellation_keeps_an_appointment_that_a_colleague_has_moved(federation, desk, facility):
     id = federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b0")

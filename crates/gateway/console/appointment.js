@@ -83,7 +83,9 @@ function actions(appointment, version) {
       button("Edit load…", () => openEdit({ ...appointment, version: version() })),
       button("Cancel appointment…", confirm),
     );
-  const keepHold = () => request("POST", url`/v1/appointments/${appointment.id}/confirm`, undefined, { doing: `Confirming ${appointment.load}`, done: `Confirmed ${appointment.load}` });
+  // A confirmation names no version, so only the log can say which load and time it has made permanent.
+  const path = url`/v1/appointments/${appointment.id}`;
+  const keepHold = () => request("POST", `${path}/confirm`, undefined, { doing: `Confirming ${appointment.load}`, done: "Confirmed the hold", readBack: { path, verb: "Confirmed" } });
   function confirm() {
     const words = { doing: `Cancelling ${appointment.load}`, done: `Cancelled ${appointment.load}` };
     // The board gives none, as for a move.

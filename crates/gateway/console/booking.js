@@ -134,7 +134,7 @@ export function openMove(appointment) {
   let read = appointment;
   function draw(now) {
     if (now.sequence < read.sequence) return;
-    if (["state", "start", "minutes", "door"].every((name) => now[name] === appointment[name])) read = now;
+    if (["load", "state", "start", "minutes", "door"].every((name) => now[name] === appointment[name])) read = now;
     else openAppointment(now, { keepsResult: true });
   }
   async function move() {

@@ -84,6 +84,7 @@ export function request(method, path, body, words, form) {
 /**
  * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. With `hasNotice`, the caller gives notice of a
  * failure. A booking names its `load`. Returns the answer, with `isSaved`, or nothing if the result is not known.
+ * With `readBack`, the result names the appointment as its `path` gives it once the write is saved, after that `verb`.
  * One that `mustBeFirst` is not saved if its load has a door then or pallets there, and the answer's `twin` says what it has.
  */
 async function send(method, path, body, words) {
@@ -185,6 +186,10 @@ async function settle(sent, isFirst) {
 async function tryWrite(sent, bearer) {
   try {
     const answer = await write(sent, bearer);
+    if (sent.words.readBack && answer.result === "done") {
+      const now = await get(sent.words.readBack.path, AbortSignal.timeout(RETRY_MS * 5)).catch(() => null);
+      if (now?.state === "booked" && !now.stranded) return { ...answer, appointment: now };
+    }
     // A batch is settled only once every row is.
     return answer.rows?.find((row) => row.result === "unknown") ?? { result: "done", ...answer };
   } catch (error) {
@@ -228,7 +233,8 @@ function conclude(answer, { path, words }) {
     const waiting = answer.appointments?.flatMap((stop, at) => (condition(stop) ? [`Stop ${at + 1} is only ${stop.state}. ${condition(stop)}`] : []));
     const left = answer.remaining ? `It still has ${count(answer.remaining, "appointment")}. Bar it, and evict again.` : undefined;
     const proviso = appointment ? condition(appointment) : (left ?? waiting?.join(" "));
-    const done = answer.evicted === undefined ? words.done : `${words.done}: ${count(answer.evicted, "appointment")}`;
+    const named = words.readBack && appointment ? `${words.readBack.verb} ${appointment.load}` : words.done;
+    const done = answer.evicted === undefined ? named : `${words.done}: ${count(answer.evicted, "appointment")}`;
     say(proviso ? "wary" : "good", [h("b", words[appointment?.state] ?? done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", proviso && ` ${proviso}`, height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}. The plan does not allow those, because of this edit or an earlier one.`, words.warning && h("b", ` ${words.warning}`)]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
     const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;

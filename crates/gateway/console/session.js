@@ -37,6 +37,7 @@ export async function pulse(signal) {
     const block = `block ${number(status.height)}`;
     if (status.trouble) say("bad", "Stopped", status.trouble);
     else if (status.revoked) say("bad", "Not enrolled", "This peer can neither read nor book: it has been revoked, or is not enrolled yet.");
+    else if (status.closed_at !== null) say("bad", "Closed", `A resolution closed this federation's log at block ${number(status.closed_at)}, so nothing more can be saved here. What you see may since have changed in a federation that was restored from it.`);
     else if (status.stuck) say("wary", "Stalled", stalled(status.stuck));
     else if (status.serving) say("good", `Live, ${block}`);
     else say("wary", `Catching up, ${block}`);
