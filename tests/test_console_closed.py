@@ -1,8 +1,12 @@
 """The console on a log that a resolution has closed."""
 
+import test_console
 from console import go
 from playwright.sync_api import expect
-from test_console import at, browser, button, cell, desk, facility, size, visit  # noqa: F401
+from test_console import at, button, cell
+
+browser, desk, facility = test_console.browser, test_console.desk, test_console.facility
+size, visit = test_console.size, test_console.visit
 
 
 def test_a_closed_log_is_not_live_and_offers_no_write(federation, desk, facility):

@@ -138,7 +138,7 @@ pub async fn keep_asking(
         }
         anyhow::Ok(())
     };
-    while asking.exists() {
+    while asking.try_exists().unwrap_or(true) {
         if !peer.status().node.seems_revoked
             && let Err(why) = Box::pin(attempt()).await
         {
