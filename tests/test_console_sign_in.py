@@ -2,7 +2,9 @@
 
 import socket
 from contextlib import contextmanager
+from pathlib import Path
 
+import conftest
 import pytest
 import test_console
 from conftest import Federation, running
@@ -111,3 +113,40 @@ def test_a_page_whose_reload_is_cut_short_says_so_and_offers_no_form(own, visit,
         expect(button(page, "Sign out")).to_be_hidden()
         assert not page.get_by_label("Token").is_visible()
         expect(page.get_by_text("refresh the page")).to_be_visible()
+
+
+@pytest.mark.parametrize("is_signed_in", [True, False])
+def test_no_page_goes_on_after_its_peer_has_another_console(own, visit, tmp_path, monkeypatch, is_signed_in):
+    old, new = b"// Signs in, and runs the view", b"// Signs in, and runs THE view"
+    upgraded = tmp_path / "upgraded"
+    upgraded.write_bytes(Path(conftest.PROGRAM).read_bytes().replace(old, new))
+    upgraded.chmod(0o700)
+
+    def sign_in():
+        page.get_by_label("Token").fill(token)
+        page.keyboard.press("Enter")
+
+    with started(own), socket.create_server(("127.0.0.1", 0)) as spare:
+        address = f"127.0.0.1:{spare.getsockname()[1]}"
+        own.run("https", "127.0.0.1", "--listen", address)
+    with started(own):
+        token = own.run("token", "create", "ann", "--scope", "book")
+        page = visit(f"https://{address}/")
+        expect(page.get_by_label("Token")).to_be_visible()
+        if is_signed_in:
+            sign_in()
+            expect(page.locator("#who")).to_contain_text("as ann")
+        page.evaluate("window.isOld = true")
+    monkeypatch.setattr(conftest, "PROGRAM", upgraded)
+    with started(own):
+        trouble = page.locator("#trouble")
+        if is_signed_in:
+            expect(trouble).to_contain_text("You are signed out")
+        else:
+            sign_in()
+            expect(trouble).to_contain_text("another release")
+            page.reload()
+        sign_in()
+        expect(page.locator("#who")).to_contain_text("as ann")
+        assert page.evaluate("window.isOld") is None
+    upgraded.unlink()

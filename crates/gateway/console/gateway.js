@@ -8,7 +8,7 @@ export const token = {
   get: () => localStorage.getItem("token"),
   /** The page keeps only a session, for which it trades a sign-in code or a token. */
   async trade(bearer) {
-    const headers = { "harborline-session": token.get() ?? "" };
+    const headers = { "harborline-session": token.get() ?? "", "harborline-edition": "{{edition}}" };
     localStorage.setItem("token", await (await send("/console/session", { method: "POST", headers, bearer })).json());
   },
   /** Says whether the peer has ended that session. */

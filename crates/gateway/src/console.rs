@@ -2,11 +2,16 @@
 //!
 //! They hold no secret, so they need no token. A browser may run only these files, and lets them reach only this peer.
 
+use std::sync::LazyLock;
+
 use axum::Router;
+use axum::body::Bytes;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::routing::get;
+
+use crate::grant::digest;
 
 /// Rivals write what the pages show. With trusted types on and none defined, no text can become markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
@@ -33,6 +38,12 @@ const FILES: &[(&str, &str, &str)] = files! {
         "operator.js" "chart.js" "health.js" "governance.js" "finder.js" "notices.js" "states.js" "stranded.js";
 };
 
+/// Names this program's pages. A page stays open through an upgrade, and must not go on with the old release's mistakes.
+pub static EDITION: LazyLock<String> =
+    LazyLock::new(|| digest(&String::from_iter(FILES.iter().map(|file| file.2))));
+/// Where a file has this, it is served with [`EDITION`].
+const EDITION_MARK: &str = "{{edition}}";
+
 pub fn has(path: &str) -> bool {
     FILES.iter().any(|(file, ..)| *file == path)
 }
@@ -47,6 +58,6 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
             // After an upgrade, old files must not mix with new.
             (CACHE_CONTROL, "no-cache"),
         ];
-        router.route(path, get((headers, text)))
+        router.route(path, get((headers, Bytes::from(text.replace(EDITION_MARK, &EDITION)))))
     })
 }

@@ -4,6 +4,8 @@
 //! down. So there it signs in with a code that works once, and codes and sessions are only in memory: whatever such a
 //! program is sent has ended with the peer. Over TLS a browser knows whom it calls, so it may show a token, and its
 //! session outlasts a restart.
+//!
+//! A session is only for this program's edition of the pages. A page of any release loads afresh when its session ends.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -20,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Tokens;
 use crate::body::Body;
+use crate::console::EDITION;
 use crate::door::Caller;
 use crate::grant::{Grant, bearer, digest, new_secret};
 use crate::refusal::Refusal;
@@ -37,6 +40,8 @@ const CODE_PREFIX: &str = "hlo-";
 const SESSION_PREFIX: &str = "hls_";
 /// The session that a browser has as it signs in again.
 const HELD: &str = "harborline-session";
+/// The edition of the page that signs in.
+const PAGE_EDITION: &str = "harborline-edition";
 const CODE_LIFE: Duration = Duration::from_secs(15 * 60);
 /// Past either limit the oldest gives way.
 const CODES_MAX: usize = 256;
@@ -46,7 +51,7 @@ pub struct Sessions {
     /// Every session on loopback begins with this, so that one from before the peer started can be told why it ended.
     run: String,
     codes: Mutex<VecDeque<Code>>,
-    /// Both are by the digest of the session's secret.
+    /// Both are by [`name_of`] the session's secret.
     on_loopback: Mutex<BTreeMap<String, Session>>,
     over_tls: Stored<Session>,
     stamp: Mutex<Stamp>,
@@ -83,8 +88,8 @@ impl Sessions {
     }
 
     pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Session> {
-        let digest = secret.starts_with(SESSION_PREFIX).then(|| digest(secret))?;
-        if is_loopback { self.on_loopback.lock() } else { self.over_tls.rows() }.get(&digest).cloned()
+        let name = secret.starts_with(SESSION_PREFIX).then(|| name_of(secret))?;
+        if is_loopback { self.on_loopback.lock() } else { self.over_tls.rows() }.get(&name).cloned()
     }
 
     fn issue(&self, token: String) -> String {
@@ -134,6 +139,10 @@ impl Sessions {
     }
 }
 
+fn name_of(secret: &str) -> String {
+    digest(&format!("{} {secret}", *EDITION))
+}
+
 fn begin(tokens: &Tokens, token: String, is_loopback: bool) -> Result<String, Refusal> {
     let secret = new_secret(if is_loopback { &tokens.sessions.run } else { SESSION_PREFIX });
     tokens.sessions.change(is_loopback, |all| {
@@ -145,7 +154,7 @@ fn begin(tokens: &Tokens, token: String, is_loopback: bool) -> Result<String, Re
                 && (it.token != token || Some(&it.number) > displaced)
         });
         let number = own.first().map_or(0, |newest| newest + 1);
-        all.insert(digest(&secret), Session { token, number, ended: CancellationToken::new() });
+        all.insert(name_of(&secret), Session { token, number, ended: CancellationToken::new() });
     })?;
     Ok(secret)
 }
@@ -174,6 +183,11 @@ pub async fn sign_in(
     if bearer(&headers).is_some_and(|secret| secret.starts_with(SESSION_PREFIX)) {
         return Err(Refusal(Kind::Forbidden, "a session cannot begin another: use a sign-in code".into()));
     }
+    // The page of every release sends the first header. One that waited at its sign-in form has had no session to lose.
+    if headers.contains_key(HELD) && headers.get(PAGE_EDITION).is_none_or(|shown| shown != EDITION.as_str()) {
+        let why = "this page is from another release than your peer's. Refresh it, and sign in again";
+        return Err(Refusal(Kind::Forbidden, why.into()));
+    }
     // A new session would reload the browser's other tabs, and lose what is typed there.
     if let Some(held) = headers.get(HELD).and_then(|held| held.to_str().ok())
         && gateway.tokens.sessions.find(held, caller.is_loopback).is_some_and(|it| it.token == grant.digest)
@@ -191,7 +205,7 @@ pub async fn sign_out(
 ) -> Reply<()> {
     let (sessions, secret) = (&gateway.tokens.sessions, bearer(&headers).unwrap_or_default());
     if let Some(session) = sessions.find(secret, caller.is_loopback) {
-        sessions.change(caller.is_loopback, |all| drop(all.remove(&digest(secret))))?;
+        sessions.change(caller.is_loopback, |all| drop(all.remove(&name_of(secret))))?;
         session.ended.cancel();
     }
     Ok(Json(()))
