@@ -32,6 +32,7 @@ mod staleness;
 mod tickets;
 mod turns;
 mod twins;
+mod unfetched;
 mod untold;
 mod views;
 mod watches;

@@ -24,28 +24,50 @@ fn write_all(peer: &Peer, value: &str) -> Value {
 
 #[test]
 fn offices_go_on_serving_the_shards_that_laptops_displace_them_from() {
-    an_office_serves_every_shard_beside_its_laptops(2, |kept| kept < 6);
+    an_office_serves_every_shard_beside("--laptops 2", 2);
 }
 
 #[test]
 fn under_version_3_laptops_displace_an_office_from_no_shard() {
-    an_office_serves_every_shard_beside_its_laptops(3, |kept| kept == 8);
+    an_office_serves_every_shard_beside("--laptops 2", 3);
 }
 
-/// `is_settled` is told how many shards the log has the office keep, once any keeper may be let go.
-fn an_office_serves_every_shard_beside_its_laptops(protocol: u8, is_settled: impl Fn(usize) -> bool) {
+#[test]
+fn offices_go_on_serving_the_shards_that_kiosks_displace_them_from() {
+    an_office_serves_every_shard_beside("--kiosk --laptops 2", 2);
+}
+
+#[test]
+fn under_version_3_kiosks_displace_an_office_from_no_shard() {
+    an_office_serves_every_shard_beside("--kiosk --laptops 2", 3);
+}
+
+/// Two peers join by an invitation with these `flags`, and are switched off in the end.
+fn an_office_serves_every_shard_beside(flags: &str, protocol: u8) {
     let federation = Federation::start(&format!(
         "--protocol {protocol} --peers 1 --shards 8 --keepers 1 --epoch-blocks 4 --keys 200"
     ));
-    let (code, office) = (federation.out("invite --laptops 2 --broker b0"), &federation.peers[0]);
-    let laptops =
+    let (code, office) = (federation.out(&format!("invite {flags} --broker b0")), &federation.peers[0]);
+    let others =
         ["ann", "bob"].map(|name| federation.serving(&format!("join {code} --dir {name} --name {name}")));
-    eventually("the keepers have settled", || {
+    let look = || {
         write_all(office, "by day");
         let status = office.get("/v1/status");
-        let may_let_go = protocol == 2 || status["archive"]["snapshots"] == 8;
-        (may_let_go && is_settled(status["shards"].as_array().unwrap().len())).then_some(())
+        let kept = status["shards"].as_array().unwrap().len();
+        assert!(protocol == 2 || kept == 8, "the log has the office keep only {kept} shards");
+        (status, kept)
+    };
+    let settled_in = eventually("keepers may be let go, and under version 2 the office has been", || {
+        let (status, kept) = look();
+        let is_settled = if protocol == 2 { kept < 6 } else { status["archive"]["snapshots"] == 8 };
+        status["epoch"].as_u64().filter(|_| is_settled)
     });
+    // By then the log has been round the shards many times, and a keeper that was let go may have freed its rows.
+    for epoch in settled_in..settled_in + 12 {
+        eventually("the archive has another epoch", || {
+            look().0["archive"]["archived_epoch"].as_u64().filter(|archived| *archived >= epoch)
+        });
+    }
     let assert_serves_all = || {
         office.wait_until_serving();
         let health = office.get("/v1/health");
@@ -57,7 +79,7 @@ fn an_office_serves_every_shard_beside_its_laptops(protocol: u8, is_settled: imp
     let _office = office.restart();
     assert_serves_all();
 
-    drop(laptops);
+    drop(others);
     let written = write_all(office, "by night");
     keys().for_each(|key| has(&office.read(&key, &written), json!({"value": "by night"})));
 }
@@ -129,6 +151,28 @@ fn status_and_health_tell_of_a_shard_whose_only_keeper_is_away() {
     federation.run("status --dir p0").says(0, "of the shards cannot be read");
     let _clerk = clerk.restart();
     eventually("health passes again", || (health().0 == 200).then_some(()));
+}
+
+/// The log counts that keeper as present for thousands of blocks more.
+#[test]
+fn status_and_health_tell_of_a_shard_whose_only_keeper_has_lost_power() {
+    let federation = Federation::start(&format!("{WITH_A_CLERK} --keepers 1 --keys 200 --epoch-blocks 1000"));
+    let (office, clerk) = (&federation.peers[0], &federation.peers[4]);
+    let (kept, health) =
+        (clerk.get("/v1/status")["shards"].clone(), || office.ask("GET /v1/health", &[], "").0);
+    assert_ne!(kept, json!([]));
+    clerk.kill();
+    std::thread::scope(|scope| {
+        for key in keys() {
+            scope.spawn(move || office.ask(&format!("GET /v1/keys/{key}"), &[], ""));
+        }
+    });
+    eventually("status lists its shards", || {
+        (office.get("/v1/status")["unreadable_shards"] == kept).then_some(())
+    });
+    assert_eq!(health(), 503);
+    let _clerk = clerk.restart();
+    eventually("health passes again, though no one has read since", || (health() == 200).then_some(()));
 }
 
 #[test]

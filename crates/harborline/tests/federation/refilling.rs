@@ -250,6 +250,16 @@ fn a_history_whose_old_blocks_are_gone_is_refused() {
     federation.run(&format!("history {SLOT}")).says(1, "no peer holds");
 }
 
+#[test]
+fn a_block_from_before_a_recovery_is_not_called_lost_while_a_member_is_down() {
+    let mut federation = recovered_long_after_a_booking();
+    federation.peers.iter().for_each(lose_retired_folder);
+    federation.resume();
+    has(&read(&federation.peers[0], SLOT).unwrap(), json!({"value": "load L1"}));
+    federation.peers[3].kill();
+    federation.run(&format!("history {SLOT}")).says(1, "could not be fetched");
+}
+
 /// Loses every block so far, and keeps the rows.
 fn lose_old_blocks(federation: &mut Federation) {
     let peer = federation.peers[0].clone();

@@ -61,6 +61,25 @@ fn a_shard_is_served_again_after_a_fault_under_all_of_its_keepers_has_passed() {
     }
 }
 
+#[test]
+fn a_sound_copy_that_was_set_aside_is_served_again_when_its_refill_breaks_off() {
+    let row = |nth| row(key(&format!("yard/{nth}/a")), Some("x".repeat(4000)), Height(0), 0);
+    let mut world = World::new(2, (0..2000).map(row).collect());
+    world.traffic(40);
+    world.traffic_until_serving(1);
+    world.chunk_budget = 1;
+    fail(&mut world, 0, Some(BadRows::Damaged));
+    fail(&mut world, 0, None);
+    world.traffic(10);
+    assert_eq!(world.machines[0].disk.shards().unwrap().len(), 3, "no refill has begun");
+    assert!(!world.is_serving(0));
+
+    world.stop(1);
+    (world.machines[1].disk, world.chunk_budget) = (Default::default(), usize::MAX);
+    world.start(1);
+    (0..2).for_each(|index| world.traffic_until_serving(index));
+}
+
 /// Older releases look for a copy under no other number.
 #[test]
 fn a_copy_keeps_its_number_while_nothing_comes_to_replace_it() {

@@ -57,3 +57,19 @@ fn laptops_stand_in_for_an_office_that_is_away_and_make_way_when_it_is_back() {
     assert_eq!(world.registry.shards_kept_by(office).len(), 16);
     assert_eq!(world.fewest_places(|id| id.0 < 3), 200);
 }
+
+#[test]
+fn offices_keep_every_shard_however_many_kiosks_there_are() {
+    for (brokers, kiosks) in [(3, 13), (30, 3)] {
+        let settings = Settings { shards: Shards::new(16).unwrap(), ..usual() };
+        let mut world = World::new(&vec![(1, 1); brokers as usize], settings, true);
+        world.copy_blocks = 4;
+        (0..kiosks).for_each(|_| world.enrol_kiosks(&Vec::from_iter((0..brokers).map(BrokerId))));
+        world.run(1500);
+        for shard in settings.shards.all() {
+            let offices = world.registry.serving_keepers(shard).filter(|id| id.0 < brokers).count() as u32;
+            let wanted = brokers.min(settings.keepers_per_shard.into());
+            assert!(offices >= wanted, "{offices} of {brokers} offices keep shard {shard}");
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
+mod audits;
 mod claims;
 mod deeds;
 mod draining;
