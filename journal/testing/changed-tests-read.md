@@ -13,7 +13,7 @@ A model that wrote none of these changes read them at aa0a7495, beside 6668ff8b 
 | `story.rs` | No resting peer is read from until all have caught up | Stricter than the release. Still weaker than its first form, as the journal says |
 | `limits/` | Lanes and a socket for each connection, and 1 ms of clients' turns | The constants match `links`, and it is mostly harsher. **Easier than the release in one way:** long repeats between peers are dropped, as real links do, but at the downlink too. Folds also have less than bulk's share now. The model's two unit tests let a vote wait longer, to match |
 | `tests/seeds.rs` | Reads among lying keepers, with no wait for the first block | An addition with the same assertion, on seed 1 only. The journal says that four of the ten seeds fail so, even with no liar, and this change adds no expected failure for them |
-| `last_copies.rs` | Two tests gain twins for version 3 | Version 2 is as strict as before, and the twin that wants four offices for each shard is stricter. **`under_version_3_laptops_displace_an_office_from_no_shard` shows less than its name:** it takes the first moment with eight snapshots and eight shards, so a later displacement passes |
+| `last_copies.rs` | Two tests gain twins for version 3 | Version 2 is as strict as before, and the twin that wants four offices for each shard is stricter. `under_version_3_laptops_displace_an_office_from_no_shard` took the first moment with eight snapshots and eight shards, so a later displacement passed. It now wants eight shards at every look, until twelve epochs later |
 | `recovery.rs` | A ticket that was never sent may be `unknown`, if the draft names a lost block in its window | The reason is true. **Alone it is weaker than the release,** since it then takes either answer |
 | `successors.rs` | A new test stages a recovery with and without a lost block | It makes up for that: each case allows one answer, for a saved ticket and an unsent one. It does not stage a lost block outside the window |
 | `custody/world.rs` | A keeper that is leaving a shard still has its copy | The reason is true: `node/place.rs` and the feeder go by that list too. No assertion changed, and a new test requires that copies are kept and then freed. This model assumes that a real peer keeps them |

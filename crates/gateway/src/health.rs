@@ -57,6 +57,19 @@ enum ShardState {
     Serving,
 }
 
+/// The status, with the shards that the log thinks are kept and whose keepers no longer answer this gateway.
+pub(crate) fn probed_status(gateway: &Gateway) -> Status {
+    let (mut status, shards) = (status_of(gateway), gateway.config.genesis.federation().settings.shards);
+    if let Some(client) = gateway.client.get() {
+        let unanswered =
+            shards.all().filter(|shard| client.cannot_read(*shard) && !gateway.peer.serves(*shard));
+        status.unreadable_shards.extend(unanswered.map(|shard| shard.0));
+        status.unreadable_shards.sort_unstable();
+        status.unreadable_shards.dedup();
+    }
+    status
+}
+
 /// Why the peer is not healthy, if it is not. One that is still copying its shards can book, and so is healthy.
 pub fn fault(status: &Status) -> Option<String> {
     let stuck = |Stuck { why, waiting_for, may_be_moving, .. }: &Stuck| {
@@ -80,12 +93,12 @@ pub fn fault(status: &Status) -> Option<String> {
         .or_else(|| unreadable(status))
 }
 
-/// What to say of the shards that no present keeper has, if there are any.
+/// What to say of the shards that cannot be read, if there are any.
 pub fn unreadable(Status { unreadable_shards: shards, .. }: &Status) -> Option<String> {
     let (first, count) = (shards.first()?, shards.len());
     Some(format!(
-        "{count} of the shards cannot be read, such as shard {first}, since no keeper that has them is present. Start the \
-         absent peers, which `harborline peers --all` shows, and wipe none of them"
+        "{count} of the shards cannot be read, such as shard {first}, since no keeper that has them answers. Start the \
+         peers that are down, and wipe none of them. `harborline peers --all` shows those that the log has missed"
     ))
 }
 
@@ -124,7 +137,7 @@ pub async fn log_stalls(gateway: Arc<Gateway>) {
     (status = 503, description = "The log is stuck or closed, a shard cannot be read, or this peer has stopped or is revoked", body = Health),
 ))]
 pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
-    let status = status_of(&gateway);
+    let status = probed_status(&gateway);
     let error = fault(&status);
     let code = if error.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
     let peer::Status { node, still_for, .. } = gateway.peer.status();

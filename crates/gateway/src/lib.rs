@@ -220,7 +220,11 @@ impl Gateway {
         let client = self.client.get_or_try_init(|| Box::pin(Client::connect_mending(self.config.clone())));
         let client = timeout(self.config.patience, client).await;
         let client = client.map_err(|_| client::Error::Stale { height: self.floor() })??;
-        Ok(self.writer.get_or_init(async || self.freight.guard(client.broker(self.secret.clone()))).await)
+        let begin = async || {
+            tokio::spawn(client.clone().probe_shards());
+            self.freight.guard(client.broker(self.secret.clone()))
+        };
+        Ok(self.writer.get_or_init(begin).await)
     }
 
     fn broker_name(&self, broker: BrokerId) -> String {

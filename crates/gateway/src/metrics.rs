@@ -145,7 +145,7 @@ pub async fn measure(State(gateway): Shared, route: MatchedPath, request: Reques
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     let (status, own, mut text) =
-        (super::reads::status_of(&gateway), &gateway.metrics, gateway.peer.metrics());
+        (super::health::probed_status(&gateway), &gateway.metrics, gateway.peer.metrics());
     own.block_age.set(status.age_ms as f64 / 1000.0);
     own.healthy.set(super::health::fault(&status).is_none().into());
     text += &in_prometheus_text(&own.registry);

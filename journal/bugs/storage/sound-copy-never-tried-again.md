@@ -8,4 +8,4 @@
 
 **The fix.** It has none of its own. [Mending](every-copy-damaged.md), which came after the find, reads the copy that is aside once the fellows have been asked in vain, whether or not a refill has begun.
 
-**Tests.** In one run of the same case on real peers that mend, the rows and the booking were served 10 s after the fourth keeper came back empty. No test was added for this case.
+**Tests.** In one run of the same case on real peers that mend, the rows and the booking were served 10 s after the fourth keeper came back empty. `protocol`: `a_sound_copy_that_was_set_aside_is_served_again_when_its_refill_breaks_off`. It was written after the fix, and was never seen to fail.

@@ -3,6 +3,8 @@
 //! It goes on with the keepers that it has until one of them is gone or has given the shard up, or all fail or stay silent.
 //! It then takes the list from its host, or fetches it again, proved. Those who are still waiting turn to the new one.
 
+mod probe;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,12 +96,16 @@ impl Core {
                 _ = is_gone(trouble).then(|| self.keepers.doubt(shard, ONE_FAILED_DOUBLINGS_MAX))
             })
         };
+        let all_have_failed = || {
+            self.keepers.doubt(shard, ALL_FAILED_DOUBLINGS_MAX);
+            self.keepers.suspect(shard);
+        };
         loop {
             let keepers = self.keepers_of(shard);
             let newer = || (!Arc::ptr_eq(&self.keepers_of(shard), &keepers)).then_some(());
             let replaced = async {
                 while timeout(patience, until(&listed.replaced, newer)).await.is_err() {
-                    self.keepers.doubt(shard, ALL_FAILED_DOUBLINGS_MAX);
+                    all_have_failed();
                 }
             };
             if keepers.all().is_empty() {
@@ -114,7 +120,7 @@ impl Core {
                 biased;
                 answer = self.ask_with_grace(&keepers, (pace, grace), deadline, ask) => {
                     // Keepers that lie never say that they have been replaced.
-                    return answer.inspect_err(|_| self.keepers.doubt(shard, ALL_FAILED_DOUBLINGS_MAX));
+                    return answer.inspect_err(|_| all_have_failed());
                 }
                 () = replaced => {}
             }

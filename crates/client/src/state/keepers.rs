@@ -1,6 +1,6 @@
 //! Each shard's list of keepers, and which lists are in doubt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,9 @@ pub struct Keepers {
     shards: Vec<Listed>,
     pub doubted: Mutex<BTreeSet<Shard>>,
     pub has_doubts: Notify,
+    /// The shards that have left a query unanswered, each with whether a probe has gone unanswered since.
+    pub suspects: Mutex<BTreeMap<Shard, bool>>,
+    pub has_suspects: Notify,
 }
 
 #[derive(Default)]
@@ -39,6 +42,8 @@ impl Keepers {
             shards: shards.all().map(|_| Listed::default()).collect(),
             doubted: Mutex::default(),
             has_doubts: Notify::new(),
+            suspects: Mutex::default(),
+            has_suspects: Notify::new(),
         }
     }
 
@@ -56,6 +61,11 @@ impl Keepers {
         if runs.stretch().through > kept.stretch().through {
             *kept = runs;
         }
+    }
+
+    pub fn suspect(&self, shard: Shard) {
+        self.suspects.lock().entry(shard).or_default();
+        self.has_suspects.notify_one();
     }
 
     pub fn doubt(&self, shard: Shard, doublings_max: u32) {

@@ -155,24 +155,24 @@ fn status_and_health_tell_of_a_shard_whose_only_keeper_is_away() {
 
 /// The log counts that keeper as present for thousands of blocks more.
 #[test]
-fn status_and_health_tell_of_a_shard_whose_only_keeper_has_lost_power() {
+fn health_tells_of_a_shard_whose_only_keeper_has_lost_power() {
     let federation = Federation::start(&format!("{WITH_A_CLERK} --keepers 1 --keys 200 --epoch-blocks 1000"));
     let (office, clerk) = (&federation.peers[0], &federation.peers[4]);
-    let (kept, health) =
-        (clerk.get("/v1/status")["shards"].clone(), || office.ask("GET /v1/health", &[], "").0);
-    assert_ne!(kept, json!([]));
+    let kept = clerk.get("/v1/status")["shards"].as_array().unwrap().clone();
+    let alarm = format!("{} of the shards cannot be read, such as shard {}", kept.len(), kept[0]);
+    let health = || office.ask("GET /v1/health", &[], "");
     clerk.kill();
     std::thread::scope(|scope| {
         for key in keys() {
             scope.spawn(move || office.ask(&format!("GET /v1/keys/{key}"), &[], ""));
         }
     });
-    eventually("status lists its shards", || {
-        (office.get("/v1/status")["unreadable_shards"] == kept).then_some(())
+    eventually("health fails, and counts its shards", || {
+        let (code, health) = health();
+        (code == 503 && health["error"].as_str()?.contains(&alarm)).then_some(())
     });
-    assert_eq!(health(), 503);
     let _clerk = clerk.restart();
-    eventually("health passes again, though no one has read since", || (health() == 200).then_some(()));
+    eventually("health passes again, though no one has read since", || (health().0 == 200).then_some(()));
 }
 
 #[test]

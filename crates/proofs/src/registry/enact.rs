@@ -35,6 +35,8 @@ pub struct Draft<'a> {
     pub(super) stakes: OnceCell<Vec<(BrokerId, u32, Presence)>>,
     /// Each broker's [anchors](Self::anchors), once they have been sought.
     pub(super) anchors: RefCell<BTreeMap<BrokerId, Vec<PeerId>>>,
+    /// Likewise, those that are anchors because of a kiosk.
+    pub(super) beside_kiosks: RefCell<BTreeMap<BrokerId, Vec<PeerId>>>,
     /// Whether each epoch [can be had](Self::can_be_had), once that has been counted.
     pub(super) counted_epochs: RefCell<BTreeMap<Epoch, bool>>,
     /// The vaults that have had reports in this block.
@@ -75,6 +77,7 @@ impl Registry {
             departures: BTreeSet::new(),
             stakes: OnceCell::new(),
             anchors: RefCell::default(),
+            beside_kiosks: RefCell::default(),
             counted_epochs: RefCell::default(),
             touched: Vec::new(),
             reported: BTreeSet::new(),

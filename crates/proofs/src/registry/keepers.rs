@@ -74,7 +74,7 @@ fn strain(hand: &Hand, keepers: &[Hand]) -> Option<(usize, Reverse<Height>, u32)
 impl Draft<'_> {
     fn hand(&self, id: PeerId, entry: &Entry) -> Hand {
         let (broker, load, filling) = (entry.peer.broker, entry.load(), entry.filling.len());
-        Hand { id, broker, load, filling, tenure: Height(0), is_anchor: self.is_anchor(broker, id) }
+        Hand { id, broker, load, filling, tenure: Height(0), is_anchor: self.is_shard_anchor(broker, id) }
     }
 
     fn set_keepers(&mut self, shard: Shard, peers: impl IntoIterator<Item = PeerId>) {
@@ -328,7 +328,7 @@ impl Draft<'_> {
         let is_anchored = |broker| keepers.iter().any(|it| it.is_anchor && it.broker == broker);
         // Until a broker has an anchor here, each of its peers only stands for its idlest anchor.
         let or_anchor = |hand: Hand| {
-            let anchors = self.anchors(hand.broker);
+            let anchors = self.shard_anchors(hand.broker);
             if anchors.is_empty() || is_anchored(hand.broker) {
                 return Some(hand);
             }

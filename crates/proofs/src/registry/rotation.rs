@@ -49,7 +49,7 @@ impl Draft<'_> {
         let listed = self.registry.keeper_ids(shard);
         let broker = self.draw_broker(shard, last, |id| !must_be_new || !listed.contains(&id))?;
         // A tenure guards a broker's last place, which is an anchor's. A stalled shard takes whoever is new.
-        let anchors = if must_be_new { Vec::new() } else { self.anchors(broker) };
+        let anchors = if must_be_new { Vec::new() } else { self.shard_anchors(broker) };
         let fit = || self.registry.present_of(broker).filter(|id| anchors.is_empty() || anchors.contains(id));
         let idlest = fit().find(|id| !listed.contains(id));
         match idlest.filter(|_| listed.len() < u8::MAX.into()) {

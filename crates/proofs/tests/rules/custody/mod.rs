@@ -382,7 +382,9 @@ fn the_places_of_a_peer_that_is_revoked_or_has_new_keys_stop_counting_as_sound_a
 #[test]
 fn a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked() {
     let mut world = World::new(&[(1, 1); 4], Settings { keepers_per_shard: 1, ..usual() }, true);
-    let (broker, card) = world.enrolment(BrokerId(3), false);
+    // It may write, since a kiosk never gets a shard's only place.
+    let (broker, BrokerOp::Enrol { card, .. }) = world.enrolment(BrokerId(3), false) else { unreachable!() };
+    let card = BrokerOp::Enrol { card, may_write: true };
     world.block(world.orders([(broker, card.clone())]));
     world.run(110);
     let mut id = PeerId(4);
