@@ -221,15 +221,10 @@ impl Archivist {
 
     pub fn receive(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
         self.rest = None;
-        match (
-            self.vault_tasks
-                .values_mut()
-                .filter_map(|vault_task| vault_task.audit.as_mut())
-                .find(|audit| audit.id == id),
-            answer,
-        ) {
-            (Some(audit), Answer::Pieces(pieces)) => audit.receive(from, &pieces),
-            (_, answer) => self.tools.fetcher.receive(cx, from, id, answer),
+        let mut audits = self.vault_tasks.values_mut().filter_map(|vault_task| vault_task.audit.as_mut());
+        match audits.find(|audit| audit.asked(id)) {
+            Some(audit) => audit.receive(from, id, &answer),
+            None => self.tools.fetcher.receive(cx, from, id, answer),
         }
     }
 

@@ -233,7 +233,8 @@ impl VaultTask {
             self.audited =
                 self.audited.filter(|bundle| safe.contains(bundle)).or_else(|| cx.pick(&safe).copied());
             let catalog = self.audited.and_then(|bundle| tools.fetcher.catalog(cx, view, bundle));
-            self.audit = catalog.map(|catalog| Audit::new(cx, tools.fetcher.new_id(), view, catalog));
+            self.audit = catalog
+                .map(|catalog| Audit::new(cx, [(); 2].map(|()| tools.fetcher.new_id()), view, catalog));
         }
         if let Some(faults) = self.audit.as_mut().and_then(|audit| audit.advance(cx)) {
             (self.faults, self.audit, self.audited) = (Some((since, faults)), None, None);
