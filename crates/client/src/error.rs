@@ -92,8 +92,15 @@ pub enum Error {
 
     #[error("Nothing changed: no peer gave an answer. Of {peer}: {trouble}. Try again shortly.")]
     Unanswered { peer: String, trouble: Trouble },
-    #[error("Nothing changed: no peer holds what was asked for. Ask again at a later height.")]
+    #[error(
+        "Nothing changed: no peer holds what was asked for, of those that answered. Ask again at a later height."
+    )]
     NotHeld,
+    #[error(
+        "Nothing changed: block {height} could not be fetched, since some peers that may hold it did not answer in \
+         time. Try again."
+    )]
+    Unfetched { height: Height },
     #[error(
         "Nothing changed: the peers that answered may be stale, at height {height}. Check your connection, and \
          whether the log has stopped. A read that names a height that they have is still answered."
@@ -169,6 +176,7 @@ impl Error {
             | Self::Overdrawn { .. }
             | Self::Unanswered { .. }
             | Self::NotHeld
+            | Self::Unfetched { .. }
             | Self::Stale { .. }
             | Self::HeaderFile { .. } => Kind::Unavailable,
             Self::Lied { .. } => Kind::Lied,
@@ -210,7 +218,7 @@ impl Error {
 
     /// Whether starting afresh a moment later may help, as it does while peers restart.
     pub(crate) fn may_pass(&self) -> bool {
-        matches!(self, Self::NotHeld | Self::Stale { .. })
+        matches!(self, Self::NotHeld | Self::Unfetched { .. } | Self::Stale { .. })
     }
 
     pub(crate) fn of(peer: String, trouble: Trouble) -> Self {

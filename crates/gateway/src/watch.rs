@@ -214,7 +214,7 @@ impl Follower {
         while let Some((key, before)) = found.next().await {
             match before {
                 Ok(before) => held.extend(before.filter(|was| gateway.holds(was)).map(|was| (key, was))),
-                Err(client::Error::NotHeld) => {
+                Err(client::Error::NotHeld | client::Error::Unfetched { .. }) => {
                     let error =
                         format!("no peer can say who held {key} before this change: check whether you did");
                     notices.push(event("notice", Problem::new(None, error)));

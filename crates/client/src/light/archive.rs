@@ -4,7 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use proofs::bundle::Catalog;
 use proofs::pieces::Gathered;
 use proofs::registry::{Bundle, Topic};
@@ -15,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::ask::Pace;
 use crate::client::Core;
+use crate::light::unheard::Unheard;
 use crate::rpc::remote::Remote;
 use crate::state::archive::Opened;
 use crate::wait::next_by;
@@ -50,7 +53,14 @@ impl Core {
             first = from_pool(soon).await;
             second = if first.is_err() { Some(Box::pin(from_archive(deadline)).await) } else { None };
         }
-        second.filter(Result::is_ok).unwrap_or(first)
+        match (first, second) {
+            (_, Some(Ok(found))) => Ok(found),
+            (Err(Error::NotHeld), Some(Err(Error::Unanswered { .. })))
+            | (Err(Error::NotHeld | Error::Unfetched { .. }), Some(Err(Error::Unfetched { .. }))) => {
+                Err(Error::Unfetched { height })
+            }
+            (first, _) => first,
+        }
     }
 
     /// `wanted` is a block whose votes must be good, since the log does not commit to those.
@@ -79,7 +89,16 @@ impl Core {
             if matches!(catalog, Err(Error::NotHeld)) {
                 let archivists = view.archivists(bundle, 0).into_iter().map(|(peer, _)| peer);
                 let archivists = self.remotes.order(archivists, usize::MAX);
-                catalog = self.ask_any(&archivists, Pace::Slow, deadline, ask).await;
+                let unheard = &Mutex::new(Unheard::of(archivists.all().iter().map(|peer| peer.key)));
+                let ask = |from: Arc<Remote>| {
+                    let key = from.key;
+                    ask(from).inspect(move |reply| unheard.lock().note(key, reply))
+                };
+                let height = wanted.unwrap_or(federation.settings.closing(epoch));
+                catalog = match self.ask_any(&archivists, Pace::Slow, deadline, ask).await {
+                    Err(Error::NotHeld) => Err(unheard.lock().failure(height)),
+                    found => found,
+                };
             }
             Ok(Arc::new((view, catalog?)))
         };
@@ -116,6 +135,7 @@ impl Core {
         let gather = async {
             let start = usize::from(self.nonce()[0]);
             let sources = view.sources(catalog, &items, view.is_safe(catalog.bundle()), start);
+            let mut unheard = Unheard::of(sources.iter().map(|(peer, _)| peer.key));
             let (mut gathering, mut asked) =
                 (Gathering::new(catalog, &items, sources), FuturesUnordered::new());
             let mut wake = Instant::now() + gathering.patience(1);
@@ -124,7 +144,8 @@ impl Core {
                     let (from, query) = (self.meet_stranger(peer), Query::Archive(gathering.query));
                     asked.push(async move { (from.key, self.ask(&from, query).await) });
                 }
-                match next_by(&mut asked, wake.min(deadline)).await {
+                let next = next_by(&mut asked, wake.min(deadline)).await;
+                match next.inspect(|(from, reply)| unheard.note(*from, reply)) {
                     Some((from, Ok(crate::rpc::remote::Reply { answer: Answer::Pieces(pieces), .. }))) => {
                         gathering.receive(from, Some(pieces))
                     }
@@ -132,7 +153,7 @@ impl Core {
                     None if Instant::now() >= deadline => {
                         // Its archivists may have changed since.
                         self.archive.epochs.forget(&epoch);
-                        return Err(Error::NotHeld);
+                        return Err(unheard.failure(height));
                     }
                     None => {
                         wake = Instant::now() + gathering.patience(1);

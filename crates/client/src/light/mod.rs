@@ -12,4 +12,5 @@ mod provenance;
 pub mod registry;
 pub mod report;
 pub mod tip;
+pub mod unheard;
 pub mod walk;

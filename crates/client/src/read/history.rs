@@ -123,7 +123,9 @@ impl Client {
         if let Some(height) = proven.and_then(|it| it.last_up_to(before)).filter(|it| *it > Height(0)) {
             match self.block(height).await {
                 Ok((header, body)) => written = Some((self.earlier(&header, &last).await?, body)),
-                Err(Error::NotHeld) if Premise::may_lack(self.genesis(), height) => {}
+                // The receipt then says that what the key held is unknown.
+                Err(Error::NotHeld | Error::Unfetched { .. })
+                    if Premise::may_lack(self.genesis(), height) => {}
                 Err(trouble) => return Err(trouble),
             }
         }

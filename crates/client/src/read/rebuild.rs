@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::ask::Pace;
 use crate::client::Core;
+use crate::light::unheard::Unheard;
 use crate::rpc::remote::Remote;
 use crate::ticket::PendingTransaction;
 use crate::wait::{next_by, persist};
@@ -58,9 +59,7 @@ impl Core {
             return Ok(Body::default());
         }
         let from_seats = |deadline| async move {
-            self.gather(header, &self.pool(header.epoch, deadline).await?, deadline)
-                .await
-                .ok_or(Error::NotHeld)
+            self.gather(header, &self.pool(header.epoch, deadline).await?, deadline).await
         };
         let from_archive = |deadline| self.archived_pieces(header.height, deadline);
         let pieces = match header.height < self.settings().origin {
@@ -110,11 +109,13 @@ impl Core {
         header: &CertifiedHeader,
         pool: &Arc<Pool>,
         deadline: Instant,
-    ) -> Option<Gathered> {
+    ) -> Result<Gathered, Error> {
         let committee = pool.committee(header.round);
         let seats = |member: MemberId| committee.seats_of(member).count();
         let mut holders = committee.members();
         holders.sort_by_key(|member| seats(*member));
+        let key_of = |member| pool.member(member).contact.key;
+        let mut unheard = Unheard::of(holders.iter().copied().map(key_of));
         let mut holders = holders.into_iter().rev().cycle();
         let (mut gathered, mut asked, mut expected) =
             (Gathered::new(header.body), FuturesUnordered::new(), 0);
@@ -124,22 +125,23 @@ impl Core {
                 (wake, asks_left, expected) = (Instant::now() + PIECES_TIME, committee.members().len(), 0);
             }
             while expected < gathered.missing() && asks_left > 0 {
-                let member = holders.next()?;
+                let member = holders.next().ok_or(Error::NotHeld)?;
                 (expected, asks_left) = (expected + seats(member), asks_left - 1);
                 let from = self.remotes.meet(pool.member(member).contact.clone());
                 asked.push(async move { (member, self.ask(&from, Query::Share(header.id())).await) });
             }
             if let Some((member, reply)) = next_by(&mut asked, wake.min(deadline)).await {
+                unheard.note(key_of(member), &reply);
                 expected = expected.saturating_sub(seats(member));
                 if let Ok(Answer::Share(share)) = reply.map(|reply| reply.answer) {
                     _ = gathered.add(share);
                 }
             }
-            if Instant::now() >= deadline {
-                return None;
+            if gathered.missing() > 0 && Instant::now() >= deadline {
+                return Err(unheard.failure(header.height));
             }
         }
-        Some(gathered)
+        Ok(gathered)
     }
 
     /// Looks for a transaction in the bodies of the blocks up to `last`.

@@ -107,6 +107,13 @@ impl View {
         self.vault.holds(assignment, bundle, self.shards)
     }
 
+    /// Whether `key` is an archivist or an elder of this vault, and has not been revoked.
+    pub fn is_enrolled(&self, key: PeerKey) -> bool {
+        let is_revoked = |id: &PeerId| self.vault.revoked.iter().any(|(other, _)| other == id);
+        self.contacts.iter().any(|(id, (contact, _))| contact.key == key && !is_revoked(id))
+            || self.survivors.iter().any(|elder| elder.key == key)
+    }
+
     pub(super) fn present(&self, id: PeerId) -> Option<&Contact> {
         self.contacts.get(&id).filter(|(_, is_present)| *is_present).map(|(contact, _)| contact)
     }
