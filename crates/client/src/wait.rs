@@ -20,9 +20,17 @@ pub async fn persist<T, F>(deadline: Instant, work: impl Fn() -> F) -> Result<T,
 where
     F: Future<Output = Result<T, Error>>,
 {
+    let mut was_not_held = false;
     loop {
         match work().await {
-            Err(error) if error.may_pass() && Instant::now() + 2 * RESPITE < deadline => sleep(RESPITE).await,
+            // A search that the deadline cut short does not undo the last one, in which every holder answered.
+            Err(Error::Unfetched { .. }) if was_not_held && Instant::now() >= deadline => {
+                return Err(Error::NotHeld);
+            }
+            Err(error) if error.may_pass() && Instant::now() + 2 * RESPITE < deadline => {
+                was_not_held = error == Error::NotHeld;
+                sleep(RESPITE).await
+            }
             result => return result,
         }
     }

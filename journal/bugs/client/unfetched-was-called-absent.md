@@ -6,7 +6,7 @@
 
 **The cause.** Each search for a block ended in `Error::NotHeld`, however it had failed: among the seats, in the archive, and among the survivors of a recovery. One archivist's "not held" also ended the search for a manifest so.
 
-**The fix.** Each search notes who has yet to say what it holds (`light/unheard.rs`). If anyone has, the error is `Unfetched`: the block "could not be fetched". For a block from before a recovery, peers that have left the federation do not count.
+**The fix.** Each search notes who has yet to say what it holds (`light/unheard.rs`). If anyone has, the error is `Unfetched`: the block "could not be fetched". For a block from before a recovery, only the vault's archivists and elders count, and not those that have been revoked.
 Other queries still end on some peers' "not held" while others are silent, so that error now says "of those that answered".
 
 A receipt still does without an earlier log's block that cannot be had, and a watch still gives its notice. Both say "unknown", and one dead peer would otherwise stop them.
@@ -15,4 +15,4 @@ A receipt still does without an earlier log's block that cannot be had, and a wa
 
 **The cost.** A Rust program that matches `NotHeld` has one more variant to match. A block that is truly lost is called unfetched while any of its seats or archivists is silent. No message is added.
 
-**Wrong guess.** That only the archive's timeout did this. There were four such places.
+**Wrong guess.** That only the archive's timeout did this. There were four such places. And that a call's last search speaks for it: the deadline cuts that one short, so a block that every peer had denied was called unfetched. The search before it now stands.

@@ -31,8 +31,7 @@ impl Core {
         let genesis = &self.config.genesis;
         let mut trail = Trail::new(genesis, &self.leaves.lock(), height, part).ok_or(Error::NotHeld)?;
         let pool = self.trust.read().pool_by(self.settings().epoch_of(Height(u64::MAX))).cloned();
-        let pool = pool.as_ref().unwrap_or(genesis.pool());
-        let mut peers = survivors(genesis, pool);
+        let mut peers = survivors(genesis, pool.as_ref().unwrap_or(genesis.pool()));
         let start = usize::from(self.nonce()[0]) * peers.len() / 256;
         peers.rotate_left(start);
         loop {
@@ -53,7 +52,7 @@ impl Core {
                 let others = archivists.map(|(peer, _)| peer).filter(|peer| met.insert(peer.key));
                 if let Err(others) = self.follow_trail(&mut trail, &Vec::from_iter(others), deadline).await {
                     // Many who were asked have left the federation, and will never answer.
-                    let is_peer = |key: &PeerKey| pool.find(key).is_some() || view.is_enrolled(*key);
+                    let is_peer = |key: &PeerKey| view.is_enrolled(*key);
                     return Err(
                         Unheard::of(members.keys().chain(others.keys()).filter(is_peer)).failure(height)
                     );
