@@ -149,6 +149,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A slow transaction that only reads a busy key starves](bugs/consensus/reader-of-a-busy-key.md)
 - [Turns held up honest use](bugs/consensus/turns-held-up-honest-use.md)
 - [A write waited for a turn that no one could use](bugs/consensus/turns-that-no-one-could-use.md)
+- [A write of just under 64 KiB missed one payload after another](bugs/consensus/write-under-64-kib.md)
 - [Voters that had all moved never found each other](bugs/membership/moved-while-stalled.md)
 - [A new peer walked hardly faster than the log grew](bugs/membership/peers-walked-one-epoch-at-a-time.md)
 - [No one could skip an epoch once their pool had fallen silent](bugs/membership/votes-outlast-their-voters.md)
@@ -180,6 +181,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A resolution's void file became valid later](bugs/membership/void-file-came-alive.md)
 - [`retire` counted on a voter whose clock was wrong](bugs/membership/wrong-clock-was-counted-on.md)
 - [A laptop took all of the seats of a replaced office](bugs/membership/laptop-took-the-offices-seats.md)
+- [An invitation stopped working once its pinned header was pruned](bugs/membership/invitation-outlived-its-header.md)
+- [In a large roll-out, laptops got no sealing key](bugs/membership/rollout-outran-the-sibling.md)
 
 **Keepers and the archive**
 
@@ -326,6 +329,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A listing's pages could not outlast 64 blocks](bugs/client/old-pages.md)
 - [Python raised `NotSaved` for a saved booking](bugs/client/python-warning-said-not-saved.md)
 - [Swallowed transactions waited, though their client had found a proxy that works](bugs/client/swallowed-copies-waited.md)
+- [A block that did not come in time was said to be held by no peer](bugs/client/unfetched-was-called-absent.md)
 - [Tokens reached those who should not have them](bugs/gateway/tokens-that-reached-others.md)
 - [A peer's gateway did not keep to `upload_kb_per_s`](bugs/gateway/upload-limit-left-out-the-gateway.md)
 - [One webhook id for two changes, and two for one](bugs/gateway/webhook-ids.md)
@@ -486,6 +490,10 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two consoles booked one load twice](bugs/gateway/two-consoles-one-load.md)
 - [Two gateways posted one unsaved change with different heights](bugs/gateway/unsaved-change-had-two-heights.md)
 - [A recovery gave a post of stranded pallets a new id](bugs/gateway/stranded-pallets-got-a-new-id.md)
+- [A certificate in other files waited for a restart](bugs/gateway/certificate-in-other-files.md)
+- [The console moved or confirmed one load and named another](bugs/gateway/console-named-the-old-load.md)
+- [The console called a closed log live](bugs/gateway/console-on-a-closed-log.md)
+- [An open console stayed the old release's after an upgrade](bugs/gateway/old-console-outlived-the-upgrade.md)
 
 **Tests and costs**
 
