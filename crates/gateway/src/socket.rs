@@ -30,7 +30,9 @@ impl Socket {
     pub fn listen(home: &Home) -> Result<Option<LocalListener>> {
         let Some(socket) = home::read_optional_toml::<Self>(&Self::file(home))? else { return Ok(None) };
         // The folder may have gone with a disk or a restart. Who else could enter it is not known.
-        if let Some(folder) = socket.path.parent().filter(|folder| !folder.exists()) {
+        if let Some(folder) = socket.path.parent()
+            && !folder.try_exists()?
+        {
             home::make_private(folder)?;
             tracing::warn!(
                 "{} was missing. It is made again, and no other user may enter it",

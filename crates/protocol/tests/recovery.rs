@@ -70,7 +70,7 @@ impl archive::Disk for NoVolumes {
 
 impl BlockStore for Disk {
     fn tip(&self) -> Height {
-        Height(self.headers.len() as u64)
+        self.headers.last().map_or(Height(0), |sealed| sealed.leaf.header.height)
     }
 
     fn certified(&self, height: Height) -> Option<proofs::CertifiedHeader> {
@@ -613,36 +613,42 @@ fn survivors_that_all_leapt_in_an_unarchived_epoch_draft_the_same_genesis() {
     assert_eq!(ann.id(), bob.id(), "the same salvages make two drafts");
 }
 
+/// What a draft names besides shards, once `log` has 140 blocks, of which every survivor lacks those that are `lacked`.
+fn losses_without(mut log: Log, lacked: Range<u64>) -> Vec<Loss> {
+    let mut coded = Vec::new();
+    for _ in 1..=140 {
+        let ran = log.decide(&log.traffic());
+        log.push(ran.block);
+        coded.push(ran.coded);
+    }
+    let salvages = [0, 1, 2].map(|broker| {
+        let seats = 50 * broker..50 * broker + 50;
+        let share = |height| coded[height as usize - 1].share(seats.clone().collect());
+        let held = (1..=140).filter(|height| !lacked.contains(height));
+        let disk = Disk {
+            headers: (1..=140).map(|height| log.sealed(height)).collect(),
+            rosters: (1..=140).map(|height| log.pool(height).roster().clone()).collect(),
+            shares: held.map(|height| (log.block(height).state.leaf.clone(), share(height))).collect(),
+        };
+        let steps = (1..=140).map(|height| Record::StateDelta(log.block(height).step.clone()));
+        let (stored, wal) =
+            (Stored::new(&log.genesis, Arc::new(disk)), steps.chain([Record::Complete]).collect());
+        Salvage::gather(&log.genesis, &secret(&format!("b{broker}.0")), &stored, wal, &MemoryDisk::default())
+    });
+    let old = Stopped { log, coded };
+    let losses = old.remains(&salvages).losses(&old.successor(&salvages));
+    losses.into_iter().filter(|it| !matches!(it, Loss::Shards(_))).collect()
+}
+
 #[test]
 fn a_draft_names_lost_blocks_that_are_older_than_those_it_hands_on() {
-    let mut old = Stopped::new();
-    while old.coded.len() < 140 {
-        let ran = old.log.decide(&old.log.traffic());
-        old.log.push(ran.block);
-        old.coded.push(ran.coded);
-    }
-    let (log, genesis) = (&old.log, &old.log.genesis);
-    let losses = |lacked: Range<u64>| {
-        let salvages = [0, 1, 2].map(|broker| {
-            let share =
-                |height| old.coded[height as usize - 1].share((50 * broker..50 * broker + 50).collect());
-            let held = (1..=140).filter(|height| !lacked.contains(height));
-            let disk = Disk {
-                headers: (1..=140).map(|height| log.sealed(height)).collect(),
-                rosters: (1..=140).map(|height| log.pool(height).roster().clone()).collect(),
-                shares: held.map(|height| (log.block(height).state.leaf.clone(), share(height))).collect(),
-            };
-            let steps = (1..=140).map(|height| Record::StateDelta(log.block(height).step.clone()));
-            let (stored, wal) =
-                (Stored::new(genesis, Arc::new(disk)), steps.chain([Record::Complete]).collect());
-            Salvage::gather(genesis, &secret(&format!("b{broker}.0")), &stored, wal, &MemoryDisk::default())
-        });
-        let losses = old.remains(&salvages).losses(&old.successor(&salvages));
-        Vec::from_iter(
-            losses.into_iter().filter(|it| !matches!(it, Loss::Shards(_))).map(|it| format!("{it:?}")),
-        )
-    };
-    assert_eq!(losses(0..0), [""; 0]);
-    let named = losses(3..6);
-    assert!(named.len() == 1 && named[0].contains(&format!("{:?}", Height(3)..=Height(5))), "{named:?}");
+    assert_eq!(losses_without(Log::default(), 0..0), []);
+    assert_eq!(losses_without(Log::default(), 3..6), [Loss::Older(vec![Height(3)..=Height(5)])]);
+}
+
+#[test]
+fn a_draft_names_lost_blocks_from_before_an_earlier_recovery() {
+    let log = Stopped::new().log;
+    let kept = log.tip.clone();
+    assert_eq!(losses_without(log.recovered(&kept), 0..0), [Loss::Older(vec![Height(1)..=Height(12)])]);
 }

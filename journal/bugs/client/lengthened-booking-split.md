@@ -34,7 +34,7 @@ Each note named the booking's next keys, and a move followed up to 16 of them. A
 ## A stale move passed for a repeat
 
 A separate attempt to break these fixes moved 08:00 to 09:00 and 10:00, and then 08:00 to 09:00 alone. The second was told `booked`, and a move of what it had been told left 10:00 behind.
-The check for a repeat asked only whether the broker had the choice. If a note shows an earlier move from those keys, it now also asks whether the choice is all that was booked.
+The check for a repeat asked only whether the broker had the choice. It now also asks whether the choice is all that was booked. At first it did so only if a note showed an earlier move, and a release and a new booking got past that.
 The test is `a_stale_move_is_no_repeat_of_one_that_took_more_keys`. A move's repeat with no request key now fetches a block, and after a restore it is refused, since there is no block to ask.
 
 ## What is left

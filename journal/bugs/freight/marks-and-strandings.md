@@ -13,4 +13,5 @@ And a mark that was taken back while a colleague reopened the door wrote a `stra
 
 **Cost.** Such a ruling is tried again if the plan is saved meanwhile.
 
-**Wrong guess.** To hide the notice of a marked visit in the views. A later stranding, as when the owner leaves, would then have seemed told already.
+**Wrong guesses.** A separate attempt to break the fix found two. A gateway of release 9647447a told of the notice and never of the mark, so a mark has its notice only from protocol version 3: `before_version_3_a_mark_comes_with_no_notice`.
+And a visit that was marked after its time got none: `a_mark_ends_a_stranding_though_the_visits_time_is_over`. An earlier idea was to hide the notice of a marked visit in the views. A later stranding, as when the owner leaves, would then have seemed told already.

@@ -12,6 +12,9 @@ Only the guard on the firm's own rows spanned them. That is dropped after a lost
 
 **Tests.** `one_stop_that_any_two_kinds_of_request_race_for_gets_one_door` and `a_row_books_no_second_door_for_a_load_that_is_punctuated_otherwise`.
 
-**Cost.** One more row for a booking with no key, a stop, a sheet's row and a console's booking. A booking under its caller's own key is unchanged. Loads `A-11` and `A1-1` at one facility and time must be in one sheet, or be booked singly.
+**Wrong guesses,** which a separate attempt to break the fix showed. The lock was named by the door and the length too, so twins that left one out still raced: `trips_that_race_get_one_door_though_only_one_names_it`.
+And letters and digits at first decided what is a twin as well, so a load `1-23` was told of an appointment that had been edited to carry `12-3`: `an_appointment_that_now_carries_a_load_with_the_same_digits_is_no_twin`.
 
-**Not chosen.** The load's lock for all would also part requests that differ in their windows. But a program that books many times under one load's name would then get one booking a block.
+**Cost.** Requests with no key for one load, details and start go one to a block. One more row for a booking with no key, a stop, a sheet's row and a console's booking. A booking under its caller's own key is unchanged. Loads `A-11` and `A1-1` at one facility and time must be in one sheet, or be booked singly.
+
+**Not chosen.** The load's lock for all would also part requests whose windows begin at different times, which are not identical and may still both be saved. But a program that books many times under one load's name would then get one booking a block.

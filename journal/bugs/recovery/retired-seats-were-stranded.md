@@ -17,6 +17,7 @@ Listing these peers in the new vaults was considered. That would change the gene
 
 ## The draft named no such loss
 
-A draft checked blocks from before the last 128 only where a shard needed them. It now names every stretch of the stopped log's older blocks of which all salvages together claim too few pieces, and needs `--accept-loss blocks`.
+A draft checked blocks from before the last 128 only where a shard needed them. It now names every stretch of older blocks of which all salvages together claim too few pieces, and needs `--accept-loss blocks`.
 `a_draft_names_lost_blocks_that_are_older_than_those_it_hands_on` failed first. The cost is a refusal where a peer that gave no salvage does have the rest.
-A false salvage can still hide such a loss by claiming pieces, as can a peer that later withholds them. Blocks from before an earlier recovery are not counted again.
+A false salvage can still hide such a loss by claiming pieces, as can a peer that later withholds them.
+The first fix began at the stopped log's own genesis, so as not to name a loss twice. A separate attempt to break it lost an older log's blocks in a second recovery, unnamed. A draft now counts from block 1, so each later one names a loss again: `a_draft_names_lost_blocks_from_before_an_earlier_recovery`.

@@ -18,7 +18,7 @@ Each test was seen to fail first. None touches a booking's path.
 | --- | --- | --- | --- |
 | A recovery forgot a forced switch | `Forced` had become `Fixed`, which `forget_readiness` reset | A fixed switch becomes a forced one. The registry does not say why it was fixed, so an ordinary one no longer waits for nine-tenths again either | `a_recovery_keeps_a_switch_that_was_forced_and_fixed` |
 | A restored peer did not start | Its socket's folder was lost too | The peer makes the folder, for its own user alone, and warns. Other users' programs must be let in again | `a_restored_peer_listens_at_its_socket_though_that_folder_was_lost_too` |
-| An impossible resolution stayed `open` | Only its last approval tried it, and the command refused to give that | From version 3, whatever takes its name or removes its broker fails it | `from_version_3_a_proposal_fails_once_its_name_is_taken_or_its_broker_has_gone` |
+| An impossible resolution stayed `open` | Only its last approval tried it, and the command refused to give that | From version 3, whatever takes its name or removes its broker fails it. The first fix missed a recovery's `--drop-broker` | `from_version_3_a_proposal_fails_once_its_name_is_taken_or_its_broker_has_gone`, `a_proposal_fails_if_a_recovery_drops_its_broker` |
 | `restore` refused a folder that had only `may-roll-back`. A separate attempt to break the backup's fixes found this | That mark had joined the backup's files, none of which may be in the way | The mark is not in the way | `a_backup_is_restored_to_a_folder_that_is_marked_as_one_that_may_roll_back` |
 | "List the appointments, and add the webhook again" missed the changes in between | The order | The advice adds the webhook first | None: it is only words |
 

@@ -96,13 +96,11 @@ impl<'a> Replaced<'a> {
         stands_beside(tx, &own, booked.into_iter().filter(|key| !self.keys.contains(key))).await
     }
 
-    /// Whether an earlier move from these keys may have taken more than `choice`, which the broker has and of which `own` is a row.
+    /// Whether `choice`, which the broker has and of which `own` is a row, is only a part of a booking. A move to it then repeats none.
     pub async fn has_gone_beyond(&self, tx: &Tx, choice: &[Key], own: &Row) -> Result<bool, Error> {
-        if tx.get(&self.place).await?.is_none() {
-            return Ok(false);
-        }
         if own.position.height == Height(0) {
-            return Err(Error::Declined(MAY_BE_IMPORTED.into()));
+            let was_moved = tx.get(&self.place).await?.is_some();
+            return if was_moved { Err(Error::Declined(MAY_BE_IMPORTED.into())) } else { Ok(false) };
         }
         let booked = self.booked_at(own.position).await?;
         stands_beside(tx, own, booked.into_iter().filter(|key| !choice.contains(key))).await

@@ -179,3 +179,18 @@ async fn taking_a_mark_back_tells_of_no_closure_that_has_ended_meanwhile() {
     let history = serde_json::to_value(dock.desks[1].history(&id).await.unwrap()).unwrap().to_string();
     assert!(history.contains("no_show") && !history.contains("is closed"), "{history}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_ends_a_stranding_though_the_visits_time_is_over() {
+    let mut dock = Dock::open().await;
+    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
+    let id = dock.book(1, ("B".into(), 5, 5)).await.unwrap().id;
+    dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
+    dock.wait_until(11).await;
+    let ruling = Ruling { state: State::Completed, ..Ruling::default() };
+    dock.desks[0].dock("F").unwrap().rule(&id, &ruling, None).await.unwrap();
+    let history = dock.desks[1].history(&id).await.unwrap().revisions;
+    let told =
+        Vec::from_iter(history.iter().map(|it| (it.appointment.state, it.appointment.stranded.is_some())));
+    assert_eq!(told, [(State::Booked, false), (State::Booked, true), (State::Completed, false)]);
+}

@@ -350,6 +350,10 @@ async fn a_stale_move_is_no_repeat_of_one_that_took_more_keys() {
     assert_eq!(move_to(&[B, "dock/d/1000"]).await, (Booked::Choice(0), false));
     assert_eq!(move_to(&[B]).await.0, Booked::Gone, "a part of the booking passed for all of it");
     assert_eq!(move_to(&[B, "dock/d/1000"]).await, (Booked::Choice(0), true));
+
+    // No move has left these keys.
+    let from_elsewhere = broker.request().move_to(won("dock/d/0700", "L1"), vec![vec![key(B)]]).await;
+    assert_eq!(from_elsewhere.unwrap().value, Booked::Gone);
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,7 +30,9 @@ impl Registry {
     ) -> Result<Self, Refusal> {
         let mut draft = self.draft(settings, last, last.header.time);
         dropped.peers.iter().for_each(|peer| draft.revoke(*peer));
-        dropped.brokers.iter().try_for_each(|broker| draft.governance_op(&GovernanceOp::Remove(*broker)))?;
+        let removals = Vec::from_iter(dropped.brokers.iter().copied().map(GovernanceOp::Remove));
+        removals.iter().try_for_each(|removal| draft.governance_op(removal))?;
+        draft.supersede_proposals(&removals);
         draft.close_archive();
         let (mut registry, origin) = (draft.registry, draft.height);
         for (id, entry) in registry.clone().rows.peers.iter() {

@@ -80,8 +80,6 @@ pub struct Remains {
     /// Each of the last blocks, with enough pieces to rebuild it if it has transactions and is not lost.
     pub last_blocks: Vec<(Leaf, Share)>,
     handed: Vec<(BlockId, Handed)>,
-    /// The height of the stopped log's genesis.
-    origin: Height,
     /// Who gave a salvage, with the shards that each has whole and the height that it has them up to.
     alive: BTreeMap<PeerKey, BTreeMap<Shard, Height>>,
     /// Those of them whose last block has another table of brokers. They may be unable to count the successor's signatures.
@@ -190,7 +188,6 @@ impl Remains {
             unrebuilt,
             last_blocks,
             handed,
-            origin: genesis.federation().settings.origin,
             alive: salvages.iter().map(|it| (it.peer, it.shards.iter().copied().collect())).collect(),
             inventories: salvages.iter().map(|it| (it.peer, it.inventory.clone())).collect(),
         })
@@ -221,10 +218,10 @@ impl Remains {
         self.handed.first().map_or(Height(0), |(oldest, _)| oldest.height.previous())
     }
 
-    /// The stopped log's older blocks of which all the salvages together claim too few pieces.
+    /// The older blocks, also from before earlier recoveries, of which all the salvages together claim too few pieces.
     fn older_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let claims = self.inventories.iter().map(|(_, inventory)| (BrokerId(0), inventory));
-        Stock::new(claims, std::iter::empty(), |_| SEATS).gaps(self.origin.next(), self.last_unnamed())
+        Stock::new(claims, std::iter::empty(), |_| SEATS).gaps(Height(1), self.last_unnamed())
     }
 
     /// The fewest of these seats that are honest, if any peers that are not trusted lie, with up to 66 between them.

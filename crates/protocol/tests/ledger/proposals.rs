@@ -292,3 +292,12 @@ fn from_version_3_a_proposal_fails_once_its_name_is_taken_or_its_broker_has_gone
         assert_eq!([0, 1, 2, 3, 4].map(|number| end(&log, number)), [taken, taken, gone, gone, None]);
     }
 }
+
+#[test]
+fn a_proposal_fails_if_a_recovery_drops_its_broker() {
+    let mut log = equal(4);
+    assert_eq!(give(&mut log, 0, proposal(&[Stake(BrokerId(3), 2)])), COMMITTED);
+    let dropped = proofs::registry::Dropped { brokers: vec![BrokerId(3)], peers: Vec::new() };
+    let registry = log.tip.registry.recovered(settings(), &log.tip.leaf, |_| true, &dropped).unwrap();
+    assert_eq!(registry.proposal(0).unwrap().end, Some(ProposalEnd::Failed(Refusal::NoSuch)));
+}

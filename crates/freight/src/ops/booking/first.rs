@@ -134,8 +134,9 @@ impl Freight {
     /// Takes the lock that all bookings, stops and rows like `order` share, unless only its request key could make it a repeat.
     pub(crate) fn exclude_twins(&self, tx: &Tx, ask: &Ask<'_>, secret: &SealingKey, order: &Order) {
         if ask.looks_for_twins() || ask.must_be_first() || order.source == Source::Batch {
-            let Order { facility, wanted, .. } = order;
-            let name = json(&("twins", facility.folded(), wanted.canonical(), order.likeness().to_string()));
+            // Twins may differ in whether they name their door or their length.
+            let start = order.wanted.span().start.since_epoch();
+            let name = json(&("twins", order.facility.folded(), start, order.likeness().to_string()));
             take(tx, keys::lock(self.broker_name(), secret.digest(&name)));
         }
     }

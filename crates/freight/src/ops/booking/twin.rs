@@ -89,7 +89,8 @@ pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
     }
 }
 
-fn is_load_of(order: &Order, load: Option<&Load>) -> bool {
+/// Whether `load` may be that of `order`, as another dispatcher typed it. That can bar a row, and makes no twin.
+fn may_be_load_of(order: &Order, load: Option<&Load>) -> bool {
     load.is_some_and(|load| is_same(load, &order.load))
 }
 
@@ -142,7 +143,7 @@ impl Revision {
     }
 
     fn names_load_of(&self, order: &Order) -> bool {
-        is_load_of(order, self.load.as_ref())
+        self.load.as_ref().is_some_and(|load| Load::folded(&load.load) == Load::folded(&order.load.load))
     }
 }
 
@@ -176,7 +177,7 @@ impl Standing {
         let is_then =
             |it: &Revision| it.spans.iter().any(|span| span.overlaps(order.wanted.sized(plan).span()));
         self.first.carries(order) && self.first.is_placed_for(order)
-            || self.newest.names_load_of(order)
+            || may_be_load_of(order, self.newest.load.as_ref())
                 && !order.wanted.is_window()
                 && (is_then(&self.newest) || is_then(&self.first))
     }
@@ -195,6 +196,9 @@ impl Standing {
     /// How it differs from `order`. A refusal may be stored in the clear, so this quotes nothing of the load.
     fn difference(&self, order: &Order) -> &'static str {
         match (self.newest.carries(order), self.newest.is_placed_for(order)) {
+            _ if !self.newest.names_load_of(order) && !self.first.names_load_of(order) => {
+                "is of a load with the same letters and digits"
+            }
             _ if !self.newest.names_load_of(order) => "has since been given to another load",
             (false, true) => "has other details, or another type of load",
             (false, false) => "has other details, and another start, length or door",
@@ -286,7 +290,7 @@ impl Freight {
             }) {
                 return Err(refusal(it));
             }
-            let others = unmatched.into_iter().filter(|it| it.newest.names_load_of(order));
+            let others = unmatched.into_iter().filter(|it| may_be_load_of(order, it.newest.load.as_ref()));
             let barred = |it: &Standing| {
                 let spans = [it.newest.placed.span].into_iter().chain(self.rest_of_window(&it.first, order));
                 Vec::from_iter(spans.map(|span| (span, refusal(it))))
@@ -492,7 +496,7 @@ impl Freight {
         let (mut opened, mut standing) =
             (self.open_all(revisions, survey.header.height).await?.into_iter(), Vec::new());
         while let Some((first, newest)) = opened.next().zip(opened.next()) {
-            if [&first, &newest].iter().any(|(_, load)| is_load_of(order, load.as_ref())) {
+            if [&first, &newest].iter().any(|(_, load)| may_be_load_of(order, load.as_ref())) {
                 standing.push(Standing { first: Revision::new(first), newest: Revision::new(newest) });
             }
         }

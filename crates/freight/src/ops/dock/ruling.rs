@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use client::{RequestKey, Snapshot, Tx};
 use jiff::civil::Date;
 use proofs::claims::{Claims, Edit, Kind, Target};
-use proofs::{BrokerId, Value};
+use proofs::{BrokerId, Protocol, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,6 +14,7 @@ use super::visits::Dock;
 use crate::error::require;
 use crate::model::day::parse_day;
 use crate::model::keys;
+use crate::model::notice::Notice;
 use crate::model::remark::{RULED, Remark};
 use crate::ops::amending::or_lapsed;
 use crate::ops::holding::{are_scattered, page_of};
@@ -199,8 +200,16 @@ impl Dock {
         let mut notice = None;
         if state.holds_door() && placed.state.is_mark() != state.is_mark() {
             tx.depend_on_key(&placed.site.resource().plan_key(None));
-            notice =
-                Placed { state, ..placed.clone() }.notice_due(self.freight.now()).map(|it| placed.note(it));
+            let (ruled, now) = (Placed { state, ..placed.clone() }, self.freight.now());
+            // Release 9647447a would tell of that notice in place of the mark.
+            let is_ended = story.survey.header.protocol >= Protocol::V3
+                && placed.notice.is_some()
+                && ruled.stranding(now).is_none();
+            let due = match state.is_mark() {
+                true => is_ended.then(|| Edit::Note(Notice::Restored.encode())),
+                false => ruled.notice_due(now),
+            };
+            notice = due.map(|it| placed.note(it));
         }
         let amendments = list(
             [ruling]

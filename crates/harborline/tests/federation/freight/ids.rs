@@ -98,6 +98,31 @@ fn a_row_books_no_second_door_for_a_load_that_is_punctuated_otherwise() {
 }
 
 #[test]
+fn an_appointment_that_now_carries_a_load_with_the_same_digits_is_no_twin() {
+    let federation = federation();
+    let (acme, first) = (&federation.peers[1], wish("F", "08:00", 60, "1-23"));
+    let id = acme.appoint(first.clone());
+    acme.expect(200, &format!("PATCH /v1/appointments/{id}"), json!({"load": "12-3"}));
+    assert_ne!(acme.appoint(first), id, "the load was told of another's door");
+}
+
+#[test]
+fn trips_that_race_get_one_door_though_only_one_names_it() {
+    let federation = federation();
+    for nth in 0..20 {
+        let any = wish("F", &format!("{nth:02}:00"), 60, &format!("L{nth}"));
+        thread::scope(|scope| {
+            for stop in [with(any.clone(), json!({"door": "1"})), any.clone()] {
+                let acme = &federation.peers[1];
+                scope.spawn(move || acme.post("/v1/trips", json!({"appointments": [stop]})));
+            }
+        });
+    }
+    let loads = federation.peers[1].lists(&format!("/v1/appointments?day={}", super::DAY), &["load"]);
+    assert_eq!(loads.as_array().unwrap().len(), 20, "{loads}");
+}
+
+#[test]
 fn an_owner_sees_each_visit_whose_id_is_all_zeros() {
     let (federation, id) = (federation(), "0".repeat(20));
     claim(&federation, 2, &id, 3);
