@@ -14,11 +14,8 @@ use proofs::{Height, Key, Position, Value};
 use tokio::time::timeout;
 
 use crate::read::watch::Displaced;
-use crate::txn::move_note::Replaced;
+use crate::txn::move_note::{MAY_BE_IMPORTED, Replaced};
 use crate::{Broker, Done, Error, Evidence, FirstUse, Place, Request, Tx, leaves};
-
-pub(super) const MAY_BE_IMPORTED: &str = "your own broker has one of these choices, with this value, from before a restore or an import, and \
-    nothing shows whether that is this very booking. If it is another, leave that choice out";
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {

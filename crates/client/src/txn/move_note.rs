@@ -9,11 +9,12 @@ use proofs::row::Row;
 use proofs::transaction::Basis;
 use proofs::{Hash, Height, Key, Position, Value, codec};
 
-use crate::txn::booking::MAY_BE_IMPORTED;
 use crate::{Broker, Error, Tx};
 
 /// How the names of the notes' folders begin.
 const NOTES: &str = "moves-";
+pub(super) const MAY_BE_IMPORTED: &str = "your own broker has one of these choices, with this value, from before a restore or an import, and \
+    nothing shows whether that is this very booking. If it is another, leave that choice out";
 const LENGTH_UNKNOWN: &str = "these keys were moved from before a restore, and nothing shows whether they are now only a part of \
     a longer booking. If they are the whole booking, put its value in them again, and then move it";
 
