@@ -309,6 +309,15 @@ impl Freight {
         let has_ended = matches!(placed.state, State::Cancelled | State::Evicted);
         let (before, [first, last]) =
             (if has_ended { Some(placed.moment) } else { story.moved_after(index) }, placed.span.pages());
+        // A verifier would take the hold for lapsed.
+        let stopped = |lapse| story.survey.time < lapse && lapse <= story.survey.header.time;
+        if before.is_none() && newest.hold.is_some_and(|hold| stopped(hold.lapse)) {
+            return Err(Error::Conflict(
+                "no receipt can be made of a hold that was open when this log was closed. Ask the federation that is \
+                 restored from it"
+                    .into(),
+            ));
+        }
         let subject = Subject {
             facility: placed.site.id().label(),
             holder: self.broker_id(),

@@ -4,6 +4,7 @@ mod allowances;
 mod answers;
 mod batchers;
 mod busy;
+mod closed;
 mod conditions;
 mod counters;
 mod doors;

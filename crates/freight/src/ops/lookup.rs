@@ -368,7 +368,7 @@ impl Freight {
                 }
                 rulings.extend(evictions(&entries, holder));
                 holds.extend(holds_made(&entries, holder));
-                let alone = sheet.retold(entries, old.iter().cloned()).at(survey.header.time);
+                let alone = sheet.retold(entries, old.iter().cloned()).at(survey.time);
                 found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
             }
             found.extend(

@@ -11,6 +11,7 @@ pub mod board;
 pub mod booking;
 pub mod breaches;
 pub mod changes;
+mod closing;
 pub mod dock;
 pub mod doors;
 pub mod facility;

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use proofs::claims::{Entry, Fact, Kind, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
-use proofs::{BrokerId, CertifiedHeader};
+use proofs::{BrokerId, CertifiedHeader, Time};
 
 use crate::model::cells::Cells;
 use crate::model::name::Name;
@@ -43,8 +43,10 @@ pub struct Survey {
     pub site: Arc<Site>,
     /// In order. A survey of a long span leaves out the pages that are empty.
     pub sheets: Vec<Sheet>,
-    /// One for each sheet, at the time of the header that was read.
+    /// One for each sheet, at `time`.
     pub views: Vec<View>,
+    /// That of the header that was read, unless the log was closed before a hold here could lapse.
+    pub time: Time,
     pub header: CertifiedHeader,
     /// The lanes that stand in for doors which only version 1's cells name.
     borrowed: BTreeMap<Lane, Label>,
@@ -103,6 +105,7 @@ impl Survey {
         let sheets = sheets(site.resource().owner, pages, rows, old);
         Self {
             views: sheets.iter().map(|sheet| sheet.at(header.time)).collect(),
+            time: header.time,
             site,
             sheets,
             header,
@@ -235,6 +238,9 @@ impl Freight {
                 (some.iter().map(|pages| pages[0]), its_cells.iter().flat_map(|old| old.iter()));
             surveys.push(Survey::new(site, header_of(snapshot), pages, &its_rows, cells));
         }
+        for survey in &mut surveys {
+            self.stop_clock(survey).await?;
+        }
         if doors == Doors::All {
             let sites = Vec::from_iter(
                 surveys.iter().map(|it| self.with_proven_clocks(&it.site, &it.sheets).boxed()),
@@ -256,7 +262,7 @@ impl Freight {
         let replay = |(page, rows)| self.known().pages.replay(site.resource(), page, rows, header.time);
         let pages = BTreeMap::from_iter(pages.iter().map(|pages| pages[0]).zip(rows)).into_iter().map(replay);
         let (sheets, views) = pages.map(|page| (page.sheet().clone(), page.view().clone())).unzip();
-        Survey { site, sheets, views, header, borrowed: BTreeMap::new() }
+        Survey { site, sheets, views, time: header.time, header, borrowed: BTreeMap::new() }
     }
 
     /// Each of a holder's `old` claims lets one more of its rows count, and an inherited one outlasts bulk evictions. So

@@ -111,6 +111,7 @@ impl Freight {
         span: time::Span,
         own: &[Claim],
     ) -> Result<FreeSpace, Error> {
+        self.check_clock_runs(header, views)?;
         let is_in_the_way =
             |claim: &&Claim| claim.live.iter().any(|area| time::Span::of_claim(area.span).overlaps(span));
         let mut evicted = BTreeSet::new();

@@ -5,8 +5,9 @@ use std::sync::OnceLock;
 use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
 use futures::future::{BoxFuture, try_join};
 use parking_lot::Mutex;
+use proofs::claims::Refusal;
 use proofs::outcome::Receipt;
-use proofs::{Height, Position, Protocol};
+use proofs::{Height, Position, Protocol, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -251,6 +252,11 @@ impl Freight {
             }
             Err(client::Error::Declined(stored)) => {
                 Err(serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into()))
+            }
+            Err(trouble @ client::Error::ClaimDenied(Refusal::Lapsed)) => {
+                let closing = self.closing_before(Time(u64::MAX)).await;
+                let closing = closing.map_err(|trouble| trouble.under_key(ask.key()))?;
+                Err(closing.map_or(trouble, |_| client::Error::Closed).into())
             }
             Err(trouble) => {
                 let refusal = refusal.clone().filter(|refusal| trouble == client::Error::unsettled(refusal));

@@ -35,6 +35,10 @@ pub struct Known {
     /// Each is used only while its rows are the same.
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
     pub pages: Pages,
+    /// The date of a block at which the log was not closed.
+    pub open_until: Mutex<proofs::Time>,
+    /// The date of the block that closed it.
+    pub closed: OnceLock<proofs::Time>,
     /// Only cells that were read after the switch froze them. Those at named doors alone are kept by the count of namings.
     pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
     /// The strandings that this program has noted, or has found that it may not note.

@@ -184,7 +184,7 @@ impl Dock {
                     area: it.area.clone(),
                     is_inherited: false,
                 });
-                sheet.retold(entries.map(|it| it.1), old).at(survey.header.time)
+                sheet.retold(entries.map(|it| it.1), old).at(survey.time)
             });
             for claim in whole.as_ref().unwrap_or(view).claims().iter().filter(|it| it.holder == holder) {
                 live.extend(claim.is_live().then_some(claim.tag));
