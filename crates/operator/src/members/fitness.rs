@@ -1,6 +1,6 @@
-//! Asks voters whether they could vote now. One that is up may have a wrong clock, or a disk that it cannot yet trust.
+//! Asks voters whether they could vote now. One that is up may be behind, or have a wrong clock or a disk that it cannot yet trust.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -8,22 +8,20 @@ use client::Client;
 use links::{Event, Lane};
 use proofs::{Contact, FederationId, Height, PeerKey, Time, codec};
 use protocol::consensus::CLOCK_SKEW_MAX;
-use protocol::wire::{Answer, AskId, Message, Query};
-use tokio::time::{Instant, timeout, timeout_at};
+use protocol::wire::{Answer, AskId, Cannot, Message, Query};
+use tokio::time::{Instant, interval, timeout, timeout_at};
 
 use crate::dial::as_stranger;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(8);
 /// A proposal takes some of the skew that is allowed on its way.
 const SKEW_MAX: Duration = CLOCK_SKEW_MAX.saturating_sub(Duration::from_secs(2));
+const ASKING_GAP: Duration = Duration::from_millis(250);
 
+/// The word of a voter that has caught up.
 enum Reply {
-    Down,
     /// Its `clock` is as it read when the calls began.
-    Said {
-        clock: Time,
-        may_vote: bool,
-    },
+    Said { clock: Time, may_vote: bool },
     /// It is up, and its release cannot say more.
     Up,
 }
@@ -37,16 +35,18 @@ pub async fn would_vote(
     if voters.is_empty() {
         return Vec::new();
     }
-    let began = Instant::now();
+    let (began, tip) = (Instant::now(), client.tip().height);
+    let wanted =
+        Vec::from_iter(voters.iter().map(|it| (it, if is_enrolled(&it.key) { tip } else { Height(0) })));
     let (replies, log_time) =
-        tokio::join!(call(client.genesis().id(), voters, began), log_time(client, began));
+        tokio::join!(call(client.genesis().id(), &wanted, began), log_time(client, began));
     let timely = before(*log_time.start(), SKEW_MAX)..=*log_time.end() + SKEW_MAX;
     Vec::from_iter(voters.iter().map(|voter| match replies.get(&voter.key) {
         Some(Reply::Said { clock, may_vote }) => {
             timely.contains(clock) && (*may_vote || !is_enrolled(&voter.key))
         }
         Some(Reply::Up) => true,
-        Some(Reply::Down) | None => false,
+        None => false,
     }))
 }
 
@@ -63,37 +63,106 @@ async fn log_time(client: &Client, at: Instant) -> RangeInclusive<Time> {
     before(time, at.elapsed())..=time
 }
 
-async fn call(federation: FederationId, voters: &[Contact], began: Instant) -> BTreeMap<PeerKey, Reply> {
+/// Asks each of `voters` until it has reached the height that it must, or the time is up.
+async fn call(
+    federation: FederationId,
+    voters: &[(&Contact, Height)],
+    began: Instant,
+) -> BTreeMap<PeerKey, Reply> {
     let (links, mut events) = as_stranger(federation, 8 * voters.len());
-    for voter in voters {
-        links.learn(voter.clone());
-        // Every release answers the second, and none before the first.
+    let ask = |voter: &PeerKey| {
+        // Every release answers the second with its height, and none before the first.
         for query in [Query::Fitness, Query::Header(Height(u64::MAX))] {
             let ask = Message::Ask { id: AskId(0), known: Height(0), query };
-            links.send(&voter.key, Lane::Urgent, codec::encode(&ask).into());
+            links.send(voter, Lane::Urgent, codec::encode(&ask).into());
         }
-    }
-    let reply = |bytes: &[u8]| match Message::decode(bytes).ok()?.0 {
-        Message::Answer { answer: Answer::Fitness { clock, may_vote }, .. } => {
-            Some(Reply::Said { clock: before(clock, began.elapsed()), may_vote })
-        }
-        Message::Answer { .. } => Some(Reply::Up),
-        _ => None,
     };
-    let mut replies = BTreeMap::new();
-    while replies.len() < voters.len() {
-        let (from, first) = match timeout_at(began + CALL_TIME_MAX, events.recv()).await {
-            Ok(Some(Event::Received { from, messages, .. })) => {
-                (from, messages.iter().find_map(|it| reply(it)))
+    let (mut awaited, mut behind) = (BTreeMap::new(), BTreeSet::new());
+    for (voter, height) in voters {
+        links.learn((*voter).clone());
+        awaited.insert(voter.key, (*height, Reply::Up));
+        ask(&voter.key);
+    }
+    let (mut replies, mut again) = (BTreeMap::new(), interval(ASKING_GAP));
+    while !awaited.is_empty() {
+        let event = tokio::select! {
+            event = timeout_at(began + CALL_TIME_MAX, events.recv()) => event,
+            _ = again.tick() => {
+                std::mem::take(&mut behind).iter().for_each(ask);
+                continue;
             }
-            Ok(Some(Event::Down(from, _))) => (from, Some(Reply::Down)),
+        };
+        let (from, messages) = match event {
+            Ok(Some(Event::Received { from, messages, .. })) => (from, messages),
+            Ok(Some(Event::Down(from, _))) => {
+                awaited.remove(&from);
+                continue;
+            }
             Ok(Some(Event::Up(_))) => continue,
             _ => break,
         };
-        if let Some(first) = first {
-            replies.entry(from).or_insert(first);
+        for (message, _) in messages.iter().filter_map(|bytes| Message::decode(bytes).ok()) {
+            let (Message::Answer { answer, .. }, Some((wanted, reply))) = (message, awaited.get_mut(&from))
+            else {
+                continue;
+            };
+            match answer {
+                Answer::Fitness { clock, may_vote } => {
+                    *reply = Reply::Said { clock: before(clock, began.elapsed()), may_vote };
+                }
+                Answer::Cannot(Cannot::Behind(tip)) if tip < *wanted => _ = behind.insert(from),
+                _ => replies.extend(awaited.remove(&from).map(|(_, reply)| (from, reply))),
+            }
         }
     }
     links.close();
     replies
+}
+
+#[cfg(test)]
+mod tests {
+    use links::{Config, Links, Listener};
+    use proofs::{Hash, SecretKey};
+
+    use super::*;
+
+    const FEDERATION: FederationId = FederationId(Hash::ZERO);
+
+    /// A voter that starts at height 90, and gains `step` each time that it is asked. Release 9647447a is not `is_new`.
+    fn voter(seed: u8, step: u64, is_new: bool) -> Contact {
+        let (listener, secret) = (Listener::bind("127.0.0.1:0").unwrap(), SecretKey::from_seed([seed; 32]));
+        let contact =
+            Contact { key: secret.peer_key(), address: listener.address().to_string().parse().unwrap() };
+        let (heard, mut events) = tokio::sync::mpsc::channel(64);
+        let config = Config { listener: Some(listener), ..Config::new(secret, FEDERATION) };
+        let links = Links::start(config, move |event| std::future::ready(_ = heard.try_send(event)));
+        tokio::spawn(async move {
+            let mut tip = Height(90);
+            while let Some(event) = events.recv().await {
+                let Event::Received { from, messages, .. } = event else { continue };
+                for bytes in messages {
+                    let Message::Ask { id, query, .. } = Message::decode(&bytes).unwrap().0 else { continue };
+                    let answer = match query {
+                        Query::Fitness if is_new => Answer::Fitness { clock: home::now(), may_vote: true },
+                        Query::Fitness => continue,
+                        _ => {
+                            tip = tip.plus(step);
+                            Answer::Cannot(Cannot::Behind(tip))
+                        }
+                    };
+                    let answer = Message::Answer { id, advance: None, answer };
+                    links.reply(&from, Lane::Urgent, codec::encode(&answer).into());
+                }
+            }
+        });
+        contact
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_voter_of_either_release_counts_only_once_it_has_caught_up() {
+        let all = [voter(1, 0, true), voter(2, 0, false), voter(3, 5, true), voter(4, 5, false)];
+        let replies = call(FEDERATION, &all.each_ref().map(|it| (it, Height(100))), Instant::now()).await;
+        let replies = all.map(|voter| replies.get(&voter.key));
+        assert!(matches!(replies, [None, None, Some(Reply::Said { may_vote: true, .. }), Some(Reply::Up)]));
+    }
 }

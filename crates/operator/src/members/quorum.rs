@@ -106,7 +106,13 @@ async fn lost_quorum(
     // The registry's word comes first: to a machine that can call no one, no quorum would seem to exist.
     let [absent_before, absent_after] = count(&roll);
     if absent_after.loses_quorum_of(&absent_before) {
-        return Ok((when == When::AtOnce).then_some(absent_after));
+        if when == When::AtOnce {
+            return Ok(Some(absent_after));
+        }
+        // The log will go ahead as soon as the registry shows just enough, so it can then spare no seat that only seems filled.
+        roll.call(client, &[&after]).await;
+        let [_, after] = count(&roll);
+        return Ok(after.adds_to(&absent_after).then_some(after));
     }
     roll.call(client, &[&before, &after]).await;
     let [before, after] = count(&roll);

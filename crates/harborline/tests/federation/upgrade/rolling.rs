@@ -251,3 +251,12 @@ fn a_switch_is_not_forced_on_the_word_of_a_ready_voter_that_has_died() {
     running[2].stop(Signal::KILL);
     federation.run("resolution propose late --force-switch").says(1, "Those seats are of b2, b3.");
 }
+
+#[test]
+fn a_switch_is_not_forced_early_while_the_log_would_count_a_dead_voter_as_ready() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 10000");
+    let make_ready = |peer| (install(&federation, peer), say_ready(&federation, peer)).0;
+    let mut running = Vec::from_iter(federation.peers[..2].iter().map(make_ready));
+    running[1].stop(Signal::KILL);
+    federation.run("resolution propose early --force-switch").says(1, "Those seats are of b1, b2, b3.");
+}
