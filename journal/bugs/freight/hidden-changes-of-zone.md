@@ -28,8 +28,4 @@
 
 **Test.** `a_feed_tells_of_a_plan_whose_record_of_its_zones_rules_is_false`.
 
-**Cost.** Two such gateways can still disagree, for at most eight notes, about an appointment in whose middle an honest owner's new rules begin to differ. A conflict that only the holder's own upgrade brings is still in look-ups and lists alone.
-
-## A lead
-
-By reading, and not tried: a key's history lists 10,000 heights at most, so after that many saves a holder takes the oldest listed plan for the one that it booked under.
+**Cost.** Two such gateways can still disagree, for at most eight notes, about an appointment in whose middle an honest owner's new rules begin to differ. A conflict that only the holder's own upgrade brings is still [in look-ups and lists alone](conflict-of-the-holders-upgrade.md).

@@ -54,7 +54,7 @@ impl Dock {
     }
 }
 
-fn tag(id: &str) -> Tag {
+pub fn tag(id: &str) -> Tag {
     Tag(hex::decode(id).unwrap().try_into().unwrap())
 }
 

@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use client::Snapshot;
 use jiff::tz::TimeZone;
 use parking_lot::Mutex;
-use proofs::claims::{Copies, Edit, Entry, Fact, Kind, Page, Party, Resource, Sheet};
+use proofs::claims::{Claim, Copies, Edit, Entry, Fact, Kind, Page, Party, Resource, Sheet};
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Shard};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use crate::model::name::{Id, Name};
 use crate::model::time::Minute;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
-use crate::ops::run::{Space, Which, end_of_run};
+use crate::ops::run::{RunSurvey, Space, Which, end_of_run};
 use crate::{Error, Freight};
 
 /// Pallets that this broker has on a run whose owner is no longer in the federation, has left them off the run, or has evicted them.
@@ -105,7 +106,44 @@ fn day_of(page: Page) -> jiff::civil::Date {
     Minute::of_claim(page.span().start()).wall_clock(&TimeZone::UTC).date()
 }
 
+fn is_cut(entry: &Entry) -> bool {
+    matches!(entry.fact, Fact::Eviction | Fact::Amendment { by: Party::Owner, edit: Edit::Release(_), .. })
+}
+
+pub fn why_evicted(trailer: &impl std::fmt::Display) -> String {
+    format!("the owner of trailer {trailer} has taken pallets back")
+}
+
 impl Freight {
+    /// This broker's claims on the surveyed run, with some of the owner's `entries`. A page is read without the claims that
+    /// were evicted in bulk, but the holder's copies have them.
+    async fn own_sheet(
+        &self,
+        snapshot: &Snapshot,
+        survey: &RunSurvey,
+        mut entries: Vec<Entry>,
+    ) -> Result<Sheet, Error> {
+        let (resource, page) = (&survey.title.resource, survey.sheet.page());
+        let rows = snapshot.scan(&Copies(self.broker_id()).at(resource, page).map(unsieved)).await?;
+        entries.extend(rows.concat().iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry));
+        Ok(Sheet::new(resource.owner, page, entries, self.pallets(snapshot, &survey.title, page).await?))
+    }
+
+    /// Whether the owner of the surveyed run took the last pallets of booking `id`.
+    pub(crate) async fn was_evicted(
+        &self,
+        snapshot: &Snapshot,
+        survey: &RunSurvey,
+        id: Id,
+    ) -> Result<bool, Error> {
+        let is_evicted = |claim: &Claim| self.is_own(claim, id) && claim.ending().is_some_and(is_cut);
+        if survey.sheet.evicted(self.broker_id()).is_none() {
+            return Ok(survey.view.claims().iter().any(is_evicted));
+        }
+        let sheet = self.own_sheet(snapshot, survey, Vec::new()).await?;
+        Ok(sheet.at(survey.header.time).claims().iter().any(is_evicted))
+    }
+
     /// The bookings of pallets that owners' rows among `copies` have cut. Those were written up to height `to`.
     pub(crate) async fn evicted_spaces(
         &self,
@@ -114,15 +152,11 @@ impl Freight {
     ) -> Result<Vec<StrandedSpace>, Error> {
         let (mut cuts, mut found) = (BTreeMap::<_, Vec<Entry>>::new(), Vec::new());
         for (resource, entry) in copies.iter().filter_map(Entry::parse_copy) {
-            let is_cut = matches!(
-                entry.fact,
-                Fact::Eviction | Fact::Amendment { by: Party::Owner, edit: Edit::Release(_), .. }
-            );
-            if is_cut && resource.name.kind == Kind::Trailer {
+            if is_cut(&entry) && resource.name.kind == Kind::Trailer {
                 cuts.entry((resource, entry.page)).or_default().push(entry);
             }
         }
-        for ((resource, page), mut entries) in cuts {
+        for ((resource, page), entries) in cuts {
             let Some(trailer) = Name::of_label(&resource.name.label) else { continue };
             let (which, snapshot) =
                 (&Which { trailer, day: day_of(page), page }, &self.at_least(to).snapshot().await?);
@@ -132,11 +166,7 @@ impl Freight {
                 BTreeSet::from_iter(entries.iter().map(|it| it.position)),
                 entries[entries.len() - 1].moment(),
             );
-            // A page is read without the claims that were evicted in bulk, but the holder's copies have them.
-            let rows = snapshot.scan(&Copies(self.broker_id()).at(&resource, page).map(unsieved)).await?;
-            entries.extend(rows.concat().iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry));
-            let old = self.pallets(snapshot, &survey.title, page).await?;
-            let view = Sheet::new(resource.owner, page, entries, old).replay(last);
+            let view = self.own_sheet(snapshot, &survey, entries).await?.replay(last);
             for claim in view.claims() {
                 let cut = claim.amendments.iter().rfind(|it| cuts.contains(&it.position));
                 let Some((cut, id)) = cut.zip(Id::in_tag(claim.tag)) else { continue };
@@ -154,7 +184,7 @@ impl Freight {
                     pallets: left.count() as u16,
                     load,
                     details,
-                    stranded: Some(format!("the owner of trailer {trailer} has taken pallets back")),
+                    stranded: Some(why_evicted(&trailer)),
                 };
                 let (height, day) = (cut.position.height.0, which.day.to_string());
                 found.push(StrandedSpace {

@@ -21,6 +21,7 @@ use crate::model::name::Id;
 use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
+use crate::ops::abandoned::why_evicted;
 use crate::ops::booking::first::guarded;
 use crate::ops::load::Load;
 use crate::ops::pallets::{Lot, lanes_of_run, sold, sold_on, unsold};
@@ -270,8 +271,12 @@ impl Freight {
         (id, is_of_version_1): (Id, bool),
         height: Height,
     ) -> Result<Saved<Space>, Error> {
-        let survey = async { self.offered(&self.snapshot().await?, which).await };
-        let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let read = async {
+            let snapshot = &self.snapshot().await?;
+            let survey = self.offered(snapshot, which).await?;
+            Ok::<_, Error>((self.was_evicted(snapshot, &survey, id).await?, survey))
+        };
+        let (was_evicted, survey) = Box::pin(read).await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let lots = Box::pin(self.own_lots(&survey)).await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let loss = lots.get(&(self.broker_id(), Some(id))).and_then(Lot::loss);
         let view = survey.view.without(|claim| !self.is_own(claim, id));
@@ -284,6 +289,7 @@ impl Freight {
         let stranded = self.why_stranded(trailer, which.page, survey.title.resource.owner).await;
         let stranded =
             loss.or(stranded.map_err(|trouble| trouble.under_key(ask.key()))?).filter(|_| left > 0);
+        let stranded = stranded.or_else(|| was_evicted.then(|| why_evicted(trailer)));
         let current = (left != pallets || stranded.is_some()).then(|| Space { stranded, ..space(left) });
         Ok(Saved { current, ..Saved::earlier(space(pallets), height) })
     }
@@ -431,7 +437,7 @@ impl Freight {
         Ok(survey.view.live().any(|claim| self.is_own(claim, id)))
     }
 
-    fn is_own(&self, claim: &Claim, id: Id) -> bool {
+    pub(crate) fn is_own(&self, claim: &Claim, id: Id) -> bool {
         (claim.holder, claim.tag) == (self.broker_id(), id.tag())
     }
 

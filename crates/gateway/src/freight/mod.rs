@@ -211,6 +211,9 @@ impl FreightAnswer {
                 let how = if *change == ChangeKind::Moved { "moved" } else { "changed" };
                 format!("has since been {how}, and now has door {door}, {start} for {minutes} minutes")
             }
+            (None, Some(Space { stranded: Some(why), pallets: 0, .. })) => {
+                format!("has since lost all of its pallets: {why}")
+            }
             (None, Some(Space { stranded: Some(why), .. })) => format!("is now stranded: {why}"),
             (None, Some(Space { pallets: pallets @ 1.., .. })) => format!("now has only {pallets} pallets"),
             (None, _) => "has since been cancelled, and has no pallets".into(),

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use freight::{AppointmentRequest, PlanChanges, Stranding};
+use proofs::claims::{Amendment, Change, Claims, Edit, Page, Take, Wish};
+use proofs::codec::List;
 use proofs::registry::Action;
 use proofs::{BrokerId, Height};
 use protocol::wire::{Message, Query};
@@ -10,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cursors::told;
 use super::heard;
-use crate::doors::{DAY, Dock, desk_of, resource, time};
+use crate::doors::{DAY, Dock, area, desk_of, resource, time};
 use crate::harness::Wire;
 
 pub fn lose_blocks(wire: &Wire) {
@@ -233,4 +235,44 @@ async fn a_feed_tells_of_a_plan_whose_record_of_its_zones_rules_is_false() {
         dock.publish_zone("UTC").await;
         assert_eq!(heard(&mut feed).await, ["restored 2"], "{zone}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the feed is silent")]
+async fn a_feed_tells_of_a_conflict_of_zone_rules_that_the_holders_own_upgrade_brings() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let plan = r#"{"name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": ["A", "B"], "hours": {"mon": ["00:00", "24:00"]}}"#;
+    let rules = r#"{"release": "2026f", "offsets": [[0, 0], [6390, 60]], "until": 3000000}"#;
+    dock.publish(&format!(r#"{{"id": "F", "plan": {plan}, "zone_rules": {rules}}}"#)).await;
+    // This move stands for one by an earlier program, whose rules agreed with the plan's.
+    let (holder, page) = (BrokerId(1), Page::of(area(0, 600, 60).span.start()));
+    let change = Change::Of(dock.targets(1).await[0], Edit::Release(None));
+    let release = Amendment { resource: resource(), page, holder, change, is_guarded: false };
+    let wishes = List::first_of(Wish::new(area(0, 600, 60).span, area(0, 600, 60).lanes, 1));
+    let take = Take { resource: resource(), tag: crate::views::tag(&id), hold: None, wishes };
+    let moving = Claims { takes: List::first_of([take]), ..fixtures::claims::amending([release]) };
+    dock.sign(1, moving).await.unwrap();
+
+    let (from, upgraded) = (dock.brokers[1].client().tip().height, dock.new_desk(1).await);
+    assert!(upgraded.appointment(&id).await.unwrap().stranded.unwrap().contains("time zone rules"));
+    assert!(!heard(&mut upgraded.changes(from)).await.is_empty(), "the feed is silent");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_names_former_plans_as_unread_once_a_bookings_plan_has_left_the_history() {
+    let (dock, _, _) = Dock::with_an_appointment().await;
+    let plan = r#"{"id": "F", "plan": {"name": "F", "time_zone": "Asia/Tokyo", "slot_minutes": 30, "doors": ["A", "B"], "hours": {"mon": ["00:00", "24:00"]}}}"#;
+    let (client, key) = (dock.brokers[0].client(), resource().plan_key(None));
+    let save = async |lane: u64| {
+        sleep(Duration::from_millis(lane * 20)).await;
+        for _ in 0..100 {
+            dock.publish(plan).await;
+        }
+    };
+    while client.history(&key, Height(0)).await.unwrap().is_whole() {
+        futures::future::join_all((0..6).map(save)).await;
+    }
+    let mut feed = dock.new_desk(1).await.changes(client.tip().height);
+    let told = tokio::time::timeout(Duration::from_secs(60), feed.next()).await;
+    assert_eq!(told.expect("the feed is silent").unwrap().unread, ["the former plans of facility f"]);
 }

@@ -70,6 +70,24 @@ async fn a_feed_tells_of_evicted_pallets_and_not_of_those_that_were_given_back()
     assert_eq!(told, [(ids.pop(), 0, true)]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_repeat_tells_evicted_pallets_from_those_that_were_given_back() {
+    let dock = Dock::open().await;
+    dock.desks[2].put_trailer("T", DAY, 4, Replaces::Any, None).await.unwrap();
+    let book = async |load: &str| {
+        let pallets = SpaceRequest { pallets: 2, load: load.into(), details: None };
+        dock.desks[1].book_space("T", DAY, &pallets, Some(load)).await.unwrap()
+    };
+    let given_back = book("L").await.value.id.unwrap();
+    book("M").await;
+    dock.desks[1].release_space("T", DAY, &given_back, None).await.unwrap();
+    dock.desks[2].evict_space("T", DAY, dock.desks[1].broker_name(), None).await.unwrap();
+    for (load, why) in [("L", None), ("M", Some("the owner of trailer T has taken pallets back"))] {
+        let now = book(load).await.current.unwrap();
+        assert_eq!((now.pallets, now.stranded.as_deref()), (0, why), "{load}");
+    }
+}
+
 /// Books for broker 1 at a second facility, and returns the height of that.
 async fn book_at_ghostly(dock: &Dock) -> Height {
     let hours = Hours { mon: vec!["00:00".into(), "24:00".into()], ..Hours::default() };

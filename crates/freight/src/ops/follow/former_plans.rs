@@ -33,7 +33,7 @@ impl Site {
 
 impl Freight {
     /// The plans of `site` from the one in force at `since`, oldest first and without the present one. There is no list if it
-    /// cannot be read by `deadline`.
+    /// cannot be read by `deadline`. It starts later if the key's history no longer reaches so far.
     pub(crate) async fn plans_since(
         &self,
         site: &Site,
@@ -50,7 +50,7 @@ impl Freight {
             async move {
                 let history = client.history(&key, present).await.ok()?;
                 let earlier = history.heights().iter().filter(|height| **height < present).copied().map(Some);
-                Some(Arc::from_iter(frozen.into_iter().chain(earlier)))
+                Some(Arc::from_iter(frozen.filter(|_| history.is_whole()).into_iter().chain(earlier)))
             }
         };
         let saves = self.kept_plans().saves.get(&place, deadline, fetch).await?;
@@ -124,9 +124,11 @@ impl Freight {
         for (time, height) in written {
             // No holder can have read a plan of its row's own block, whichever of the two is first there.
             let plan = match self.plans_since(site, height.previous(), deadline).await.as_deref() {
-                Some([saved, ..]) => self.former_plan(site, *saved, deadline).await,
+                Some([saved, ..]) if *saved <= Some(height.previous()) => {
+                    self.former_plan(site, *saved, deadline).await
+                }
                 Some([]) => continue,
-                None => None,
+                _ => None,
             };
             clocks.lacks_proof |= plan.is_none();
             plan.flatten().into_iter().for_each(|plan| clocks.prove(&plan.schedule, time));
