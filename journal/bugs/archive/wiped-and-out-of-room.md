@@ -27,3 +27,6 @@ On four real peers with 2 and 16 shards, a full peer was wiped under load. Befor
 ## What is left
 
 A refill that outlasts those bounds still loses room to other bundles. `a_wiped_peer_that_is_out_of_room_saves_it_however_long_its_refill_takes` is expected to fail. With no bound, one lost bundle would stop every wiped peer's archiving for good.
+
+A separate attempt to break this fix found two more ways, on real peers. Neither has a fix or a test of its own, and none was tried.
+Files that are lost while the peer runs get no room, since, by reading, room is saved only soon after a start. And a wiped peer that is killed in mid-refill never gets two or three epochs back, for a cause that is not known.

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Map, Value, json};
 
+use super::liars::put_rows;
 use super::{DAY, always_open, columns, wish, with};
 use crate::harness::{Federation, Running, has};
 use crate::upgrade::fixture::Version1;
@@ -354,4 +355,17 @@ fn webhooks_that_find_an_unsaved_stranding_at_different_heights_post_one_body() 
     });
     assert_eq!(posts[0].1["data"]["unsaved"], true);
     assert_eq!(posts[0], posts[1]);
+}
+
+#[test]
+#[should_panic(expected = "the move has another sequence")]
+fn a_move_of_an_appointment_of_version_1_keeps_its_sequence_through_a_restore() {
+    let federation = Federation::start("--protocol 1 --peers 2 --shards 2 --epoch-blocks 8");
+    let (peer, path) = (&federation.peers[0], format!("/v1/appointments/{}", "1".repeat(20)));
+    put_rows(peer, &old_facility(always_open("UTC", 30)));
+    put_rows(peer, &old_appointment("b0", '1', "A", &utc("08:00"), 2, 15));
+    federation.switch();
+    has(&peer.post(&format!("{path}/move"), json!({"start": utc("10:00")})), json!({"result": "booked"}));
+    has(&peer.get(&path), json!({"sequence": 1}));
+    assert_eq!(federation.restored().peers[0].get(&path)["sequence"], 1, "the move has another sequence");
 }

@@ -47,7 +47,7 @@ impl Federation {
     }
 
     /// A new federation of the same brokers, with the same keys, that begins with an export of this one.
-    fn restored(&self) -> Self {
+    pub fn restored(&self) -> Self {
         self.settle();
         self.close().out("export snapshot");
         let (peers, export) = (self.peers.len(), self.path("snapshot"));
@@ -402,7 +402,7 @@ fn a_search_for_old_runs_is_finished_though_the_request_that_began_it_gives_up()
     });
 }
 
-fn put_rows(peer: &Peer, rows: &Value) {
+pub fn put_rows(peer: &Peer, rows: &Value) {
     peer.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
 }
 
