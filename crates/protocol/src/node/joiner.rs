@@ -574,7 +574,8 @@ impl Journey {
         let is_closing = header.height == cx.federation().settings.closing(header.epoch);
         cx.chain.checkpoint_sync(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
         (self.tried, self.is_pruned) = (Vec::new(), matches!(self.way, Way::Archive | Way::Leap));
-        self.fruitful = if self.is_pruned { Way::Archive } else { Way::Walk };
+        // The archive trails the log, so a peer that stayed with it might follow for ever and never arrive.
+        self.fruitful = if self.is_pruned && !is_current(cx) { Way::Archive } else { Way::Walk };
         match self.fruitful {
             _ if !is_closing => self.stage = Stage::Arrived,
             Way::Archive if cx.now.tick >= self.checkpoint_sync_at => self.take(cx, Way::CheckpointSync),
