@@ -183,6 +183,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A laptop took all of the seats of a replaced office](bugs/membership/laptop-took-the-offices-seats.md)
 - [An invitation stopped working once its pinned header was pruned](bugs/membership/invitation-outlived-its-header.md)
 - [In a large roll-out, laptops got no sealing key](bugs/membership/rollout-outran-the-sibling.md)
+- [A switch that was forced early called no voter](bugs/membership/early-forced-switch.md)
+- [A newcomer followed the archive for ever](bugs/membership/newcomer-trailed-the-archive.md)
+- [The quorum guard counted a voter that was far behind](bugs/membership/voter-that-was-behind.md)
 
 **Keepers and the archive**
 
@@ -268,6 +271,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [After a recovery, a kiosk said that all stake was present](bugs/recovery/outsider-overstated-presence.md)
 - [A recovery stranded the blocks of retired peers](bugs/recovery/retired-seats-were-stranded.md)
 - [A restored office forgot its invitations, and more small faults](bugs/recovery/small-faults-of-the-tools.md)
+- [A closed log said that a confirmed booking had lapsed](bugs/recovery/closed-log-told-of-lapses.md)
 
 **Requests and their answers**
 
@@ -330,6 +334,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Python raised `NotSaved` for a saved booking](bugs/client/python-warning-said-not-saved.md)
 - [Swallowed transactions waited, though their client had found a proxy that works](bugs/client/swallowed-copies-waited.md)
 - [A block that did not come in time was said to be held by no peer](bugs/client/unfetched-was-called-absent.md)
+- [Laptops are stranded once every office has moved](bugs/client/moved-offices.md)
 - [Tokens reached those who should not have them](bugs/gateway/tokens-that-reached-others.md)
 - [A peer's gateway did not keep to `upload_kb_per_s`](bugs/gateway/upload-limit-left-out-the-gateway.md)
 - [One webhook id for two changes, and two for one](bugs/gateway/webhook-ids.md)
@@ -435,6 +440,10 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two ways to change a facility's time zone unheard](bugs/freight/hidden-changes-of-zone.md)
 - [Ids that were copied, all zeros, or named by a generated key](bugs/freight/owners-and-copied-ids.md)
 - [An owner's run left confirmed pallets off, with no word](bugs/freight/pallets-left-off-a-run.md)
+- [A conflict of zone rules that the holder's upgrade brings reaches no feed](bugs/freight/conflict-of-the-holders-upgrade.md)
+- [A repeat called evicted pallets cancelled](bugs/freight/evicted-pallets-were-called-cancelled.md)
+- [After 10,000 saves, a holder took the wrong plan for the one that it booked under](bugs/freight/plans-beyond-the-history.md)
+- [A restore raises the sequence of an appointment of version 1](bugs/freight/restore-renumbers-old-appointments.md)
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 
 **Keys and tokens**

@@ -16,3 +16,5 @@ But the laptop's own peer answered "not held", for a reason that was not found, 
 A roster's addresses are not from the block that draws it, but from the closing block before that.
 
 **What a fix must avoid.** An address on someone's word is not safe, even as a fallback. A liar could name a proxy that passes the handshake on and then holds the traffic back.
+
+`a_laptop_books_though_every_office_has_moved_since_the_roster_was_drawn` shows the bug.

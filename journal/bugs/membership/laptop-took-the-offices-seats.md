@@ -17,3 +17,9 @@ The first idea was to promote the voter that is left. But that may be a laptop, 
 
 Those still enrolled a regular voter. From version 3, `stand_newest_by` has a newcomer stand by if its firm has any other voter, so the laptop only shares the seats of the standby office until `voter` is run.
 `a_laptop_stands_by_though_its_firm_has_lost_its_regular_voter_since_the_invitation` was an expected failure, and passes. Version 2 keeps its rule.
+
+`voter --standby` of a firm's last regular voter gave no warning, as a separate test of membership saw. It now gives the same as `retire`: `a_firm_is_warned_when_its_last_regular_voter_stands_by`.
+
+## What is left
+
+`enrol` gives no order for a peer that is enrolled already, so its `--voter` is ignored there. No fix was tried.

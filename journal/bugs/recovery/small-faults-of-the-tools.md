@@ -20,6 +20,7 @@ Each test was seen to fail first. None touches a booking's path.
 | A restored peer did not start | Its socket's folder was lost too | The peer makes the folder, for its own user alone, and warns. Other users' programs must be let in again | `a_restored_peer_listens_at_its_socket_though_that_folder_was_lost_too` |
 | An impossible resolution stayed `open` | Only its last approval tried it, and the command refused to give that | From version 3, whatever takes its name or removes its broker fails it. The first fix missed a recovery's `--drop-broker` | `from_version_3_a_proposal_fails_once_its_name_is_taken_or_its_broker_has_gone`, `a_proposal_fails_if_a_recovery_drops_its_broker` |
 | `restore` refused a folder that had only `may-roll-back`. A separate attempt to break the backup's fixes found this | That mark had joined the backup's files, none of which may be in the way | The mark is not in the way | `a_backup_is_restored_to_a_folder_that_is_marked_as_one_that_may_roll_back` |
+| `doctor` passed a closed log | It did not look | It fails, as health does | `a_gateway_that_is_left_on_a_closed_log_is_not_healthy` |
 | "List the appointments, and add the webhook again" missed the changes in between | The order | The advice adds the webhook first | None: it is only words |
 
 `a_proposal_is_carried_out_whole_or_not_at_all_and_by_the_stakes_of_that_day` used a second admission as its impossible step. It is unchanged on version 2, and on version 3 declares a namespace that exists.

@@ -51,6 +51,32 @@ fn a_peer_that_slept_until_it_was_absent_and_then_moved_is_needed_for_a_quorum_a
 }
 
 #[test]
+fn a_laptop_books_though_every_office_has_moved_since_the_roster_was_drawn() {
+    let federation = Federation::start("--shards 4 --epoch-blocks 2000");
+    let _laptop =
+        federation.serving(&format!("join {} --dir laptop --name laptop", federation.out("invite")));
+    federation.out("put @b0/desk/first taken --dir laptop");
+
+    let ports = operator::ports::Claims::for_later(4).unwrap();
+    let mut running = Vec::new();
+    for (nth, office) in federation.peers.iter().enumerate() {
+        office.kill();
+        let moved = format!("127.0.0.1:{}", ports[nth]);
+        change_settings(office, json!({"listen": moved, "address": moved}));
+        running.push(office.restart());
+        office.wait_until_serving();
+        // The others must have its new address before the next one moves.
+        let tick = || office.put(json!({"dock/clock": "tock"}))["height"].as_u64().unwrap();
+        let from = tick();
+        while tick() < from + 24 {}
+    }
+
+    // Its client may have reached the last office before that one moved.
+    let booked = federation.run("put @b0/desk/again taken --dir laptop");
+    fixtures::known::may_fail(booked.code == Some(0), booked.errors);
+}
+
+#[test]
 fn the_doctor_explains_a_closed_port_a_full_disk_and_the_wrong_federation() {
     let (federation, other) = (Federation::start(""), Federation::start("--peers 1"));
     let ann = &federation.peers[0];

@@ -131,3 +131,12 @@ fn a_log_whose_first_office_has_retired_goes_on_though_every_journal_is_lost() {
     eventually("the log goes on", tick);
     assert!(federation.out(&format!("get {SLOT} --dir office")).contains("load L1"));
 }
+
+#[test]
+fn a_firm_is_warned_when_its_last_regular_voter_stands_by() {
+    let federation = Federation::start("--peers 2 --shards 2 --epoch-blocks 10000");
+    let _laptop =
+        federation.serving(&format!("join {} --dir laptop --name laptop", federation.out("invite")));
+    let changed = federation.run("voter p0 --standby");
+    assert!(changed.code == Some(0) && changed.errors.contains("no regular voter"), "{changed:?}");
+}

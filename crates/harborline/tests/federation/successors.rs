@@ -139,6 +139,7 @@ fn a_gateway_that_is_left_on_a_closed_log_is_not_healthy() {
     let peer = &old.close().peers[0];
     eventually("it has seen the close", || peer.get("/v1/status")["closed_at"].as_u64());
     assert_eq!(peer.ask("GET /v1/health", &[], "").0, 503);
+    old.run("doctor --dir p0").says(1, "closed");
 }
 
 #[test]

@@ -95,6 +95,9 @@ async fn peer(home: &Home) -> Result<String> {
     match spawn_blocking(move || gateway.get("/v1/status", &[])).await?? {
         Status { trouble: Some(trouble), .. } => bail!(trouble),
         Status { revoked: true, .. } => bail!(revoked),
+        Status { closed_at: Some(height), .. } => {
+            bail!("a resolution closed its log at height {height}, so nothing more can be saved there")
+        }
         Status { stuck: Some(stuck), .. } => {
             bail!("it sees no new block: {}. See `harborline status`", stuck.why)
         }

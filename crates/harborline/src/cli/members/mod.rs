@@ -325,6 +325,9 @@ pub async fn run(command: Command) -> Result<()> {
             let height = root.order(BrokerOp::SetStandby(id, standby)).await?;
             let role = if standby { "standby" } else { "regular" };
             say!("{peer} is a {role} voter from height {height}. Seats follow within two epochs");
+            if standby && let Ok(own) = root.client.known_registry(Topic::Broker(root.broker)).await {
+                standby::warn_if_no_regular_is_left(&own, root.broker, id);
+            }
         }
         Command::Leave { name, force, signer } => {
             let root = signer.open().await?;
