@@ -73,7 +73,7 @@ fn a_laptop_books_though_every_office_has_moved_since_the_roster_was_drawn() {
 
     // Its client may have reached the last office before that one moved.
     let booked = federation.run("put @b0/desk/again taken --dir laptop");
-    fixtures::known::may_fail(booked.code == Some(0), booked.errors);
+    fixtures::may_fail(booked.code == Some(0), booked.errors);
 }
 
 #[test]

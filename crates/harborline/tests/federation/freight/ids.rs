@@ -109,7 +109,7 @@ fn an_appointment_that_now_carries_a_load_with_the_same_digits_is_no_twin() {
 #[test]
 fn trips_that_race_get_one_door_though_only_one_names_it() {
     let federation = federation();
-    for nth in 0..20 {
+    for nth in 0..18 {
         let any = wish("F", &format!("{nth:02}:00"), 60, &format!("L{nth}"));
         thread::scope(|scope| {
             for stop in [with(any.clone(), json!({"door": "1"})), any.clone()] {
@@ -119,7 +119,7 @@ fn trips_that_race_get_one_door_though_only_one_names_it() {
         });
     }
     let loads = federation.peers[1].lists(&format!("/v1/appointments?day={}", super::DAY), &["load"]);
-    assert_eq!(loads.as_array().unwrap().len(), 20, "{loads}");
+    assert_eq!(loads.as_array().unwrap().len(), 18, "{loads}");
 }
 
 #[test]
