@@ -89,6 +89,15 @@ mod tests {
 
     use super::*;
 
+    /// A request's timers are made on one set of threads and awaited on the other, and a stopped timer panics.
+    #[tokio::test]
+    async fn a_timer_outlasts_the_owner_of_the_threads_that_made_it() {
+        let (workers, mut timer) = (Workers::start(1).unwrap(), None);
+        workers.within(|| timer = Some(tokio::time::sleep(Duration::from_millis(500))));
+        drop(workers);
+        timer.unwrap().await;
+    }
+
     /// The test's one thread stands for those that carry votes.
     #[tokio::test]
     async fn a_view_or_a_stream_that_never_yields_holds_up_neither_the_peers_threads_nor_its_health() {

@@ -179,3 +179,37 @@ async fn taking_a_mark_back_tells_of_no_closure_that_has_ended_meanwhile() {
     let history = serde_json::to_value(dock.desks[1].history(&id).await.unwrap()).unwrap().to_string();
     assert!(history.contains("no_show") && !history.contains("is closed"), "{history}");
 }
+
+/// The visit at door B is marked while the edit that drops the door is on its way, or else while its late note is.
+#[tokio::test(start_paused = true)]
+async fn an_edit_that_a_mark_overtakes_does_not_call_the_marked_visit_stranded() {
+    for (holder, is_late) in [(1, false), (0, false), (1, true), (0, true)] {
+        let (dock, id) = (Dock::open().await, RefCell::new(String::new()));
+        dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+        let book = async || {
+            let request = freight::AppointmentRequest::new("F", &time(600), 30, "L");
+            let request = freight::AppointmentRequest { door: Some("B".into()), ..request };
+            let booked = dock.desks[holder].book(&request, None).await.unwrap();
+            id.replace(booked.value.id);
+        };
+        if !is_late {
+            book().await;
+        }
+        let changes = PlanChanges { doors: Some(vec!["A".into()]), ..PlanChanges::default() };
+        let edit = async |desk: Freight| {
+            desk.change_facility("F", &changes, Replaces::Any, Stranding::Allow, None).await
+        };
+        let overtake = async |nth| {
+            if nth == usize::from(is_late) {
+                let id = id.borrow().clone();
+                dock.mark(&id, State::Arrived).await;
+            } else if nth == 0 {
+                book().await;
+            }
+        };
+        dock.overtaking_broker(0, edit, overtake).await.unwrap();
+        let history = dock.new_desk(holder as _).await.history(&id.take()).await.unwrap();
+        let told = Vec::from_iter(history.revisions.iter().map(|it| it.appointment.change.to_string()));
+        assert_eq!(told, ["booked", "arrived"], "holder {holder}, late: {is_late}");
+    }
+}

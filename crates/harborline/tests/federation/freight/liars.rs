@@ -648,3 +648,15 @@ fn a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next() {
     assert_eq!(restored.peers[0].get(&path)["sequence"], 1);
     assert_eq!(restored.restored().peers[0].get(&path)["sequence"], 1, "the lapse has another sequence");
 }
+
+#[test]
+#[should_panic(expected = "the move has another sequence")]
+fn a_move_of_what_version_1_booked_keeps_its_sequence_through_a_restore() {
+    let old = crate::upgrade::fixture::Version1::open();
+    let (federation, booked) = (&old.federation, &old.answer("move")["appointment"]);
+    let path = format!("/v1/appointments/{}", booked["id"].as_str().unwrap());
+    federation.switch();
+    federation.peers[1].post(&format!("{path}/move"), json!({"start": super::at("16:00"), "door": "2"}));
+    assert_eq!(federation.peers[1].get(&path)["sequence"], 2);
+    assert_eq!(federation.restored().peers[1].get(&path)["sequence"], 2, "the move has another sequence");
+}
