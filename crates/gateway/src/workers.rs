@@ -14,19 +14,20 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::guard::WATCHED;
 
+/// A runtime that ends only with the process. Tasks await timers that other runtimes have made, and one whose runtime has been
+/// shut down panics. Nor does a peer that stops wait for a long replay.
+pub fn lasting(builder: &mut Builder) -> io::Result<&'static Runtime> {
+    Ok(Box::leak(Box::new(builder.enable_all().build()?)))
+}
+
 pub struct Workers {
     handle: Handle,
-    runtime: Option<Runtime>,
 }
 
 impl Workers {
     pub fn start(threads: usize) -> io::Result<Self> {
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_name("gateway")
-            .enable_all()
-            .build()?;
-        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+        let runtime = lasting(Builder::new_multi_thread().worker_threads(threads).thread_name("gateway"))?;
+        Ok(Self { handle: runtime.handle().clone() })
     }
 
     pub(crate) fn handle(&self) -> Handle {
@@ -40,23 +41,11 @@ impl Workers {
     }
 }
 
-/// A peer that stops does not wait for a long replay.
-impl Drop for Workers {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
-    }
-}
-
 /// As `work.await`, on the workers' threads. Dropping the future drops the work.
 async fn run<T: Send + 'static>(workers: Handle, work: impl Future<Output = T> + Send + 'static) -> T {
-    match AbortOnDropHandle::new(workers.spawn(work)).await.map_err(|ended| ended.try_into_panic()) {
-        Ok(done) => done,
-        Err(Ok(panic)) => resume_unwind(panic),
-        // The process is ending, and its callers are cut off as by a crash.
-        Err(Err(_)) => std::future::pending().await,
-    }
+    AbortOnDropHandle::new(workers.spawn(work))
+        .await
+        .unwrap_or_else(|ended| resume_unwind(ended.into_panic()))
 }
 
 /// Has the workers make an answer, and each event of a stream.

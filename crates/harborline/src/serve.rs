@@ -10,7 +10,7 @@ use gateway::Gateway;
 use gateway::https::{Certificate, Https};
 use gateway::socket::Socket;
 use gateway::tokens::{Tokens, open_webhooks};
-use gateway::workers::Workers;
+use gateway::workers::{Workers, lasting};
 use home::{Home, Secrets, Settings};
 use indicatif::{ProgressBar, ProgressStyle};
 use operator::members::{erase, handover, sibling};
@@ -103,13 +103,9 @@ fn run_locked(args: &Args, home: &Home, mut settings: Settings, secrets: Secrets
     // A member is on duty every second or so, and would otherwise fault its memory in again each time.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     settings.threads = settings.threads.min(std::thread::available_parallelism()?);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(settings.threads.get().min(RUNTIME_THREADS_MAX))
-        .enable_all()
-        .build()?;
-    let served = runtime.block_on(serve(args, home, &settings, secrets, genesis.into()));
-    runtime.shutdown_background();
-    served
+    let threads = settings.threads.get().min(RUNTIME_THREADS_MAX);
+    let runtime = lasting(tokio::runtime::Builder::new_multi_thread().worker_threads(threads))?;
+    runtime.block_on(serve(args, home, &settings, secrets, genesis.into()))
 }
 
 async fn serve(

@@ -27,3 +27,11 @@ On four real peers with 2 and 16 shards, a full peer was wiped under load. Befor
 ## What is left
 
 A refill that outlasts those bounds still loses room to other bundles. `a_wiped_peer_that_is_out_of_room_saves_it_however_long_its_refill_takes` is expected to fail. With no bound, one lost bundle would stop every wiped peer's archiving for good.
+
+A separate test of membership found two more ways, on real peers with epochs of 16 blocks and 1 MB of room.
+
+- **The files are lost while the peer runs.** New bundles took the room, and 5 to 14 epochs never came back. Room is saved only after a start.
+  To save it after any loss comes too late: the room is free as soon as the files are gone, and the peer learns of the loss from a later audit or measurement. It would also let a false audit hold up new bundles.
+  `a_full_peer_that_loses_its_files_as_it_runs_gets_back_what_it_has_reported` is expected to fail.
+- **A wiped peer is restarted in the middle of its refill.** Two to seven epochs never came back. The cause was not found. By reading, a vault of which the disk has anything saves no room until a recent record of it has been read.
+  To save room until then would hold up archiving after every plain restart, and was not tried.

@@ -223,13 +223,11 @@ impl Placed {
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
         let by_plan = || match &self.site.published {
             Some(_) if self.state.is_mark() => None,
-            Some(published) => published.terms().strands(
-                &self.door,
-                self.span,
-                self.claims.first()?.holder,
-                self.changed,
-                now,
-            ),
+            Some(published) => {
+                let terms = published.terms();
+                let accepted = terms.clocks_accepted_since(&self.claims, self.changed);
+                terms.strands(&self.door, self.span, self.claims.first()?.holder, accepted, now)
+            }
             None => Some(self.lacks_plan()),
         };
         if !self.state.holds_door() {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use client::{Evidence, Tx};
 use proofs::claims::{Claims, Kind, Publication};
-use proofs::codec::List;
 use proofs::row::Row;
 use proofs::{BrokerId, Position, Time};
 use serde::{Deserialize, Serialize};
@@ -22,7 +21,7 @@ use crate::model::zone::ZoneRules;
 use crate::model::{clocks, old_keys};
 use crate::ops::repeat::Dated;
 use crate::ops::site::StoredEntry;
-use crate::ops::stranding::{NOTES_AT_ONCE, Suspects, guards_on};
+use crate::ops::stranding::{Suspects, first_notes, guards_on};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision};
 use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, WholePlan};
@@ -305,11 +304,10 @@ impl Freight {
             if excludes_races {
                 tx.depend_on(&resource.folder());
             }
-            claims.guards = guards.unwrap_or_default();
             let notes = self.notes_due(&survey, &new).await?;
+            claims = first_notes(&notes, guards.unwrap_or_default());
             // Otherwise the last edit's notes, or a move of a claim that is noted here, may land while this is on its way.
-            has_told_all = notes.len() <= NOTES_AT_ONCE && excludes_races;
-            claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
+            has_told_all = claims.amendments.len() == notes.len() && excludes_races;
         } else {
             self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
             claims.deeds = Box::pin(self.deeds_for(tx, edit.id, None)).await?;

@@ -79,6 +79,18 @@ pub fn mark_of(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(State,
     (state != State::Booked && !is_contradicted).then_some((state, last))
 }
 
+/// The last notice that bears on the clocks by which `claims` were booked. One that the appointment is restored says that those
+/// were back, unless it came with a mark. Only the holder can deny that.
+fn word_on_clocks(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(&Entry, Notice)> {
+    let entries = || claims.iter().flat_map(|claim| &claim.borrow().amendments);
+    let is_mark = |it: &&Entry| matches!(Remark::valid_in(it, owner), Some(Remark::Ruling(state, _)) if state.is_mark());
+    let marks = BTreeSet::from_iter(entries().filter(is_mark).map(Entry::moment));
+    Notice::last_in(entries().filter(|it| {
+        it.party() == Party::Holder
+            || Notice::in_entry(it) == Some(Notice::Restored) && !marks.contains(&it.moment())
+    }))
+}
+
 /// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.
 pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a Entry>) -> Vec<Area> {
     let retargeted = |entry: &Entry| match &entry.fact {
@@ -131,15 +143,17 @@ fn released(claim: &Claim) -> Vec<(&Entry, Area)> {
     freed
 }
 
-/// `claim` without its live areas, and with only its confirmation, its holder's last change, its last notice and its last mark.
-/// A claim may have thousands of stretches, and as many amendments.
+/// `claim` without its live areas, and with only its confirmation, its holder's last change, its last notice, the last word on
+/// its clocks and its last mark. A claim may have thousands of stretches, and as many amendments.
 fn abridged(claim: &Claim, owner: BrokerId) -> Claim {
     let mark = mark_of(&[claim], owner).map(|(_, at)| at);
-    let kinds: [&dyn Fn(&Entry) -> bool; 5] = [
+    let word = word_on_clocks(std::slice::from_ref(claim), owner).map(|(entry, _)| entry.position);
+    let kinds: [&dyn Fn(&Entry) -> bool; 6] = [
         &is_confirmation,
         &is_holders,
         &|entry| Notice::in_entry(entry).is_some(),
         &|entry| Some(entry.position) == mark,
+        &|entry| Some(entry.position) == word,
         &|entry| matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Booked, _))),
     ];
     let last = kinds.iter().filter_map(|is_of_kind| claim.amendments.iter().rfind(|entry| is_of_kind(entry)));
@@ -159,6 +173,10 @@ pub fn sprawlers(view: &claims::View) -> BTreeSet<BrokerId> {
 }
 
 impl Stretch {
+    pub fn is_marked_by(&self, owner: BrokerId) -> bool {
+        self.state == State::Booked && mark_of(&self.claims, owner).is_some()
+    }
+
     /// What the holder was last told about it, unless the holder has changed it since.
     pub fn notice(&self) -> Option<Notice> {
         let entries = self.claims.iter().flat_map(|claim| &claim.amendments);
@@ -296,25 +314,25 @@ impl Terms {
         is_affected.then(|| self.earlier_clocks.shift(&self.schedule, span.start, changed)).flatten()
     }
 
-    /// A time whose clocks the holder of `claims` booked them by. Once a plan has dropped those, only the holder looks them up in
-    /// the log. A note that the appointment is restored says that they were back, unless the holder has since denied that.
-    fn clocks_accepted(&self, claims: &[Arc<Claim>]) -> Time {
-        let changed = last_changed(claims);
+    /// A time with the clocks that the holder of `claims` went by when it last `changed` them. Once a plan has dropped those, only
+    /// the holder looks them up in the log, and others go by the [last word](word_on_clocks) on them.
+    pub fn clocks_accepted_since(&self, claims: &[impl Borrow<Claim>], changed: Time) -> Time {
         if !self.earlier_clocks.lacks(changed) {
             return changed;
         }
-        let counts =
-            |it: &&Entry| it.party() == Party::Holder || Notice::in_entry(it) == Some(Notice::Restored);
-        match Notice::last_in(claims.iter().flat_map(|claim| &claim.amendments).filter(counts)) {
+        match word_on_clocks(claims, self.owner) {
             Some((entry, Notice::Restored)) => changed.max(entry.time),
             _ => changed,
         }
     }
 
+    fn clocks_accepted(&self, claims: &[Arc<Claim>]) -> Time {
+        self.clocks_accepted_since(claims, last_changed(claims))
+    }
+
     pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
-        let is_marked = *state == State::Booked && mark_of(claims, self.owner).is_some();
-        (state.holds_door() && !is_marked)
+        (state.holds_door() && !stretch.is_marked_by(self.owner))
             .then(|| self.strands(door, *span, *holder, self.clocks_accepted(claims), now))
             .flatten()
     }

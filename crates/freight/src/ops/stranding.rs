@@ -26,8 +26,8 @@ use crate::ops::taking::{amend, list};
 use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Error, Freight, Holding, Plan};
 
-/// How many notes go in one transaction. The first so many commit with the plan itself.
-pub const NOTES_AT_ONCE: usize = 512;
+/// How many notes go in one transaction at most. The first of them commit with the plan itself.
+const NOTES_AT_ONCE: usize = 512;
 /// How many notes one edit writes for one holder in one page, and how many in all. Only a flood needs more, and its
 /// holder's lists are still held to the plan.
 pub const NOTES_PER_PAGE_MAX: usize = 1024;
@@ -61,6 +61,29 @@ pub fn guards_on(survey: &Survey, closed: &[Span], now: Minute) -> Option<List<G
     }));
     let guard = |page| Guard { resource: survey.site.resource().clone(), page, against: Against::AnyRow };
     list(pages.into_iter().map(guard)).ok()
+}
+
+fn says_stranded(note: &Amendment) -> bool {
+    matches!(&note.change, Change::Of(_, Edit::Note(it)) if matches!(Notice::parse(it), Some(Notice::Stranded(_))))
+}
+
+/// As many of the first `notes` as fit in a transaction that has `guards`. No plan strands a marked visit, so the transaction
+/// conflicts with any mark that overtakes it. Only the owner can cause that, and no holder by amending its own claim.
+pub fn first_notes(notes: &[Amendment], mut guards: List<Guard, GUARDS_MAX>) -> Claims {
+    let mut amendments = Vec::new();
+    for note in notes.iter().take(NOTES_AT_ONCE) {
+        let (Amendment { resource, page, holder, .. }, is_stranding) = (note, says_stranded(note));
+        // An owner signs as the holder of its own appointments.
+        let is_own = *holder == resource.owner;
+        let guard =
+            Guard { resource: resource.clone(), page: *page, against: Against::OwnersRowsOn(*holder) };
+        if is_stranding && !is_own && !guards.contains(&guard) {
+            let Ok(more) = list(guards.iter().cloned().chain([guard])) else { break };
+            guards = more;
+        }
+        amendments.push(Amendment { is_guarded: is_stranding && is_own, ..note.clone() });
+    }
+    Claims { amendments: List::first_of(amendments), guards, ..Claims::default() }
 }
 
 impl Freight {
@@ -185,8 +208,8 @@ impl Freight {
         Ok(stranded)
     }
 
-    /// The notes that bring what each holder has been told into line with `terms`, earliest first. None is guarded, so no
-    /// holder can keep an edit from committing by amending its own claim.
+    /// The notes that bring what each holder has been told into line with `terms`, earliest first. [`first_notes`]
+    /// guards them.
     pub(crate) async fn notes_due(&self, survey: &Survey, terms: &Terms) -> Result<Vec<Amendment>, Error> {
         let (mut notes, mut noted, now) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new(), self.now());
         for stretch in self.members_stretches(survey).await? {
@@ -201,8 +224,7 @@ impl Freight {
                     && noted.len() < NOTES_PER_PAGE_MAX
                     && noted.insert(claim.target)
                 {
-                    let note = amend(survey.site.resource(), claim, Edit::Note(notice.encode()));
-                    notes.push(Amendment { is_guarded: false, ..note });
+                    notes.push(amend(survey.site.resource(), claim, Edit::Note(notice.encode())));
                 }
             }
         }
@@ -213,20 +235,51 @@ impl Freight {
     /// appointments that were booked while it was on its way. Once that plan is replaced, the later edit does so.
     pub(crate) async fn tell_holders(&self, survey: &Survey) -> Result<(), Error> {
         let told = self.write_notes(survey, |_| true).await?;
-        // Notes are unguarded, so one may have landed on a claim that its holder had just moved to an allowed time.
+        // A note may have landed on a claim that its holder had just moved to an allowed time.
         if let Some(height) = told.values().max().copied() {
-            let near = |page: Page| (page.day().saturating_sub(1)..=page.day() + 1).filter_map(Page::new);
-            let pages = BTreeSet::from_iter(told.keys().copied().flat_map(near));
-            let wanted = [(survey.site.title.clone(), pages.into_iter().map(|page| [page; 2]).collect())];
-            let later = self.surveys(&self.at_least(height).snapshot().await?, &wanted, Doors::All).await?;
+            let snapshot = &self.at_least(height).snapshot().await?;
+            let later = self.survey_near(snapshot, &survey.site, told.keys().copied().collect()).await?;
             let restored = Edit::Note(Notice::Restored.encode());
             let retracts = |note: &Amendment| {
                 told.contains_key(&note.page)
                     && matches!(&note.change, Change::Of(_, edit) if *edit == restored)
             };
-            self.write_notes(&later[0], retracts).await?;
+            self.write_notes(&later, retracts).await?;
         }
         Ok(())
+    }
+
+    /// The whole of every appointment that has a claim in `pages`.
+    async fn survey_near(
+        &self,
+        snapshot: &Snapshot,
+        site: &Site,
+        pages: BTreeSet<Page>,
+    ) -> Result<Survey, Error> {
+        let near = |page: Page| (page.day().saturating_sub(1)..=page.day() + 1).filter_map(Page::new);
+        let pages = BTreeSet::from_iter(pages.into_iter().flat_map(near));
+        let wanted = [(site.title.clone(), pages.into_iter().map(|page| [page; 2]).collect())];
+        Ok(self.surveys(snapshot, &wanted, Doors::All).await?.remove(0))
+    }
+
+    /// `notes`, but for those that would strand a visit which is marked at `snapshot`.
+    async fn without_marked(
+        &self,
+        snapshot: &Snapshot,
+        site: &Site,
+        notes: &[Amendment],
+    ) -> Result<Vec<Amendment>, Error> {
+        let pages =
+            BTreeSet::from_iter(notes.iter().filter(|note| says_stranded(note)).map(|note| note.page));
+        if pages.is_empty() {
+            return Ok(notes.to_vec());
+        }
+        let mut visits = Box::pin(self.survey_near(snapshot, site, pages)).await?.stretches();
+        visits.retain(|visit| visit.is_marked_by(self.broker_id()));
+        let claims = visits.iter().flat_map(|visit| &visit.claims);
+        let marked = BTreeSet::from_iter(claims.map(|claim| (page_of(claim), claim.holder, claim.target)));
+        let is_marked = |it: &Amendment| matches!(it.change, Change::Of(target, _) if marked.contains(&(it.page, it.holder, target)));
+        Ok(notes.iter().filter(|note| !says_stranded(note) || !is_marked(note)).cloned().collect())
     }
 
     /// Writes those of the notes due that are wanted. Returns their pages, each with the height of its last note.
@@ -241,10 +294,16 @@ impl Freight {
         };
         let mut due = self.notes_due(survey, &published.terms()).await?;
         due.retain(is_wanted);
-        for notes in due.chunks(NOTES_AT_ONCE) {
+        let mut rest = &due[..];
+        while !rest.is_empty() {
+            let notes;
+            (notes, rest) = rest.split_at(first_notes(rest, List::default()).amendments.len());
             let body = |tx: Tx| async move {
                 if tx.rows(place).await?[0].as_ref() == Some(&published.row) {
-                    tx.claim(Claims { amendments: list(notes.iter().cloned())?, ..Claims::default() });
+                    let notes = self.without_marked(&tx.snapshot(), &survey.site, notes).await?;
+                    if !notes.is_empty() {
+                        tx.claim(first_notes(&notes, List::default()));
+                    }
                 }
                 Ok(Decision::storing((), &()))
             };

@@ -56,13 +56,9 @@ impl Placed {
         }
         // The passing of time restores nothing.
         let now = if self.notice.is_some() { now.min(self.span.start.minus(1)) } else { now };
-        published.terms().strands_by_own_rules(
-            &self.door,
-            self.span,
-            self.claims.first()?.holder,
-            self.changed,
-            now,
-        )
+        let terms = published.terms();
+        let accepted = terms.clocks_accepted_since(&self.claims, self.changed);
+        terms.strands_by_own_rules(&self.door, self.span, self.claims.first()?.holder, accepted, now)
     }
 
     /// Whether a plan can still strand this newest revision.

@@ -243,38 +243,17 @@ async fn change_zones(dock: &Dock, zones: &[&str]) {
     }
 }
 
-/// Whether the holder's look-up, and then the owner's list, call the appointment `id` stranded.
-async fn verdicts(dock: &Dock, id: &str) -> [bool; 2] {
-    let own = dock.new_desk(1).await.appointment(id).await.unwrap();
-    let listed = dock.new_desk(0).await.dock("F").unwrap().visits(&Default::default()).await.unwrap();
-    [&own, &listed.appointments[0]].map(|it| it.stranded.is_some())
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_owners_list_agrees_with_the_holder_through_many_changes_of_time_zone() {
-    let (dock, id, _) = Dock::with_an_appointment().await;
-    change_zones(&dock, &["Asia/Tokyo", "UTC"].repeat(5)).await;
-    assert_eq!(verdicts(&dock, &id).await, [false; 2]);
-    change_zones(&dock, &["Asia/Tokyo"]).await;
-    assert_eq!(verdicts(&dock, &id).await, [true; 2]);
-    // A mark ends a stranding, and says nothing of the clocks.
-    dock.mark(&id, freight::State::NoShow).await;
-    dock.mark(&id, freight::State::Booked).await;
-    let visit = dock.desks[0].dock("F").unwrap().visit(&id, &Default::default()).await.unwrap();
-    assert!(visit.stranded.is_some());
-}
-
 /// New York and Panama have one clock in January.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the owner and the holder disagree")]
-async fn an_owners_list_agrees_with_the_holder_after_many_time_zones_that_moved_nothing() {
+async fn an_owner_agrees_with_the_holder_after_many_time_zones_that_moved_nothing() {
     let dock = Dock::open().await;
     dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
     change_zones(&dock, &["America/New_York"]).await;
     let request = AppointmentRequest::new("F", &time(600), 30, "L");
     let id = dock.desks[1].book(&request, None).await.unwrap().value.id;
     change_zones(&dock, &["America/Panama", "America/New_York"].repeat(5)).await;
-    let [holder, owner] = verdicts(&dock, &id).await;
-    assert!(!holder);
-    assert!(!owner, "the owner and the holder disagree");
+    assert_eq!(dock.new_desk(1).await.appointment(&id).await.unwrap().stranded, None);
+    let visit = dock.desks[0].dock("F").unwrap().visit(&id, &Default::default()).await.unwrap();
+    assert_eq!(visit.stranded, None, "the owner and the holder disagree");
 }

@@ -652,11 +652,16 @@ fn a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next() {
 #[test]
 #[should_panic(expected = "the move has another sequence")]
 fn a_move_of_what_version_1_booked_keeps_its_sequence_through_a_restore() {
-    let old = crate::upgrade::fixture::Version1::open();
-    let (federation, booked) = (&old.federation, &old.answer("move")["appointment"]);
-    let path = format!("/v1/appointments/{}", booked["id"].as_str().unwrap());
+    let federation = Federation::start("--protocol 1 --peers 2 --shards 2");
+    let rows = with(old_facility(plan(&["A"])), old_appointment("b0", '1', "A", &at("08:00"), 2, 15));
+    let row = |(key, value): (&String, _)| (Key::new(key).unwrap(), proofs::Value::new(as_text(value)).ok());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (writer, _) = federation.program(&Client::connect(federation.client_config()).unwrap(), 0).await;
+        writer.request().put(&Vec::from_iter(rows.as_object().unwrap().iter().map(row))).await.unwrap();
+    });
     federation.switch();
-    federation.peers[1].post(&format!("{path}/move"), json!({"start": super::at("16:00"), "door": "2"}));
-    assert_eq!(federation.peers[1].get(&path)["sequence"], 2);
-    assert_eq!(federation.restored().peers[1].get(&path)["sequence"], 2, "the move has another sequence");
+    let (peer, path) = (&federation.peers[0], format!("/v1/appointments/{}", "1".repeat(20)));
+    peer.post(&format!("{path}/move"), json!({"start": at("10:00")}));
+    assert_eq!(peer.get(&path)["sequence"], 1);
+    assert_eq!(federation.restored().peers[0].get(&path)["sequence"], 1, "the move has another sequence");
 }

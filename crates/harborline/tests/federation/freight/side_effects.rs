@@ -91,3 +91,27 @@ fn bookings_that_a_modified_client_gave_one_id_are_separate_events() {
     let ids = calendar_fields(owner, "?facility=F&visitors=true", "UID:");
     assert_eq!(std::collections::BTreeSet::from_iter(&ids).len(), 3, "{ids:?}");
 }
+
+#[test]
+fn an_owners_list_agrees_with_the_holder_through_many_changes_of_time_zone() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    let id = book(acme, 3, "08:00");
+    let change = |zone| owner.expect(200, "PATCH /v1/facilities/F?strand=true", json!({"time_zone": zone}));
+    let listed = || owner.get("/v1/facilities/F/appointments?state=booked")["appointments"][0].clone();
+    let verdicts =
+        || [listed(), acme.get(&format!("/v1/appointments/{id}"))].map(|it| it["stranded"].is_string());
+    for zone in ["Asia/Tokyo", "UTC"].repeat(5) {
+        change(zone);
+    }
+    has(&listed(), json!({"change": "restored"}));
+    assert_eq!(verdicts(), [false; 2]);
+    change("Asia/Tokyo");
+    assert_eq!(verdicts(), [true; 2]);
+    // A mark ends a stranding, and says nothing of the clocks.
+    for state in ["no_show", "booked"] {
+        owner.post(&format!("/v1/facilities/F/appointments/{id}/state"), json!({"state": state}));
+    }
+    assert_eq!(verdicts(), [true; 2]);
+}

@@ -4,6 +4,7 @@ use proofs::codec::List;
 use proofs::registry::{Action, Assignment, Bundle, GovernanceOp, Resolution, Vault};
 use proofs::{BrokerId, PeerId, PeerKey, Shard};
 use protocol::wire::{Query, archive};
+use store::Files;
 
 use super::*;
 use crate::host::{Disks, Restore};
@@ -129,6 +130,30 @@ fn a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported() {
 #[should_panic(expected = "it has no room left for what it reported")]
 fn a_wiped_peer_that_is_out_of_room_saves_it_however_long_its_refill_takes() {
     wipe_a_full_peer(true);
+}
+
+#[test]
+#[should_panic(expected = "it has given away the room of what it reported")]
+fn a_full_peer_that_loses_its_files_as_it_runs_gets_back_what_it_has_reported() {
+    let mut plan = calm(4).with_rows(30);
+    (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (4, u8::MAX);
+    play(plan, async |sim| {
+        let disk = |world: &mut World| world.hosts[0].disks.archive(world.outside.genesis.id());
+        reach(sim, 200).await;
+        let held = sim.with(disk).bytes();
+        restart_with_room(sim, 0, Some(held + held / 100));
+        reach(sim, 400).await;
+        assert!(sim.with(|world| says_mended(world, 0)));
+        let files = sim.with(|world| world.hosts[0].disks.files.clone());
+        let is_of_epoch = |name: &String| name.starts_with("archive-") && name.contains("epoch");
+        let lost = Vec::from_iter(files.names().unwrap().into_iter().filter(is_of_epoch));
+        assert!(!lost.is_empty());
+        lost.iter().for_each(|name| files.remove(name).unwrap());
+        sim.with(|world| world.outside.oracle.damage(0, false));
+        let has_all =
+            |_: &mut World| files.names().is_ok_and(|names| lost.iter().all(|it| names.contains(it)));
+        assert!(within(sim, 200, has_all).await, "it has given away the room of what it reported");
+    });
 }
 
 /// It ran out of room long ago, so there are as many epochs that it has yet to take as it has reported.
