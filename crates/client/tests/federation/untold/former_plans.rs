@@ -276,3 +276,26 @@ async fn a_feed_names_former_plans_as_unread_once_a_bookings_plan_has_left_the_h
     let told = tokio::time::timeout(Duration::from_secs(60), feed.next()).await;
     assert_eq!(told.expect("the feed is silent").unwrap().unread, ["the former plans of facility f"]);
 }
+
+async fn change_zones(dock: &Dock, zones: &[&str]) {
+    for zone in zones {
+        let changes = PlanChanges { time_zone: Some((*zone).into()), ..Default::default() };
+        let edit = dock.desks[0].change_facility("F", &changes, Default::default(), Stranding::Allow, None);
+        edit.await.unwrap();
+    }
+}
+
+/// New York and Panama have one clock in January.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the owner and the holder disagree")]
+async fn an_owner_agrees_with_the_holder_after_many_time_zones_that_moved_nothing() {
+    let dock = Dock::open().await;
+    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
+    change_zones(&dock, &["America/New_York"]).await;
+    let request = AppointmentRequest::new("F", &time(600), 30, "L");
+    let id = dock.desks[1].book(&request, None).await.unwrap().value.id;
+    change_zones(&dock, &["America/Panama", "America/New_York"].repeat(5)).await;
+    assert_eq!(dock.new_desk(1).await.appointment(&id).await.unwrap().stranded, None);
+    let visit = dock.desks[0].dock("F").unwrap().visit(&id, &Default::default()).await.unwrap();
+    assert_eq!(visit.stranded, None, "the owner and the holder disagree");
+}
