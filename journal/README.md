@@ -444,6 +444,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A repeat called evicted pallets cancelled](bugs/freight/evicted-pallets-were-called-cancelled.md)
 - [After 10,000 saves, a holder took the wrong plan for the one that it booked under](bugs/freight/plans-beyond-the-history.md)
 - [A restore raises the sequence of an appointment of version 1](bugs/freight/restore-renumbers-old-appointments.md)
+- [An edit that a mark overtook called the marked visit stranded](bugs/freight/edit-overtaken-by-a-mark.md)
+- [After many changes of time zone, the owner's list called a restored visit stranded](bugs/freight/owner-disagreed-on-old-clocks.md)
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 
 **Keys and tokens**
@@ -503,6 +505,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The console moved or confirmed one load and named another](bugs/gateway/console-named-the-old-load.md)
 - [The console called a closed log live](bugs/gateway/console-on-a-closed-log.md)
 - [An open console stayed the old release's after an upgrade](bugs/gateway/old-console-outlived-the-upgrade.md)
+- [A busy gateway panicked when it was stopped](bugs/gateway/panic-at-a-stop.md)
 
 **Tests and costs**
 
@@ -532,6 +535,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The 70 tests of 882db9df whose names had gone](testing/tests-that-are-gone.md)
 - [A reading of the changed tests](testing/changed-tests-read.md)
 - [The fault tests, against those of 882db9df](testing/eased-tests-checked.md)
+- [The manual, read against the program](testing/manual-read-against-the-program.md)
 
 ## The baseline
 
