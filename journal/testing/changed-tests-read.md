@@ -50,3 +50,15 @@ Two later changes had had no separate check.
 | `rows_that_share_a_transaction_get_no_ticket_of_it` | The third row is `failed`, and was `unknown` | **Right.** It is beyond the daily limit, so it waits for the other two and is never signed. But the test took that on trust. It now reads what is sent, and every transaction must have just two takes |
 | `a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_an_unfinished_run`, in `twins.rs` | It expects 409. It was an expected failure that wanted row 2 | **Right.** The same request is also the first run's second step, which is owed row 1, so only a refusal is true to both. It now also requires that the refused step booked nothing |
 | `steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each`, beside it | Its steps with a key each had moved from version 3 to version 2 | **Narrower.** They now run on both |
+
+## Five later changes
+
+A model that wrote none of these read them.
+
+| test | change | finding |
+| --- | --- | --- |
+| `an_owners_feed_tells_each_revision_of_hundreds_of_holds_under_one_id` | It expects two more revisions | They are of the claim under the id of all zeros, which used to be hidden. It still compares the whole feed |
+| `a_rival_that_keeps_leaving_and_retaking_better_choices_starves_no_booking` | The rival gives up a blocked write after 1 s | The rival writes from the booking's own body, so no fix could have passed. Its author saw it still fail without the fix |
+| `a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked` | The revoked peer may write, and is no kiosk | A kiosk no longer gets a shard's only place. The assertions are the same |
+| The slow link's large snapshot | It alone keeps the model in which a downlink drops repeats | Its limit of 150 s is unchanged. A twin has the model and the limit of release 882db9df |
+| `last_copies.rs`, the laptops' twin | It checks at every look, for twelve more epochs | Stricter, and now as its name says |
