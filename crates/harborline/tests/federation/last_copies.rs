@@ -93,16 +93,44 @@ fn shards_on_disk(federation: &Federation, name: &str) -> BTreeSet<u16> {
 
 #[test]
 fn outside_the_pool_a_laptop_frees_shards_and_an_office_that_was_away_does_not() {
-    a_laptop_frees_shards_and_no_office_does("--protocol 2 --keepers 1", 1);
+    an_office_comes_back_to_laptops("--protocol 2 --keepers 1", |federation, pass| {
+        pass(40);
+        assert_offices_have_each_shard(federation, 1);
+    });
 }
 
-/// Under version 3 a laptop gets a place only once each firm's office has one.
+/// Under version 3 a laptop gets a place only once each firm's office has one. With three other offices no shard is
+/// precarious, so the one that was away may free those that it lost. They come back eight at a time.
 #[test]
-fn under_version_3_a_laptop_frees_shards_and_an_office_that_was_away_does_not() {
-    a_laptop_frees_shards_and_no_office_does("--protocol 3 --keepers 5", 4);
+fn under_version_3_a_laptop_frees_shards_and_an_office_that_was_away_gets_all_back() {
+    an_office_comes_back_to_laptops("--protocol 3 --keepers 5", |federation, pass| {
+        pass(40);
+        for name in ["p1", "p2", "p3"] {
+            assert_eq!(shards_on_disk(federation, name), (0..64).collect(), "{name} was never away");
+        }
+        eventually("the log has it keep every shard, and it has them", || {
+            pass(1);
+            let listed = federation.peers[0].get("/v1/status")["shards"].as_array()?.len();
+            (listed == 64 && shards_on_disk(federation, "p0").len() >= 64).then_some(())
+        });
+        assert_offices_have_each_shard(federation, 4);
+    });
 }
 
-fn a_laptop_frees_shards_and_no_office_does(flags: &str, offices_a_shard: usize) {
+#[track_caller]
+fn assert_offices_have_each_shard(federation: &Federation, least: usize) {
+    let kept =
+        Vec::from_iter(federation.peers.iter().map(|it| (&it.name, shards_on_disk(federation, &it.name))));
+    for shard in 0..64 {
+        let offices =
+            Vec::from_iter(kept.iter().filter(|(_, own)| own.contains(&shard)).map(|(name, _)| name));
+        assert!(offices.len() >= least, "only {offices:?} have shard {shard}");
+    }
+    assert!(kept.iter().flat_map(|(_, own)| own).all(|shard| *shard < 64), "a copy has been set aside");
+}
+
+/// A laptop frees shards, and `p0` is stopped and started again. `check` is given a way to let some blocks pass under load.
+fn an_office_comes_back_to_laptops(flags: &str, check: impl FnOnce(&Federation, &dyn Fn(u64))) {
     let federation =
         Federation::start(&format!("{flags} --peers 4 --shards 64 --epoch-blocks 10 --keys 2000"));
     let (office, other) = (&federation.peers[0], &federation.peers[1]);
@@ -129,13 +157,7 @@ fn a_laptop_frees_shards_and_no_office_does(flags: &str, offices_a_shard: usize)
     federation.out("stop --dir p0");
     pass(40);
     let _office = office.restart();
-    pass(40);
-    let kept = ["p0", "p1", "p2", "p3"].map(|name| shards_on_disk(&federation, name));
-    for shard in 0..64 {
-        let offices = kept.iter().filter(|own| own.contains(&shard)).count();
-        assert!(offices >= offices_a_shard, "only {offices} offices have shard {shard}");
-    }
-    assert!(kept.iter().flatten().all(|shard| *shard < 64), "a copy has been set aside");
+    check(&federation, &pass);
 }
 
 #[test]
