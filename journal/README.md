@@ -238,6 +238,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Honest keepers gave up the true rows for a forged fold](bugs/storage/forged-fold.md)
 - [Kiosks take the last copies of shards from offices](bugs/storage/kiosks-take-the-shards.md)
 - [A sound copy was never tried again once a refill had begun](bugs/storage/sound-copy-never-tried-again.md)
+- [A test counted an office's shards before the log had given them back](bugs/storage/office-counted-before-it-refilled.md)
 
 **Recovery and restore**
 

@@ -51,7 +51,7 @@ Two later changes had had no separate check.
 | `a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_an_unfinished_run`, in `twins.rs` | It expects 409. It was an expected failure that wanted row 2 | **Right.** The same request is also the first run's second step, which is owed row 1, so only a refusal is true to both. It now also requires that the refused step booked nothing |
 | `steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each`, beside it | Its steps with a key each had moved from version 3 to version 2 | **Narrower.** They now run on both |
 
-## Five later changes
+## Six later changes
 
 A model that wrote none of these read them.
 
@@ -62,3 +62,4 @@ A model that wrote none of these read them.
 | `a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked` | The revoked peer may write, and is no kiosk | A kiosk no longer gets a shard's only place. The assertions are the same |
 | The slow link's large snapshot | It alone keeps the model in which a downlink drops repeats | Its limit of 150 s is unchanged. A twin has the model and the limit of release 882db9df |
 | `last_copies.rs`, the laptops' twin | It checks at every look, for twelve more epochs | Stricter, and now as its name says |
+| `under_version_3_a_laptop_frees_shards_and_an_office_that_was_away_does_not` | [Replaced](../bugs/storage/office-counted-before-it-refilled.md), after it failed | The design lets an office free a shard that is not precarious, so the old claim was false. The three other offices are held to the same moment. **Weaker in one way:** the office that was away has the suite's usual patience to refill, and not 40 blocks |
