@@ -507,6 +507,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The console called a closed log live](bugs/gateway/console-on-a-closed-log.md)
 - [An open console stayed the old release's after an upgrade](bugs/gateway/old-console-outlived-the-upgrade.md)
 - [A busy gateway panicked when it was stopped](bugs/gateway/panic-at-a-stop.md)
+- [Five finds that had no fix](bugs/gateway/last-finds-in-the-console.md)
 
 **Tests and costs**
 
@@ -537,6 +538,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A reading of the changed tests](testing/changed-tests-read.md)
 - [The fault tests, against those of 882db9df](testing/eased-tests-checked.md)
 - [The manual, read against the program](testing/manual-read-against-the-program.md)
+- [The last checks of release 0.2.0](testing/last-checks-of-0.2.0.md)
 
 ## The baseline
 

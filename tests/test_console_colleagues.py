@@ -214,7 +214,7 @@ def test_an_unconfirmed_write_outlasts_its_tab_and_a_sign_out(desk):
     expect(result(desk("b0"))).to_contain_text("Booked L1 for 08:00")
 
 
-@pytest.mark.parametrize("dock", ["later", "elsewhere"])
+@pytest.mark.parametrize("dock", ["later", "elsewhere", "upgraded"])
 def test_a_write_that_was_left_behind_is_sent_on_only_when_asked(federation, desk, facility):
     def rename(route):
         route.fulfill(json=federation.ask("b0", "GET /v1/status") | {"federation": "another"})
@@ -226,6 +226,12 @@ def test_a_write_that_was_left_behind_is_sent_on_only_when_asked(federation, des
     page.close()
     if facility == "later":
         page.context.add_init_script("{ const now = Date.now; Date.now = () => now() + 86_400_000 }")
+    elif facility == "upgraded":
+        # Release 9647447a's page notes no edition.
+        page.context.add_init_script(
+            """for (const [key, text] of Object.entries(localStorage))
+                 if (key.startsWith("tried ")) localStorage.setItem(key, JSON.stringify({ ...JSON.parse(text), edition: undefined }));"""
+        )
     else:
         page.context.route("**/v1/status", rename)
 

@@ -323,7 +323,7 @@ class Checker:
             for row in answer["holders"]:
                 if row != log.row(row["key"], row["written_at"]):
                     self.broken("P11/false-holder", f"{row} is not in the log", call)
-        elif result(call) == "skipped" and not any(request.is_gone(log, place) for place in places):
+        elif result(call) == "skipped" and not any(request.is_gone(log, place) or request.is_lengthened(log, place) for place in places):
             self.broken("P6/skipped-but-held", f"the booking was there: {words(call)}", call)
         elif result(call) == "denied":
             read = int(answer["ticket"].split("@")[1]) if answer.get("ticket") else self.gateway[call["peer"]].by(call["began"])

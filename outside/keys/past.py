@@ -108,6 +108,14 @@ class Request:
         held = self.held(log, place)
         return not held if self.route == "releases" else held != self.gives_up["keys"]
 
+    def is_lengthened(self, log, place):
+        """Whether the booking that a move gives up was last written again with a further key, which is still as that left it."""
+        keys = self.gives_up["keys"]
+        if self.route != "moves" or not keys or (own := log.before(keys[0], place)).place not in log.commits:
+            return False
+        others = log.commits[own.place].writes.keys() - set(keys)
+        return log.before(keys[0], own.place).value == own.value and any(log.before(key, place) == own for key in others)
+
     def is_free(self, log, choice, place):
         """A booking's own keys do not stand in the way of its move."""
         own = self.held(log, place) if self.gives_up["value"] == self.value else []

@@ -38,12 +38,12 @@ const isWanted = (sent) => sending === sent && (isPending(sent) || localStorage.
 const asideSlot = (name) => `aside ${session.broker} ${name}`;
 const asides = () => Object.entries(localStorage).filter(([key]) => key.startsWith(asideSlot(""))).map(([, sent]) => parse(sent));
 
-const noteTry = () => localStorage.setItem(`tried ${session.broker}`, JSON.stringify({ federation: session.federation, at: Date.now() }));
+const noteTry = () => localStorage.setItem(`tried ${session.broker}`, JSON.stringify({ federation: session.federation, edition: "{{edition}}", at: Date.now() }));
 
-/** Whether no tab has asked for the write for long, or it was last sent to another federation than this one. */
+/** Whether no tab has asked for the write for long, or it was last sent to another federation, or by another release's page. */
 function isLeft(sent) {
-  const { federation, at } = JSON.parse(localStorage.getItem(`tried ${session.broker}`)) ?? {};
-  return isPending(sent) && (federation !== session.federation || Math.abs(Date.now() - at) > LEFT_MS);
+  const { federation, edition, at } = JSON.parse(localStorage.getItem(`tried ${session.broker}`)) ?? {};
+  return isPending(sent) && (federation !== session.federation || edition !== "{{edition}}" || Math.abs(Date.now() - at) > LEFT_MS);
 }
 
 /**

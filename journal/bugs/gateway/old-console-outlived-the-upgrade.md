@@ -14,3 +14,8 @@ A page that waited at its sign-in form has no session to lose. So a page says wh
 **Test.** `test_no_page_goes_on_after_its_peer_has_another_console`, which changes a comment of the console in a copy of the program.
 
 **Cost.** After an upgrade that changes the console, every browser signs in again, a gate's kiosk too.
+
+## The new page sent the old page's write
+
+A separate attempt to break this fix entered a Decline in the old page as its peer went down. A colleague approved, and at sign-in the new page sent the old body by itself, with no version, and so evicted.
+A write that another edition left is now sent again only when the dispatcher asks, like one from another federation. If it is asked for, it still has no version. The test is `test_a_write_that_was_left_behind_is_sent_on_only_when_asked`.
