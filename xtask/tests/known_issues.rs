@@ -10,7 +10,7 @@ const NO_TEST: &str = "No test";
 /// Each list's page and heading.
 const LISTS: [(&str, &str); 3] = [
     ("docs/known-issues.md", "# Known issues"),
-    ("docs/other-known-issues.md", "# Other broken promises"),
+    ("docs/other-known-issues.md", "# Security holes, and other broken promises"),
     ("docs/design/threats.md", "## Stated limits"),
 ];
 
