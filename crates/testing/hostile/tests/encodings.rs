@@ -2,9 +2,12 @@
 //! `proofs::version`, and run this with `HARBORLINE_REPIN=1` to store the new digests.
 
 use fixtures::Log;
+use fixtures::claims::{amending, amendment, area, dock, eviction, publishing, take, taking, wish};
 use harborline_hostile::TARGETS;
+use proofs::claims::{Copies, Edit, Note};
 use proofs::codec::encode;
-use proofs::{Hash, Protocol};
+use proofs::read::{ChangesProof, HistoryProof, KeyRange, ListProof, Scan, ScanProof, Sieve, Watched};
+use proofs::{BrokerId, Hash, Height, Protocol};
 use protocol::storage::{BlockStoreItem, Record};
 
 const PINNED: &str = "tests/encodings.txt";
@@ -19,6 +22,15 @@ fn version_1_is_frozen() {
 #[test]
 fn version_2_is_frozen() {
     assert_eq!(digests(stored(Protocol::V2)), include_str!("encodings-v2.txt"));
+}
+
+/// The same for release 0.2.0, and with claims.
+#[test]
+fn version_3_is_frozen() {
+    assert_eq!(
+        digests([stored(Protocol::V3), claimed(Protocol::V3)].concat()),
+        include_str!("encodings-v3.txt")
+    );
 }
 
 #[test]
@@ -48,7 +60,7 @@ fn stored(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
     let records = [
         Record::Complete,
         Record::Doubted(protocol::storage::AbstainReason::Lost),
-        Record::Floor(proofs::Height(7)),
+        Record::Floor(Height(7)),
         Record::Vote(votes.statement),
         Record::Certificate(votes),
         Record::Snapshot(Box::new(block.state.snapshot())),
@@ -71,5 +83,53 @@ fn stored(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
         ("search", encode(&log.search(block.step.changes.outcomes.all()[0].id, 5, 7))),
         ("read proof", encode(&log.prove("dock/1"))),
         ("fold", encode(&log.fold("dock/1", 7))),
+    ]
+}
+
+/// A sample of every kind of row that claims write under `protocol`, with their weights, and of every proof of those rows.
+fn claimed(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
+    let mut log = Log::new(fixtures::found_on(protocol, &[(1, 1); 4], fixtures::settings()));
+    let mut signed = Vec::new();
+    let mut submit = |log: &mut Log, draft: fixtures::Draft| {
+        let transaction = draft.sign();
+        signed.extend(encode(transaction.transaction()));
+        assert!(log.submit(transaction).is_some_and(|verdict| verdict.choice().is_some()));
+    };
+    let deed = log.deed(0, &dock().name);
+    submit(&mut log, deed);
+    let takes = (1..4).map(|broker| (broker, taking([take([wish(0..90, 0..4, 1)])])));
+    for (broker, claims) in [(0, publishing("plan", &["1", "2", "3", "4"]))].into_iter().chain(takes) {
+        let draft = log.claim(broker, claims);
+        submit(&mut log, draft);
+    }
+    let target = log.board(0).claims()[0].target;
+    let edits = [Edit::Note(Note::first_of([7; 100])), Edit::Confirm, Edit::Release(Some(area(0..30, [0])))];
+    let amendments = edits.map(|edit| (1, amendment(1, target, edit))).into_iter().chain([(0, eviction(2))]);
+    for (broker, amendment) in amendments {
+        let draft = log.claim(broker, amending([amendment]));
+        submit(&mut log, draft);
+    }
+    let (folder, plan) = (dock().folder(), dock().plan_key(None));
+    let shard = log.tip.table.shards().of(&folder.hash());
+    let scan =
+        Scan::new(vec![(KeyRange::prefix(folder.clone(), "").sieved(Sieve::counted(2)), None)]).unwrap();
+    let watched = Watched::Folder(folder.clone());
+    let [list, scan, changes, history] = log.view_of(shard, |view| {
+        [
+            encode(&ListProof::prove(view, &folder, None, 99).unwrap()),
+            encode(&ScanProof::prove(view, &scan).unwrap()),
+            encode(&ChangesProof::prove(view, &watched, Height(log.tip.header().height.0 - 2)).unwrap()),
+            encode(&HistoryProof::prove(view, &plan).unwrap()),
+        ]
+    });
+    vec![
+        ("claims", signed),
+        ("state after claims", encode(&log.tip.snapshot())),
+        ("page", encode(&log.list(&folder))),
+        ("copies", encode(&log.list(&Copies(BrokerId(1)).folder()))),
+        ("list proof", list),
+        ("scan proof", scan),
+        ("changes proof", changes),
+        ("history proof", history),
     ]
 }
