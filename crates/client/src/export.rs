@@ -16,7 +16,7 @@ use proofs::row::{Kept, Past, Row, Start};
 use proofs::run::Run;
 use proofs::table::EntryProof;
 use proofs::tree::{self, Planter};
-use proofs::{BadProof, Generation, Genesis, Height, Protocol, Shard};
+use proofs::{BadProof, Generation, Genesis, Height, Rule, Shard};
 
 use crate::{Client, Error};
 
@@ -146,7 +146,10 @@ impl Front {
         };
         let (provenance, registry_proof) = <(Provenance, RegistryProof)>::deserialize_reader(input)?;
         let header = &provenance.leaf.header;
-        unless(!is_old || header.protocol == Protocol::V1, "it leaves out the brokers' accounts")?;
+        unless(
+            !is_old || !header.protocol.has(Rule::ExportedAccounts),
+            "it leaves out the brokers' accounts",
+        )?;
         let registry = registry_proof.check(header, if is_old { Topic::Brokers } else { Topic::Accounts })?;
         let generation = (!is_old).then(|| Generation::deserialize_reader(input)).transpose()?;
         Ok(Self { provenance, registry, generation })

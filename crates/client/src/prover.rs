@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proofs::transaction::Offer;
-use proofs::{Hash, Height, PeerKey, Protocol, SecretKey};
+use proofs::{Hash, Height, PeerKey, Rule, SecretKey};
 use tokio::time::sleep;
 
 use crate::client::Core;
@@ -27,7 +27,7 @@ impl Core {
     }
 
     async fn meet_demand(&self, member: &mut Option<PeerKey>) -> Result<(), Error> {
-        let is_shared = || self.tip().protocol >= Protocol::V2;
+        let is_shared = || self.tip().protocol.has(Rule::SharedFreshness);
         // A question about the tip finds a live member much sooner than a nonce would.
         if !is_shared() || member.is_none() || self.age(&self.tip()) > AWAY {
             self.recent(self.deadline()).await?;

@@ -17,7 +17,7 @@ use proofs::codec::{self, List};
 use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
 use proofs::read::{Scan, ScanProof, Sieve};
 use proofs::row::Row;
-use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key, Time};
+use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key, Rule, Time};
 
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
@@ -157,7 +157,7 @@ impl Evidence {
         }
         let [mut lane_names, plan] = Site::ranges(&title.resource);
         // A receipt names its ranges, and those of version 2 have always named this one.
-        if header.protocol < proofs::Protocol::V3 {
+        if !header.protocol.has(Rule::BoundedLaneNames) {
             lane_names = lane_names.sieved(Sieve::first(usize::MAX));
         }
         let head = self.ranges([lane_names, plan])?;

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use freight::{Appointment, Error};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp, ToSpan};
-use proofs::{Protocol, Time};
+use proofs::{Rule, Time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -83,7 +83,7 @@ pub async fn calendar(
     // Version 1's records have no date, and none has changed since the log switched from that version.
     let client = gateway.client().await?;
     let tip = client.tip();
-    let has_old = listed.changed.len() < listed.appointments.len() && tip.protocol >= Protocol::V2;
+    let has_old = listed.changed.len() < listed.appointments.len() && tip.protocol.has(Rule::Claims);
     let switched = if has_old { client.block_time(tip.v2_since).await.ok() } else { None };
     // A plan can strand an appointment with no revision, and a calendar then goes by the later stamp.
     let plans =

@@ -17,7 +17,7 @@ use client::Kind;
 use freight::{AppointmentChange, AppointmentChanges, StrandedSpace};
 use futures::future::Either;
 use jiff::Timestamp;
-use proofs::{BlockId, BrokerId, Height, Protocol, Time};
+use proofs::{BlockId, BrokerId, Height, Rule, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -497,7 +497,7 @@ impl Sender {
             async || Ok::<_, Refusal>(self.gateway.client().await?.header(Height(*height)).await?.protocol);
         let suffix = if *unsaved {
             format!("-{kind}-{since}")
-        } else if appointment.holder.is_some() && protocol().await? >= Protocol::V3 {
+        } else if appointment.holder.is_some() && protocol().await?.has(Rule::HeightsInWebhookIds) {
             // A visitor's own program can use an id again. Before version 3, release 9647447a may post the same change.
             format!("-at-{height}")
         } else {
@@ -559,7 +559,7 @@ pub async fn add_webhook(
     if let Some(facility) = &facility {
         let client = gateway.client().await?;
         // A release of version 1 could take the file back, and would post the broker's own loads to this receiver.
-        if client.tip().protocol < Protocol::V2 {
+        if !client.tip().protocol.has(Rule::Claims) {
             return Err(Refusal(
                 Kind::Refused,
                 "a facility's webhook needs protocol version 2: finish the upgrade".into(),

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Federation;
 use crate::bls::BlsSignature;
 use crate::codec::{self, List};
 use crate::identity::Signature;
@@ -15,9 +14,8 @@ use crate::registry::{Name, Predecessor, Registry};
 use crate::settings::Settings;
 use crate::table::Table;
 use crate::version::{self, extended};
-use crate::{
-    BrokerId, Epoch, FederationId, Generation, Hash, Header, Height, Leaf, Protocol, Round, Shards, Time,
-};
+use crate::{BrokerId, Epoch, FederationId, Generation, Hash, Header, Height, Leaf, Round, Shards, Time};
+use crate::{Federation, Rule};
 
 /// A genesis file starts with this, and then one of [`version::GENESIS`].
 const MAGIC: [u8; 11] = *b"harborline\0";
@@ -121,7 +119,7 @@ impl Founding {
     fn file_version(&self) -> Option<u8> {
         let protocol = self.registry.protocol();
         let (_, version) = version::GENESIS.into_iter().find(|(each, _)| *each == protocol)?;
-        (protocol > Protocol::V1 || !self.is_extended()).then_some(version)
+        (protocol.has(Rule::ExtendedEncodings) || !self.is_extended()).then_some(version)
     }
 }
 

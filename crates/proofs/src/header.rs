@@ -6,7 +6,7 @@ use crate::bls::BlsSignature;
 use crate::log::{ConsistencyProof, Frontier, Subtree, leaf_hash};
 use crate::pieces::Coding;
 use crate::version::extended;
-use crate::{Epoch, Hash, Height, Protocol, Round, Time, codec};
+use crate::{Epoch, Hash, Height, Protocol, Round, Rule, Time, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -82,12 +82,12 @@ pub struct Leaf {
 impl Header {
     /// Whether version 1 decided this block, or any before it.
     pub fn has_run_v1(&self) -> bool {
-        self.protocol == Protocol::V1 || self.v2_since > Height(0)
+        !self.protocol.has(Rule::Claims) || self.v2_since > Height(0)
     }
 
     /// The [`Self::v2_since`] of the next header, which is of `protocol`.
     pub fn next_v2_since(&self, protocol: Protocol) -> Height {
-        let ends_v1 = self.protocol == Protocol::V1 && protocol > Protocol::V1;
+        let ends_v1 = !self.protocol.has(Rule::Claims) && protocol.has(Rule::Claims);
         if ends_v1 { self.height.next() } else { self.v2_since }
     }
 

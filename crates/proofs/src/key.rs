@@ -7,9 +7,9 @@ use std::{fmt, str};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::Protocol;
 use crate::codec::invalid;
 use crate::{Hash, Shard};
+use crate::{Protocol, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadKey {
@@ -134,13 +134,13 @@ impl Folder {
     }
 
     pub fn hash_of(folder: &[u8]) -> Hash {
-        Self::hash_under(Protocol::NEWEST, folder)
+        Self::hash_under(Rule::Placements.since(), folder)
     }
 
     /// Version 1 gives no folder a placement by its name, and has no row in any that now has one. That matters only to its verdicts.
     pub fn hash_under(protocol: Protocol, folder: &[u8]) -> Hash {
         let mut hash = Hash(blake3::hash(folder).into());
-        if let Some(placement) = Placement::of(folder).filter(|_| protocol > Protocol::V1) {
+        if let Some(placement) = Placement::of(folder).filter(|_| protocol.has(Rule::Placements)) {
             placement.apply(&mut hash);
         }
         hash

@@ -44,6 +44,7 @@ pub mod provenance;
 pub mod read;
 pub mod registry;
 pub mod row;
+mod rules;
 pub mod run;
 pub mod seats;
 pub mod settings;
@@ -65,6 +66,7 @@ pub use header::{BlockId, Header, Leaf, Nonces};
 pub use identity::{Address, Contact, PeerKey, SecretKey};
 pub use key::{BadKey, Folder, Key, Shards, Value};
 pub use numbers::{BrokerId, Epoch, Generation, Height, PeerId, Position, Round, Shard, Time, Writer};
+pub use rules::Rule;
 pub use settings::Federation;
 pub use version::Protocol;
 

@@ -5,7 +5,7 @@
 
 use crate::genesis::Founding;
 use crate::registry::{Beginning, PreRecoveryEpochs, Predecessor, Registry};
-use crate::{FederationId, Generation, Genesis, Height, Leaf, Protocol, Shard, trie};
+use crate::{FederationId, Generation, Genesis, Height, Leaf, Rule, Shard, trie};
 
 /// A test federation of this name says that any rows that it began with were made up, and came from no other log.
 pub const MADE_UP: &str = "dev";
@@ -50,9 +50,9 @@ impl Genesis {
 
     /// No block after the height returned, and up to `header`, wrote any broker's [key material](crate::Key::is_key_material).
     pub fn keys_unchanged_since(&self, header: &crate::Header) -> Height {
-        match header.protocol {
-            Protocol::V1 => header.height,
-            _ => header.keys_changed.max(header.v2_since).max(self.federation().settings.origin),
+        match header.protocol.has(Rule::DatedKeyMaterial) {
+            false => header.height,
+            true => header.keys_changed.max(header.v2_since).max(self.federation().settings.origin),
         }
     }
 
@@ -81,9 +81,9 @@ impl Genesis {
     /// No recovery can prove that it lost no block. A genesis of protocol version 1 does not tell a restore from another
     /// import, so there any import counts.
     pub fn may_reuse_heights(&self) -> bool {
-        match self.registry().protocol() {
-            Protocol::V1 => self.follows_another(),
-            _ => self.federation().generation > Generation(0),
+        match self.registry().protocol().has(Rule::Generations) {
+            false => self.follows_another(),
+            true => self.federation().generation > Generation(0),
         }
     }
 

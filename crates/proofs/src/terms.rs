@@ -21,7 +21,7 @@ use crate::bls::BlsSignature;
 use crate::codec::List;
 use crate::committee::{Committee, TERM_GAP, TERM_SPAN};
 use crate::pool::{Incumbents, LEADERS, MemberId, Pool};
-use crate::{Epoch, Header, Height, Protocol, Round, Time};
+use crate::{Epoch, Header, Height, Round, Rule, Time};
 
 const _: () = assert!(LEADERS == TERM_GAP as usize, "each lane has one leader");
 
@@ -256,7 +256,7 @@ impl From<&Header> for Led {
 
 impl Leaders {
     pub fn record(&mut self, pool: &Arc<Pool>, block: Led) {
-        if pool.protocol() >= Protocol::V2 {
+        if pool.protocol().has(Rule::Terms) {
             return self.terms.record(pool, block);
         }
         self.rounds = self.rounds.split_off(&(pool.epoch(), block.round.minus(TERM_SPAN as u32)));
@@ -265,7 +265,7 @@ impl Leaders {
 
     pub fn leader(&self, committee: &Committee) -> MemberId {
         let pool = committee.pool();
-        if pool.protocol() >= Protocol::V2 {
+        if pool.protocol().has(Rule::Terms) {
             return self.terms.leader(committee);
         }
         committee.leader_v1(|round| self.rounds.contains(&(pool.epoch(), round)))

@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, Protocol, codec, version};
+use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, Protocol, Rule, codec, version};
 use protocol::Stored;
 use protocol::runtime::{Disk, SyncId};
 use protocol::storage::{AbstainReason, BlockStore, BlockStoreItem, Record};
@@ -187,7 +187,7 @@ impl Store {
                         store.stamp = store.stamp.after(&record);
                     }
                     store.has_followed_v1 |=
-                        matches!(&record, Record::StateDelta(step) if step.leaf.header.protocol == Protocol::V1);
+                        matches!(&record, Record::StateDelta(step) if !step.leaf.header.protocol.has(Rule::Claims));
                     store.wal.append(encode(record));
                 }
                 Disk::Persist(item) => {
@@ -251,7 +251,7 @@ impl Store {
     /// log that had reached version 2 before this program followed it, and its operator can still go back.
     fn label_for(&mut self, protocol: Protocol) -> io::Result<()> {
         let protocol = protocol.min(Protocol::known());
-        if protocol == Protocol::V2 && !self.has_followed_v1 {
+        if protocol.has(Rule::Claims) && !protocol.has(Rule::VersionedStamps) && !self.has_followed_v1 {
             return Ok(());
         }
         self.wal.raise_version(version::wal(protocol))

@@ -7,7 +7,7 @@ use proofs::checkpoint::Route;
 use proofs::codec::{List, encoded_len};
 use proofs::pool::Pool;
 use proofs::provenance::Provenance;
-use proofs::{CertifiedHeader, Epoch, Leaf, Protocol};
+use proofs::{CertifiedHeader, Epoch, Leaf, Rule};
 use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::Instant;
 
@@ -56,7 +56,7 @@ impl Client {
         let gait = if block.epoch.0 as usize <= epochs_max { Gait::Walk } else { Gait::Leap };
         // The programs that know only earlier versions of the protocol would take a leap for a forgery.
         let may_leap = async {
-            block.protocol >= Protocol::V3 && self.core.do_pools_overlap(block, deadline).await == Ok(true)
+            block.protocol.has(Rule::Leaps) && self.core.do_pools_overlap(block, deadline).await == Ok(true)
         };
         if (gait == Gait::Walk || Box::pin(may_leap).await)
             && let Ok(whole) =

@@ -19,7 +19,7 @@ use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
-use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
+use proofs::{Hash, Height, Key, PeerKey, Position, Rule, Value, Writer, codec};
 
 use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
 use crate::txn::marker_index::marker_number;
@@ -415,7 +415,7 @@ pub(crate) fn marker_keys(client: &Client, broker: &str, name: &RequestKey) -> R
 /// Where a new marker must be copied to. Under version 1 a peer can go back to the first release, which looks only for the
 /// key as it was typed.
 pub(crate) fn marker_copy(client: &Client, broker: &str, name: &RequestKey) -> Result<Option<Key>, Error> {
-    let is_needed = client.tip().protocol == proofs::Protocol::V1 && name.as_typed() != name.as_str();
+    let is_needed = !client.tip().protocol.has(Rule::TrimmedRequestKeys) && name.as_typed() != name.as_str();
     is_needed.then(|| marker_key(broker, name.as_typed())).transpose()
 }
 

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use proofs::read::ListProof;
-use proofs::{Folder, Hash, Header, Height, Key, Protocol};
+use proofs::{Folder, Hash, Header, Height, Key, Rule};
 use tokio::sync::OnceCell;
 
 use crate::{At, Client, Error};
@@ -73,7 +73,7 @@ pub(crate) struct OldMarkers {
 impl OldMarkers {
     pub fn new(tip: &Header) -> Self {
         let (index, later) = Default::default();
-        Self { listed_at: tip.height, is_final: tip.protocol > Protocol::V1, index, later }
+        Self { listed_at: tip.height, is_final: tip.protocol.has(Rule::TrimmedRequestKeys), index, later }
     }
 
     pub fn is_complete(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use proofs::read::ProvenRow;
 use proofs::row::Row;
-use proofs::{Height, Key, Protocol, Value};
+use proofs::{Height, Key, Rule, Value};
 
 use crate::txn::marker::are_unused;
 use crate::txn::marker_index::OldMarkers;
@@ -90,8 +90,9 @@ impl Broker {
     async fn old_writes(&self, keys: &[Key], since: Height) -> Result<Option<Vec<Height>>, Error> {
         let core = &self.client.core;
         let read = core.read(keys, At::AtLeast(core.height()), core.deadline()).await?;
-        let is_old =
-            |height: &Height| read.header.protocol == Protocol::V1 || *height <= read.header.v2_since;
+        let is_old = |height: &Height| {
+            !read.header.protocol.has(Rule::TrimmedRequestKeys) || *height <= read.header.v2_since
+        };
         let (early, others): (Vec<_>, Vec<_>) = (read.rows.iter().filter_map(ProvenRow::row))
             .partition(|row| is_old(&row.position.height) && row.position.height <= since);
         if others.len() > LOOKUPS_MAX {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use proofs::codec::List;
 use proofs::outcome::{Denial, Receipt, Verdict};
 use proofs::transaction::{Offer, Part, Read, SignedTransaction};
-use proofs::{Height, Key, PeerKey, Position, Protocol, SecretKey};
+use proofs::{Height, Key, PeerKey, Position, Rule, SecretKey};
 use tokio::time::{Instant, sleep};
 
 use crate::flow::admission::OVERLOADED;
@@ -289,7 +289,7 @@ impl<'a> Request<'a> {
             if self.needs_lease && losses == 0 {
                 tx.read_at_checked_tip();
             }
-            if wants_turn && self.broker.client.tip().protocol >= Protocol::V3 {
+            if wants_turn && self.broker.client.tip().protocol.has(Rule::Turns) {
                 tx.depend_on_key(&Key::new(Read::TURN)?);
             }
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.

@@ -18,7 +18,7 @@ use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
 use proofs::row::Row;
 use proofs::transaction::{BadTransaction, Basis, CHOICES_MAX, Offer, Part, Read, WINDOW_BLOCKS, Write};
-use proofs::{CertifiedHeader, Folder, Height, Key, Position, Protocol, Value};
+use proofs::{CertifiedHeader, Folder, Height, Key, Position, Rule, Value};
 use tokio::time::Instant;
 
 use crate::client::Core;
@@ -99,8 +99,8 @@ struct Draft {
 
 impl Draft {
     /// Whether it has read a block of that `protocol`, or of a later one.
-    fn is_of(&self, protocol: Protocol) -> bool {
-        self.header.as_ref().is_some_and(|header| header.protocol >= protocol)
+    fn has(&self, rule: Rule) -> bool {
+        self.header.as_ref().is_some_and(|header| header.protocol.has(rule))
     }
 }
 
@@ -406,7 +406,7 @@ impl Tx {
         }
         restless.retain(|(key, _)| !draft.dropped.contains(key));
         restless.sort_by_key(|(_, at)| std::cmp::Reverse(*at));
-        let most = if draft.is_of(Protocol::V3) { usize::MAX } else { RESTLESS_MAX };
+        let most = if draft.has(Rule::Turns) { usize::MAX } else { RESTLESS_MAX };
         draft.restless = restless.into_iter().take(most).map(|(key, _)| key.clone()).collect();
         draft.choices.truncate(1);
         // One of those writes may be this very booking, made through another client.

@@ -14,7 +14,7 @@ use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::tz::TimeZone;
 use proofs::claims::Label;
-use proofs::{Hash, Protocol};
+use proofs::{Hash, Rule};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::ToSchema;
@@ -279,7 +279,8 @@ impl Freight {
         let begun = &self.known().batches;
         let mut usable = steps.usable(begun, digest, &facilities);
         // Release 9647447a may have taken other steps. A step that has a key may be a repeat, and is owed its first answer.
-        let is_wary = self.client().tip().protocol < Protocol::V3 && key.is_none() && !batch.dry_run;
+        let is_wary =
+            !self.client().tip().protocol.has(Rule::FixedBatchOrder) && key.is_none() && !batch.dry_run;
         if !batch.dry_run {
             let shared = steps.share(self, digest, &facilities, usable, is_wary).boxed().await;
             usable = shared.map_err(|it| it.of_one_part().under_key(request_key))?;

@@ -11,7 +11,7 @@ use client::{At, Snapshot, leaves};
 use jiff::civil::Date;
 use proofs::claims::{Area, Label, Lane, LaneNames, Old, Page, Resource, Tag, View};
 use proofs::row::Row;
-use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Position, Protocol};
+use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Position, Rule};
 use serde::{Deserialize, Serialize};
 
 use crate::json::from_row;
@@ -74,7 +74,7 @@ type Whose = (Page, BrokerId, Option<Id>, Label);
 impl Era {
     pub fn of(genesis: &Genesis, header: &Header) -> Self {
         match header.protocol {
-            Protocol::V1 => Self::Unfrozen,
+            protocol if !protocol.has(Rule::Claims) => Self::Unfrozen,
             _ if genesis.may_have_old_rows(header) => Self::Frozen,
             _ => Self::OnlyClaims,
         }

@@ -7,7 +7,7 @@ use futures::future::{BoxFuture, try_join};
 use parking_lot::Mutex;
 use proofs::claims::Refusal;
 use proofs::outcome::Receipt;
-use proofs::{Height, Position, Protocol, Time};
+use proofs::{Height, Position, Rule, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -304,7 +304,7 @@ impl Freight {
     }
 
     async fn is_upgraded(&self) -> Result<bool, Error> {
-        let is_upgraded = || self.client().tip().protocol >= Protocol::V2;
+        let is_upgraded = || self.client().tip().protocol.has(Rule::Claims);
         if !is_upgraded() {
             self.client().fresh_height().await?;
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::Protocol;
+use proofs::Rule;
 
 use crate::Gateway;
 
@@ -12,7 +12,7 @@ const POLL: Duration = Duration::from_secs(2);
 pub async fn hold(gateway: Arc<Gateway>) {
     let may_book = || {
         let node = gateway.peer.status().node;
-        node.tip.protocol >= Protocol::V2 && node.enrolled.is_some_and(|own| own.entry.peer.may_write)
+        node.tip.protocol.has(Rule::Claims) && node.enrolled.is_some_and(|own| own.entry.peer.may_write)
     };
     loop {
         if may_book()

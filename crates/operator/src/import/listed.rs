@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use proofs::claims::{Kind, Resource};
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, Position, Protocol, Shard, Shards};
+use proofs::{BrokerId, Height, Key, Position, Rule, Shard, Shards};
 use protocol::keeper::in_order;
 
 use super::moves::Moves;
@@ -140,7 +140,7 @@ impl Listed {
         let ran_version_1 = header.has_run_v1();
         let history = |row: &Row, writes: Writes, last: Position| {
             // A deed that is made up for a plan is no older than that plan, or its holder could evict earlier bookings.
-            let ordered = (header.protocol > Protocol::V1 && writes.count > 1)
+            let ordered = (header.protocol.has(Rule::Claims) && writes.count > 1)
                 .then(|| keeping_order(row.clone(), last));
             let [replaced, deeded] = Entry::of_history(ordered.as_ref().unwrap_or(row), writes, last.height);
             [replaced, deeded, Entry::of_trailer(row, Some(writes)).filter(|_| ran_version_1)]
@@ -160,7 +160,9 @@ impl Listed {
             {
                 listed.add(history(&row, writes, position), shards)?;
                 let entries = match old.leaf.header.protocol {
-                    Protocol::V1 => Entry::with_deed(row, Some((writes.first, position.height))),
+                    protocol if !protocol.has(Rule::Claims) => {
+                        Entry::with_deed(row, Some((writes.first, position.height)))
+                    }
                     _ => [None, Some(Entry::Row(keeping_order(row, position), None))],
                 };
                 listed.add(entries, shards)?;

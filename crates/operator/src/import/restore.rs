@@ -12,7 +12,7 @@ use client::export::Front;
 use proofs::genesis::FoundingV2;
 use proofs::registry::{Broker, Namespace, Peer, Registry, Sharing};
 use proofs::settings::Settings;
-use proofs::{BrokerId, Generation, Genesis, Leaf, Protocol, Time, legacy};
+use proofs::{BrokerId, Generation, Genesis, Leaf, Rule, Time, legacy};
 
 use super::{Source, snapshot};
 
@@ -79,7 +79,7 @@ impl Source {
         );
         let close = "pass `harborline resolution propose FILE --close` there and export it again";
         let advice = match header.protocol {
-            Protocol::V1 => format!(
+            protocol if !protocol.has(Rule::Claims) => format!(
                 "An earlier release's log cannot be closed as it is. Stop every program that writes to it before you \
                  export it, or, if it is of release 882db9df, upgrade it and then {close}"
             ),

@@ -9,7 +9,7 @@ use super::{Area, Copies, Edit, Hold, Kind, Name, Note, Page, Resource, RowName,
 use crate::codec::invalid;
 use crate::row::Row;
 use crate::version::extended;
-use crate::{BrokerId, Key, Protocol, Time};
+use crate::{BrokerId, Key, Protocol, Rule, Time};
 
 /// What a block adds to the rows of its claims, besides its height.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub struct Stamp {
 
 /// Version 2 began claims, and its stamps and rows name no version.
 fn named(protocol: Protocol) -> Option<Protocol> {
-    (protocol > Protocol::V2).then_some(protocol)
+    protocol.has(Rule::VersionedStamps).then_some(protocol)
 }
 
 /// Undoes [`named`].
@@ -88,14 +88,14 @@ impl Entry {
 
     /// Whether this row of a page may be only the start of a note.
     pub fn may_be_cut(&self) -> bool {
-        self.protocol >= Protocol::V3
+        self.protocol.has(Rule::CutNotes)
             && matches!(&self.fact, Fact::Amendment { edit: Edit::Note(note), .. } if note.len() == Self::NOTE_BYTES_IN_PAGE)
     }
 
     /// What its page has of this row, if that is not all.
     pub(super) fn cut(&self) -> Option<Self> {
         let Fact::Amendment { by, target, edit: Edit::Note(ref note) } = self.fact else { return None };
-        (self.protocol >= Protocol::V3 && note.len() > Self::NOTE_BYTES_IN_PAGE).then(|| {
+        (self.protocol.has(Rule::CutNotes) && note.len() > Self::NOTE_BYTES_IN_PAGE).then(|| {
             let edit = Edit::Note(Note::first_of(note[..Self::NOTE_BYTES_IN_PAGE].iter().copied()));
             Self { fact: Fact::Amendment { by, target, edit }, ..*self }
         })

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::keys::{Party, Position};
 use super::{Area, Label, Lane, Lanes, Name, Page, Resource, Span};
 use crate::codec::{List, invalid};
-use crate::{BrokerId, Protocol, Time, Value};
+use crate::{BrokerId, Protocol, Rule, Time, Value};
 
 pub const TAKES_MAX: usize = 10;
 pub const WISHES_MAX: usize = 64;
@@ -161,7 +161,7 @@ impl Claims {
 
     /// The oldest protocol version whose blocks may carry it.
     pub fn protocol(&self) -> Protocol {
-        if self.pauses().next().is_some() { Protocol::V3 } else { Protocol::V2 }
+        if self.pauses().next().is_some() { Rule::Pauses } else { Rule::Claims }.since()
     }
 }
 

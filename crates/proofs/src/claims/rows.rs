@@ -6,7 +6,7 @@ use super::{
     Stamp,
 };
 use crate::codec::encode;
-use crate::{BrokerId, Key, Protocol};
+use crate::{BrokerId, Key, Rule};
 
 /// Claims as a block committed them.
 #[derive(Clone, Copy, Debug)]
@@ -66,11 +66,12 @@ impl<'a> Commit<'a> {
             let resource = Resource { name: plan.name.clone(), owner: self.signer };
             put(resource.plan_key(plan.page), plan.plan.as_bytes());
             if let Some(listing) = &plan.listing
-                && (self.stamp.protocol < Protocol::V3 || listing.as_bytes().len() <= Listing::BYTES_MAX)
+                && (!self.stamp.protocol.has(Rule::BoundedListings)
+                    || listing.as_bytes().len() <= Listing::BYTES_MAX)
             {
                 put(resource.listing_key(plan.page), listing.as_bytes());
             }
-            if self.stamp.protocol >= Protocol::V3 {
+            if self.stamp.protocol.has(Rule::BoundedLaneNames) {
                 for (some, row) in plan.lanes.chunks(LaneNames::PER_ROW).zip(&mut naming_rows) {
                     let group = resource.spelled().text(COUNTED_LANES);
                     let key = group.row(Section::Signed(Party::Owner), self.position_of(row)).key();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::keys::{Party, Position};
 use super::{Area, Edit, Entry, Fact, Page, Tag, Target};
-use crate::{BrokerId, Protocol};
+use crate::{BrokerId, Rule};
 
 /// What bounds a flood, for each page, holder and signing party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +111,7 @@ impl Sheet {
         let account = self.accounts.entry(entry.holder).or_default();
         match entry.fact {
             Fact::Eviction if self.inherited.is_empty() => *account = Account::default(),
-            Fact::Eviction if entry.protocol >= Protocol::V3 => {}
+            Fact::Eviction if entry.protocol.has(Rule::SweepsBesideInherited) => {}
             Fact::Eviction => return false,
             // A void release uses up room, since keepers count it when they cut a flood short.
             Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(_) } => {

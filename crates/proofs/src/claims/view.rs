@@ -9,7 +9,7 @@ use super::keys::Party;
 use super::lanes::LaneSet;
 use super::parts::deal;
 use super::{Area, Edit, Entry, Fact, Hold, Lane, Old, Page, Sheet, Span, Tag, Target};
-use crate::{BrokerId, Protocol, Time};
+use crate::{BrokerId, Protocol, Rule, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -257,7 +257,7 @@ impl View {
     /// Whether a bulk eviction would count in this page, in a block of `protocol`.
     pub fn can_be_swept(&self, protocol: Protocol) -> bool {
         let mut old = self.claims.iter().take_while(|claim| claim.time.is_none());
-        protocol >= Protocol::V3 || !old.any(|claim| claim.is_inherited)
+        protocol.has(Rule::SweepsBesideInherited) || !old.any(|claim| claim.is_inherited)
     }
 
     /// Tells which of this page's claims such an eviction of their holder would end.

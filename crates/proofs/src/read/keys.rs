@@ -10,7 +10,7 @@ use crate::row::{Leaf, Path, Row};
 use crate::run::{Run, UNFOLDED_RUNS_MAX};
 use crate::tree::BadRows;
 use crate::trie::{Checked, PartialTree, Span};
-use crate::{BadProof, CertifiedHeader, Folder, Genesis, Hash, Height, Key, Protocol, Value};
+use crate::{BadProof, CertifiedHeader, Folder, Genesis, Hash, Height, Key, Protocol, Rule, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadProof {
@@ -233,9 +233,9 @@ impl ReadProof {
             BadProof::unless(entry.shards.of(&folder) == entry.shard, "it is about another shard")?;
             BadProof::unless(row.as_ref().is_none_or(|row| row.key == *key), "a row is another key's")?;
             let path = Path::in_folder(&folder, key.name());
-            let probe = match protocol {
-                Protocol::V1 => Probe::of(&path),
-                _ => Probe::of_key(key.as_str().as_bytes(), &path),
+            let probe = match protocol.has(Rule::Placements) {
+                false => Probe::of(&path),
+                true => Probe::of_key(key.as_str().as_bytes(), &path),
             };
             claims.0.push((path, probe, row.as_ref().map(Row::digest)));
         }

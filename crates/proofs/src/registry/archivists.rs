@@ -12,7 +12,7 @@ use crate::codec::List;
 use crate::pieces::PIECES_NEEDED;
 use crate::seats::{QUORUM, SEATS, Seats};
 use crate::table::Table;
-use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Protocol, Shard, Shards};
+use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Rule, Shard, Shards};
 
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
@@ -151,7 +151,10 @@ impl Draft<'_> {
                     if !assignment.is_draining && (assignment.places & faulty).count() > 0 {
                         let had_failed = assignment.has_failed_twice();
                         assignment.faults.0 += own.count() as u8;
-                        if assignment.has_failed_twice() && !had_failed && self.protocol() >= Protocol::V3 {
+                        if assignment.has_failed_twice()
+                            && !had_failed
+                            && self.protocol().has(Rule::DoubtedArchivists)
+                        {
                             assignment.doubt();
                             called.insert(assignment.peer);
                         }

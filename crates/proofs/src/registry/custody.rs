@@ -3,7 +3,7 @@
 use std::cell::RefMut;
 
 use super::{Draft, Entry, Peer, Registry};
-use crate::{BrokerId, PeerId, Protocol, Shard};
+use crate::{BrokerId, PeerId, Rule, Shard};
 
 /// So many keepers that stay on are enough for a shard to do without its standby voters and kiosks.
 const REGULAR_KEEPERS_MIN: usize = 3;
@@ -48,7 +48,7 @@ impl Draft<'_> {
     fn beside_kiosks(&self, broker: BrokerId) -> RefMut<'_, Vec<PeerId>> {
         let present = || self.registry.present_of(broker);
         let is_kiosk = |id| self.registry.peer(id).is_some_and(Peer::is_kiosk);
-        let seek = || match self.protocol() >= Protocol::V3 && present().any(is_kiosk) {
+        let seek = || match self.protocol().has(Rule::OfficesKeepData) && present().any(is_kiosk) {
             true => present().filter(|id| self.registry.is_regular_voter(*id)).collect(),
             false => Vec::new(),
         };

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::codec::List;
 use crate::settings::Settings;
-use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Protocol, Shard, Time};
+use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Rule, Shard, Time};
 
 /// A broker may change its keys this many times running, and earns one change back in this many checkpoints' time.
 pub(super) const REKEYS_MAX: u64 = 8;
@@ -395,7 +395,7 @@ impl Draft<'_> {
         governance_ops.iter().try_for_each(|governance_op| self.governance_op(governance_op))?;
         unless(!self.registry.line().is_empty(), Refusal::NoVoters)?;
         unless(
-            self.protocol() < Protocol::V3 || !self.registry.has_lost_quorum_of(&before),
+            !self.protocol().has(Rule::QuorumGuards) || !self.registry.has_lost_quorum_of(&before),
             Refusal::NoQuorum,
         )?;
         self.supersede_proposals(governance_ops);

@@ -18,7 +18,7 @@ use super::index::ANYONE;
 use super::stake_line::owner_of;
 use super::{Account, Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
-use crate::{BrokerId, Hash, Height, PeerId, Protocol, Shard, Shards};
+use crate::{BrokerId, Hash, Height, PeerId, Rule, Shard, Shards};
 
 /// Every seat does this while a round waits, so a block looks at only this many shards in turn. After a peer has
 /// arrived or many shards have been touched, it looks at more until it has been round them all.
@@ -276,7 +276,9 @@ impl Draft<'_> {
 
     /// One that has the rows stays a keeper while there is no room for it among those that are leaving.
     fn let_go(&mut self, id: PeerId, shard: Shard) {
-        if self.protocol() >= Protocol::V3 && self.registry.full_keepers(shard).any(|(full, _)| full == id) {
+        if self.protocol().has(Rule::LastCopiesStay)
+            && self.registry.full_keepers(shard).any(|(full, _)| full == id)
+        {
             if self.registry.leavers(shard).len() == usize::from(u8::MAX) {
                 return;
             }

@@ -77,7 +77,7 @@ pub use self::vault::{
 };
 use crate::codec::List;
 use crate::version::{extended, is_default};
-use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Shard, Shards, Writer};
+use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Rule, Shard, Shards, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadRegistry {
@@ -348,7 +348,7 @@ impl Registry {
 
     /// Whether no one may write `key` any more, whatever its [`Right`], since version 1 kept freight there.
     pub fn has_frozen(&self, key: &[u8]) -> bool {
-        crate::claims::is_frozen(key) && self.protocol() >= crate::Protocol::V2
+        crate::claims::is_frozen(key) && self.protocol().has(Rule::Claims)
             || crate::next_release::freezes(key) && self.protocol() > Protocol::NEWEST
     }
 

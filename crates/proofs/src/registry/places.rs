@@ -18,7 +18,7 @@ use super::vault::{ASSIGNMENTS_MAX, WEAK_PLACES_MAX, places};
 use super::{Assignment, AssignmentId, Broker, Draft, Vault};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
-use crate::{BrokerId, Hash, Header, PeerId, Protocol, Shard};
+use crate::{BrokerId, Hash, Header, PeerId, Protocol, Rule, Shard};
 
 /// This many have ten places each on average, which is enough to share the cost of rebuilding a stripe.
 const FEW_ARCHIVISTS_MAX: usize = 20;
@@ -92,7 +92,10 @@ impl Draft<'_> {
     fn rank(&self, id: PeerId) -> Rank {
         match self.registry.peer(id).filter(|peer| peer.voter.is_some()) {
             None => Rank::NoVote,
-            Some(peer) if self.protocol() >= Protocol::V3 && self.registry.is_standby(peer.broker, id) => {
+            Some(peer)
+                if self.protocol().has(Rule::OfficesKeepData)
+                    && self.registry.is_standby(peer.broker, id) =>
+            {
                 Rank::Standby
             }
             Some(_) => Rank::Regular,
@@ -355,7 +358,7 @@ fn within_bounds(
     if !has_taken_over {
         best.extend(first_of_each_place(&draining, |assignment| Some(assignment.since.0)));
     }
-    if protocol >= Protocol::V3 {
+    if protocol.has(Rule::LastCopiesStay) {
         let oldest =
             |it: &Assignment| Some(it.at_most().0.stretches(0..u32::MAX, true).first()?.start.into());
         best.extend(first_of_each_place(&draining, oldest));
@@ -385,7 +388,7 @@ fn within_bounds(
             ranked.push(((depth, is_lent), assignment.id()));
         } else if let Some(lacks) = former.lacked_by(assignment).filter(|_| !has_taken_over) {
             others.push((lacks.count, assignment.since, assignment.peer, assignment.broker, is_lent));
-        } else if protocol >= Protocol::V3 && is_irreplaceable(assignment, &draining[..nth]) {
+        } else if protocol.has(Rule::LastCopiesStay) && is_irreplaceable(assignment, &draining[..nth]) {
             others.push((u32::MAX, assignment.since, assignment.peer, assignment.broker, is_lent));
         }
     }

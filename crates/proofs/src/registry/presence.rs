@@ -11,7 +11,7 @@ use super::index::ANYONE;
 use super::rows::Presence;
 use super::{Account, Draft, Peer, Refusal, Registry};
 use crate::seats::{QUORUM, SEATS};
-use crate::{BrokerId, Epoch, Height, PeerId, Protocol};
+use crate::{BrokerId, Epoch, Height, PeerId, Rule};
 
 /// When many vanish together, this many lapse in a block.
 const LAPSES_MAX: usize = 256;
@@ -103,7 +103,7 @@ impl Presence {
 impl Draft<'_> {
     /// A voter's presence, as a change that relies on that voter must count it. Version 2 relied on one that was leaving.
     fn reliable(&self, presence: Presence) -> Presence {
-        if self.protocol() >= Protocol::V3 { presence.settled() } else { presence }
+        if self.protocol().has(Rule::QuorumGuards) { presence.settled() } else { presence }
     }
 
     /// Refuses if `peer` is its broker's last voter, and without that broker a draw could give the absent more seats

@@ -13,7 +13,7 @@ use super::{
     is_plain,
 };
 use crate::codec::{List, encode, encoded_len};
-use crate::{BrokerId, Height, Protocol, Time};
+use crate::{BrokerId, Height, Rule, Time};
 
 /// How many proposals of one broker's the registry holds. Together they have at most [`PROPOSED_OPS_MAX`] operations.
 const BROKER_PROPOSALS_MAX: usize = 8;
@@ -227,7 +227,7 @@ impl Draft<'_> {
     /// whoever adds the last could otherwise undo a newer resolution, at a time of its own choosing. From version 3, it
     /// also ends those that `done` has made impossible.
     pub(super) fn supersede_proposals(&mut self, done: &[GovernanceOp]) {
-        let ends_impossible = self.protocol() >= Protocol::V3;
+        let ends_impossible = self.protocol().has(Rule::ImpossibleProposalsEnd);
         let why_ended = |own: &GovernanceOp, done: &GovernanceOp| match are_rivals(own, done) {
             true => Some(Refusal::Superseded),
             false => why_precluded(own, done).filter(|_| ends_impossible),

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::stake_line::owner_of;
 use super::{Draft, Registry};
 use crate::codec::List;
-use crate::{BrokerId, Hash, Header, Height, PeerId, Protocol, Shard};
+use crate::{BrokerId, Hash, Header, Height, PeerId, Rule, Shard};
 
 /// If this many brokers running have no peer present, the shard waits for its next term.
 const TRIES_MAX: u8 = 16;
@@ -37,7 +37,11 @@ impl Draft<'_> {
         let stalled = BTreeSet::from_iter(stalled.iter().copied().filter(has_room));
         for shard in &stalled | &BTreeSet::from_iter(in_turn) {
             // Version 1 could spend a stalled shard's draw on one of the keepers that had failed it.
-            self.draw_keeper(shard, last, stalled.contains(&shard) && self.protocol() >= Protocol::V2);
+            self.draw_keeper(
+                shard,
+                last,
+                stalled.contains(&shard) && self.protocol().has(Rule::NewKeepersForStalls),
+            );
         }
     }
 

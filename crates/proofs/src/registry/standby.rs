@@ -5,7 +5,7 @@
 
 use super::{Account, Draft, Refusal, Registry};
 use crate::codec::List;
-use crate::{BrokerId, PeerId, Protocol};
+use crate::{BrokerId, PeerId, Rule};
 
 impl Registry {
     /// A registry proof on `broker` is enough for this.
@@ -31,7 +31,7 @@ impl Account {
 
 impl Draft<'_> {
     fn has_anchors(&self, broker: BrokerId) -> bool {
-        self.protocol() >= Protocol::V3
+        self.protocol().has(Rule::OfficesKeepData)
             && self.registry.account(broker).is_some_and(|it| !it.standby.is_empty())
     }
 
@@ -53,7 +53,7 @@ impl Draft<'_> {
     pub(super) fn stand_newest_by(&mut self, broker: BrokerId) -> Result<(), Refusal> {
         let (account, newest) = (self.account(broker)?, PeerId(self.registry.rows.peers.len() - 1));
         let voters = self.registry.peers_of(broker).filter(|(_, entry)| entry.peer.voter.is_some());
-        let counts = |id: &PeerId| self.protocol() >= Protocol::V3 || !account.has_standby(*id);
+        let counts = |id: &PeerId| self.protocol().has(Rule::NewcomersStandBy) || !account.has_standby(*id);
         let counted = Vec::from_iter(voters.map(|(id, _)| id).filter(counts));
         self.set_standby(broker, newest, counted.len() > 1 && counted.contains(&newest));
         Ok(())

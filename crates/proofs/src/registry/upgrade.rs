@@ -14,7 +14,7 @@ use super::readiness::{Readiness, ReadyVoters, fractions};
 use super::{Column, Draft, Entry, Presence, Refusal, Registry, has_ready_mark};
 #[cfg(doc)]
 use crate::settings::Settings;
-use crate::{BrokerId, Height, PeerId, Protocol, Time};
+use crate::{BrokerId, Height, PeerId, Protocol, Rule, Time};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Upgrade {
@@ -119,7 +119,7 @@ impl Registry {
     /// What a resolution has said of the switch still holds, and so does the decision behind a switch that was fixed.
     pub(super) fn forget_readiness(&mut self) {
         self.rows.head.v2.upgrade.next = match self.switch() {
-            Switch::Fixed { .. } if self.protocol() >= Protocol::V2 => Switch::Forced,
+            Switch::Fixed { .. } if self.protocol().has(Rule::SteeredSwitches) => Switch::Forced,
             Switch::Delayed(_) | Switch::Fixed { .. } => Switch::TooFewReady,
             same => same,
         };
@@ -218,7 +218,7 @@ impl Draft<'_> {
         // Two-thirds of the stake may fall one seat short of a quorum.
         let is_enough = |count| {
             registry.is_enough_ready(count)
-                && (registry.protocol() < Protocol::V3 || registry.outlives(fixed, count))
+                && (!registry.protocol().has(Rule::QuorumGuards) || registry.outlives(fixed, count))
         };
         registry.rows.head.v2.upgrade.next = match (registry.switch(), &count) {
             (Switch::Forced, Some(count)) if registry.outlives(fixed, count) || is_enough(count) => fixed,
@@ -231,7 +231,7 @@ impl Draft<'_> {
             }
             _ => Switch::TooFewReady,
         };
-        if registry.protocol() >= Protocol::V2 {
+        if registry.protocol().has(Rule::SteeredSwitches) {
             registry.rows.governance.readiness = count.map(|count| (height, count)).into_iter().collect();
         }
     }

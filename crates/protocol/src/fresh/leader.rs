@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use proofs::codec::List;
 use proofs::fresh::NonceTree;
 use proofs::pool::MemberId;
-use proofs::{Hash, Nonces, Protocol, Round};
+use proofs::{Hash, Nonces, Round, Rule};
 
 use crate::consensus::Schedule;
 use crate::runtime::{Context, RoleHost};
@@ -25,7 +25,7 @@ impl Gathered {
     pub fn receive(&mut self, schedule: &Schedule, from: MemberId, sent: NonceRoots) {
         let pool = schedule.pool();
         self.0.retain(|round, _| *round >= schedule.round());
-        if pool.protocol() >= Protocol::V2
+        if pool.protocol().has(Rule::SharedFreshness)
             && pool.is_batcher(from)
             && schedule.leader_of(sent.round) == Some(schedule.me)
         {

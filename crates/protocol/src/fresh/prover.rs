@@ -10,7 +10,7 @@ use proofs::caller::{Class, Payer};
 use proofs::codec::List;
 use proofs::fresh::{NoncePath, NonceTree};
 use proofs::pool::MemberId;
-use proofs::{BrokerId, Epoch, Height, PeerKey, Protocol, Round};
+use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Rule};
 
 use super::batch::{Batch, Forwarded, Request};
 use crate::consensus::{BLOCK_GAP, Schedule};
@@ -70,7 +70,7 @@ impl Prover {
         };
         if client.known > chain.tip().height.plus(BEHIND_BLOCKS_MAX) {
             request.refuse(cx, Cannot::Behind(chain.tip().height));
-        } else if !is_ours || chain.latest_pool().protocol() < Protocol::V2 {
+        } else if !is_ours || !chain.latest_pool().protocol().has(Rule::SharedFreshness) {
             request.refuse(cx, Cannot::NotHeld);
         } else {
             self.is_urgent |= request.is_urgent;

@@ -12,7 +12,7 @@ use proofs::claims::{
 };
 use proofs::outcome::Verdict;
 use proofs::registry::Registry;
-use proofs::{BrokerId, Hash, Height, Key, Position, Protocol, Time};
+use proofs::{BrokerId, Hash, Height, Key, Position, Protocol, Rule, Time};
 use smallvec::SmallVec;
 
 use super::fingerprints::{Event, Fingerprint, Footprint};
@@ -88,7 +88,7 @@ fn expulsion_fingerprint() -> Fingerprint {
 
 /// The mark of a block that removes a broker. That frees the broker's claims in every page, and writes no row.
 pub fn expulsion(protocol: Protocol, removes_a_broker: bool) -> Option<Fingerprint> {
-    (protocol >= Protocol::V2 && removes_a_broker).then(expulsion_fingerprint)
+    (protocol.has(Rule::Expulsions) && removes_a_broker).then(expulsion_fingerprint)
 }
 
 /// A holder is a broker in the registry, and those have 16-bit numbers.
@@ -366,7 +366,7 @@ impl<'a> Draft<'a> {
             let is_free =
                 |(_, lane): &(_, Lane)| !pages.iter().any(|(since, span)| since.has_taken(*span, *lane));
             let lanes = wish.lanes().iter().take_while(is_paid).enumerate();
-            let tried = if protocol >= Protocol::V3 { usize::MAX } else { wish.count() };
+            let tried = if protocol.has(Rule::TakesTryEveryLane) { usize::MAX } else { wish.count() };
             let (mut free, mut unbroken) = (0, 0..0);
             for (place, _) in lanes.filter(is_free).take(tried) {
                 let first = if place == unbroken.end { unbroken.start } else { place };

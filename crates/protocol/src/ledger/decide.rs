@@ -27,7 +27,7 @@ use proofs::table::Table;
 use proofs::transaction::{
     Admissible, Basis, BorrowedPart, BorrowedWrite, CORE_TRANSACTIONS_MIN, Transaction,
 };
-use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Time, Writer, cores, sort};
+use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Rule, Time, Writer, cores, sort};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
@@ -216,7 +216,7 @@ impl State {
         let (mut candidates, reserved) = self.candidates(payload, stamp, floor);
         let weights = &payload.prepared.weights;
         let order = lottery(&opening.lot, &candidates);
-        let charges = if pool.protocol() >= Protocol::V2 {
+        let charges = if pool.protocol().has(Rule::Budgets) {
             self.bill(opening.time, (weights, payload.batch.len()), &mut candidates, &order)?
         } else {
             Charges::default()
@@ -714,7 +714,7 @@ impl Judge<'_> {
             // One that only reads stands for many, each of which one of its keys rules out.
             let is_freed = |each: Obstacle| self.was_deleted_at(each.name, each.changed_at);
             let is_many =
-                self.parent.header().protocol >= Protocol::V3 && part.name_count() == part.read_count();
+                self.parent.header().protocol.has(Rule::Turns) && part.name_count() == part.read_count();
             if if is_many { obstacles.any(is_freed) } else { obstacles.all(is_freed) } {
                 break;
             }

@@ -9,7 +9,7 @@ use proofs::committee::{Committee, TERM_SPAN};
 use proofs::pool::{MemberId, Pool};
 use proofs::registry::Registry;
 use proofs::terms::{Led, Terms};
-use proofs::{BrokerId, Hash, Protocol, Round};
+use proofs::{BrokerId, Hash, Round, Rule};
 
 /// A skipped round costs its leader's broker this many strikes, and a block takes as many away. One lapses
 /// each epoch, so a broker that failed once sits out four epochs, and one that keeps failing sits out sixteen.
@@ -43,7 +43,7 @@ impl Draw {
 
     /// Who leads `committee`, if the epoch's latest block so far was proposed in round `latest`.
     pub fn leader(&self, committee: &Committee, latest: Round) -> MemberId {
-        if committee.pool().protocol() >= Protocol::V2 {
+        if committee.pool().protocol().has(Rule::Terms) {
             return self.terms.leader(committee);
         }
         committee.leader_v1(|round| round <= latest && self.skipped.binary_search(&round).is_err())
@@ -52,7 +52,7 @@ impl Draw {
     /// Whether `committee`'s leader has no term yet. Version 1 does not tell.
     pub fn is_trial(&self, committee: &Committee) -> bool {
         let pool = committee.pool();
-        pool.protocol() >= Protocol::V2 && self.terms.holder(pool, committee.round()).is_none()
+        pool.protocol().has(Rule::Terms) && self.terms.holder(pool, committee.round()).is_none()
     }
 
     /// Takes in a block whose parent was proposed in round `after`.
@@ -68,7 +68,7 @@ impl Draw {
             *strikes = strikes.saturating_sub(STRIKES_A_ROUND);
         }
         self.lots = Hash::of("lots", &(self.lots, lot));
-        if pool.protocol() >= Protocol::V2 {
+        if pool.protocol().has(Rule::Terms) {
             self.skipped = List::default();
             return self.terms.record(pool, block);
         }

@@ -17,7 +17,9 @@ use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::terms::Led;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
-use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards, Time, cores};
+use proofs::{
+    BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Rule, Shards, Time, cores,
+};
 
 use super::budgets::{Budgets, Charges, Debts, digest_with};
 use super::draw::Draw;
@@ -142,7 +144,7 @@ pub struct Block {
 
 /// Nothing but these two fields of its header depends on a block's nonces.
 fn add_nonces(header: &mut Header, nonces: Option<proofs::Nonces>) {
-    header.nonces = nonces.filter(|_| header.protocol >= proofs::Protocol::V2);
+    header.nonces = nonces.filter(|_| header.protocol.has(Rule::SharedFreshness));
     if header.nonces.is_some_and(|it| it.is_urgent) {
         header.quiet = 0;
     }
@@ -261,11 +263,13 @@ impl State {
             protocol: pool.protocol(),
             v2_since: parent.next_v2_since(pool.protocol()),
             nonces: None,
-            keys_changed: match writes_key_material && pool.protocol() >= proofs::Protocol::V2 {
+            keys_changed: match writes_key_material && pool.protocol().has(Rule::DatedKeyMaterial) {
                 true => height,
                 false => parent.keys_changed,
             },
-            expelled: (pool.protocol() >= proofs::Protocol::V2)
+            expelled: pool
+                .protocol()
+                .has(Rule::Expulsions)
                 .then(|| registry.count_expelled(&self.registry, parent.expelled)),
         };
         add_nonces(&mut header, opening.nonces);

@@ -19,7 +19,7 @@ use foldhash::HashSet;
 use proofs::outcome::Verdict;
 use proofs::registry::{Right, Sharing};
 use proofs::transaction::{Read, Transaction, WINDOW_BLOCKS};
-use proofs::{BrokerId, Hash, Height, Key, Protocol, Writer};
+use proofs::{BrokerId, Hash, Height, Key, Rule, Writer};
 
 use super::fingerprints::Fingerprint;
 use super::state::State;
@@ -87,7 +87,7 @@ impl<'a> Turns<'a> {
     pub fn after(parent: &'a State) -> Self {
         let expired = parent.id.height.minus(TURN_BLOCKS);
         let has_any =
-            parent.header().protocol >= Protocol::V3 && parent.window.touched(any_turn(), expired).is_some();
+            parent.header().protocol.has(Rule::Turns) && parent.window.touched(any_turn(), expired).is_some();
         let has_readers = has_any && parent.window.touched(any_readers_turn(), expired).is_some();
         Self { parent, expired, has_any, has_readers }
     }
@@ -115,7 +115,7 @@ impl<'a> Turns<'a> {
         holders: impl Fn(BrokerId, &Transaction) -> HashMap<Key, Option<BrokerId>>,
     ) -> Vec<Fingerprint> {
         let (mut given, mut marks, mut has_readers) = (HashSet::<&[u8]>::default(), Vec::new(), false);
-        if self.parent.header().protocol < Protocol::V3 {
+        if !self.parent.header().protocol.has(Rule::Turns) {
             return marks;
         }
         let all = decided.clone();

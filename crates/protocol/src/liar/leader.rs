@@ -8,7 +8,7 @@ use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, Offer, Part, Transaction, Write};
-use proofs::{Hash, Key, PeerKey, Shard, Value};
+use proofs::{Hash, Key, PeerKey, Rule, Shard, Value};
 
 use super::{Delayed, Liar, Lie, remember};
 use crate::consensus::BLOCK_GAP;
@@ -48,7 +48,7 @@ impl Liar {
             Lie::ForgedPayload => *sealed = seal(self.forged_payload()?),
             Lie::FalseFold => *sealed = seal(self.false_fold(&committee)?),
             Lie::LateSeal => {}
-            Lie::FullPayload if self.pool.protocol() >= proofs::Protocol::V2 => {
+            Lie::FullPayload if self.pool.protocol().has(Rule::Budgets) => {
                 *sealed = seal(self.full_payload("dock/full")?);
             }
             Lie::FullPayload | Lie::UnpaidPayload => *sealed = seal(self.full_payload("nowhere/full")?),

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use proofs::codec::List;
 use proofs::registry::{Action, Presence, cosigned_digest, with_ready_mark};
 use proofs::transaction::{Offer, SignedTransaction, Transaction};
-use proofs::{Hash, Height, PeerKey, Protocol, Shard};
+use proofs::{Hash, Height, PeerKey, Protocol, Rule, Shard};
 
 use super::Context;
 use super::place::Place;
@@ -79,7 +79,8 @@ impl Herald {
         self.readiness.say(cx, place, readiness);
 
         // The mark stays until that action has taken its place.
-        let is_marked = entry.ready == Protocol::V1 && ready.max(entry.readiness()) > Protocol::V1;
+        let is_marked =
+            !entry.ready.has(Rule::ReadyActions) && ready.max(entry.readiness()).has(Rule::ReadyActions);
         let address = cx.me.options.address.as_ref().or(entry.peer.address.as_ref());
         let moved = address.map(|address| with_ready_mark(address, is_marked));
         let moved = moved.filter(|address| entry.peer.address.as_ref() != Some(address));

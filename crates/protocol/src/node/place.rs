@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::registry::{EpochSet, Health, Presence, Rebuildable, Registry, RegistryProof, Topic};
-use proofs::version::Protocol;
-use proofs::{BrokerId, Contact, Hash, Height, PeerId, PeerKey, Shard, Shards};
+use proofs::{BrokerId, Contact, Hash, Height, PeerId, PeerKey, Rule, Shard, Shards};
 
 use super::Context;
 use crate::keeper;
@@ -229,7 +228,7 @@ impl Place {
             let freeing = || assigned(registry.rebuildable().clone());
             cx.out.push(Effect::Keeper(if may_free { freeing() } else { assigned(Rebuildable::default()) }));
             // Version 1 has no standby voters, and its release cannot be asked for an account.
-            let may_be_standby = cx.chain.tip().protocol > Protocol::V1;
+            let may_be_standby = cx.chain.tip().protocol.has(Rule::StandbyVoters);
             self.if_standby = (is_current && !may_free && may_be_standby).then(|| (peer.broker, freeing()));
         }
         Some(())

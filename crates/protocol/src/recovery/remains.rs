@@ -14,7 +14,7 @@ use proofs::registry::{Beginning, Bundle, Dropped, Handed, LAST_BLOCKS_MAX, Pred
 use proofs::seats::{ONE_HONEST, SEATS};
 use proofs::settings::Settings;
 use proofs::{
-    BlockId, BrokerId, CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Shard,
+    BlockId, BrokerId, CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Rule, Shard,
 };
 
 use super::Salvage;
@@ -329,7 +329,7 @@ impl Remains {
             self.seats_heard >= ONE_HONEST && self.abandoned.is_none() && self.unrebuilt.is_empty();
         let was_whole = old.founding().v2.keeps_heights || !old.may_reuse_heights();
         founding.v2.keeps_heights =
-            is_whole && was_whole && founding.registry.protocol() >= proofs::Protocol::V2;
+            is_whole && was_whole && founding.registry.protocol().has(Rule::Generations);
         Ok(Genesis::new(founding)?)
     }
 }

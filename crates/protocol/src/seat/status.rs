@@ -3,7 +3,7 @@
 use proofs::certificate::Evidence;
 use proofs::registry::Name;
 use proofs::seats::Seats;
-use proofs::{Protocol, Round};
+use proofs::{Round, Rule};
 
 use super::Seat;
 use super::duty_times::DutyTimes;
@@ -55,7 +55,7 @@ impl Seat {
             let (committee, mut heard) = (&duty.schedule.committee, Seats::default());
             (status.round, status.is_on_duty) = (Some(committee.round()), duty.schedule.is_on_duty());
             let (tip, broker) = (&self.held.blocks.tip, duty.pool.member(duty.me).broker);
-            status.budget_left = (tip.header().protocol >= Protocol::V2).then(|| tip.budgets.left(broker));
+            status.budget_left = tip.header().protocol.has(Rule::Budgets).then(|| tip.budgets.left(broker));
             let holders = if is_slow { committee.seats_by_member() } else { Default::default() };
             for (member, seats) in holders {
                 if duty.pool.member(member).is_empty() {

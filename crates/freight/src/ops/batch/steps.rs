@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use jiff::tz::TimeZone;
-use proofs::{Hash, Key, Protocol, Time};
+use proofs::{Hash, Key, Rule, Time};
 use tokio::time::Instant;
 
 use super::{Facilities, Origin, Sites, each_week, present_zone};
@@ -168,7 +168,7 @@ impl<'a> Steps<'a> {
     pub async fn finish(self, freight: &Freight, total: usize) -> Result<(), Error> {
         if let Some(place) = self.shared_at
             && self.batch.limit.is_none_or(|limit| self.batch.offset + limit >= total)
-            && freight.client().tip().protocol < Protocol::V3
+            && !freight.client().tip().protocol.has(Rule::FixedBatchOrder)
         {
             freight.broker().request().put(&[(place, Some(to_value(&Run::None)?))]).await?;
         }

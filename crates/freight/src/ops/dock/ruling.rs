@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use client::{RequestKey, Snapshot, Tx};
 use jiff::civil::Date;
 use proofs::claims::{Claims, Edit, Kind, Target};
-use proofs::{BrokerId, Protocol, Value};
+use proofs::{BrokerId, Rule, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -202,7 +202,7 @@ impl Dock {
             tx.depend_on_key(&placed.site.resource().plan_key(None));
             let (ruled, now) = (Placed { state, ..placed.clone() }, self.freight.now());
             // Release 9647447a would tell of that notice in place of the mark.
-            let is_ended = story.survey.header.protocol >= Protocol::V3
+            let is_ended = story.survey.header.protocol.has(Rule::MarksEndStrandings)
                 && placed.notice.is_some()
                 && ruled.stranding(now).is_none();
             let due = match state.is_mark() {

@@ -2,7 +2,7 @@
 //! It also stops at the blocks in which holds may have lapsed.
 
 use client::{Changes, Client, Place, Watch, Watched};
-use proofs::{Folder, Height, Protocol};
+use proofs::{Folder, Height, Rule};
 
 use crate::ops::follow::lapses::Lapses;
 
@@ -17,7 +17,7 @@ pub struct Follower {
 /// The last height under version 1, once the client knows of the switch.
 fn last_old_height(client: &Client) -> Option<Height> {
     let tip = client.tip();
-    (tip.protocol >= Protocol::V2).then(|| tip.v2_since.minus(1))
+    tip.protocol.has(Rule::Claims).then(|| tip.v2_since.minus(1))
 }
 
 impl Follower {

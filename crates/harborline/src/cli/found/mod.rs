@@ -16,7 +16,7 @@ use operator::import::{Founder, LostRoots, Owners};
 use operator::members::root::Signer;
 use proofs::bls::VotingSecret;
 use proofs::registry::Broker;
-use proofs::{Genesis, Hash, Protocol};
+use proofs::{Genesis, Hash, Rule};
 use rayon::prelude::*;
 
 pub use self::describe::describe;
@@ -181,7 +181,7 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>, origin: &Orig
          founders, and run `harborline found` with your own copy of the card"
     );
     ensure!(
-        genesis.registry().protocol() > Protocol::V1 || genesis.founding().imported.is_empty(),
+        genesis.registry().protocol().has(Rule::Claims) || genesis.founding().imported.is_empty(),
         "nothing changed: release 882db9df made that genesis file, and only that release can import its rows. Accept it \
          with that release and then start this one, or run `harborline found` again with this one"
     );

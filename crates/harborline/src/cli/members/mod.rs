@@ -22,7 +22,7 @@ use operator::members::names::no_peer_named;
 use operator::members::root::{Root, Signer};
 use operator::members::{code, join, retire, root, sibling};
 use proofs::registry::{Applicant, BrokerOp, Card, Peer, Refusal, Rollout, SeatChange, Topic};
-use proofs::{PeerId, Protocol};
+use proofs::{PeerId, Protocol, Rule};
 
 use self::pending::PendingRevocation;
 
@@ -365,7 +365,7 @@ pub async fn run(command: Command) -> Result<()> {
 
 /// Protocol version 1 has only regular voters.
 fn has_standby(root: &Root) -> bool {
-    root.client.tip().protocol >= Protocol::V2
+    root.client.tip().protocol.has(Rule::StandbyVoters)
 }
 
 impl Removal {

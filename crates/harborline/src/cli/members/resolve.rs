@@ -14,7 +14,7 @@ use proofs::registry::{
     Action, Applicant, Approval, BROKERS_MAX, Broker, BrokerOp, Budget, GovernanceOp, Name, Namespace,
     Proposal, Refusal, Resolution, Sharing, Topic,
 };
-use proofs::{Protocol, SecretKey};
+use proofs::{Rule, SecretKey};
 
 use super::feasible::{QuorumGuard, check_applicants, note_approval};
 use super::proposals;
@@ -183,7 +183,7 @@ pub async fn run(command: Command) -> Result<()> {
             if force_switch || postpone_switch.is_some() {
                 client.fresh_height().await?;
                 let (tip, next) = (client.tip(), client.tip().protocol.next());
-                ensure!(tip.protocol > Protocol::V1, NO_STEERING_UNDER_V1);
+                ensure!(tip.protocol.has(Rule::SteeredSwitches), NO_STEERING_UNDER_V1);
                 let until = postpone_switch.map(|days| tip.time + DAY * days.into());
                 governance_ops.push(until.map_or(GovernanceOp::ForceSwitch(next), |until| {
                     GovernanceOp::PostponeSwitch(next, until)

@@ -1,0 +1,104 @@
+//! What each protocol version changed. All other code asks [`Protocol::has`], and compares no versions.
+//!
+//! A rule holds from its version on. A released version's rules are frozen, since old blocks must still verify.
+
+use crate::Protocol;
+
+macro_rules! rules {
+    ($($version:ident { $($(#[$doc:meta])+ $rule:ident,)* })+) => {
+        /// One difference between a protocol version and the version before.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Rule {
+            $($($(#[$doc])+ $rule,)*)+
+        }
+
+        impl Rule {
+            /// The first version that has this rule.
+            pub const fn since(self) -> Protocol {
+                match self {
+                    $($(Self::$rule => Protocol::$version,)*)+
+                }
+            }
+        }
+    };
+}
+
+rules! {
+    V2 {
+        /// Brokers are charged for the space that they use.
+        Budgets,
+        /// Freight is made of claims, and the rows in which version 1 kept freight are frozen.
+        Claims,
+        /// A header says when any broker's key material last changed.
+        DatedKeyMaterial,
+        /// An export has the brokers' accounts.
+        ExportedAccounts,
+        /// A header counts the expelled brokers, and an expulsion conflicts with reads of claims.
+        Expulsions,
+        /// Structs may have the fields that [`extended!`](crate::extended) adds.
+        ExtendedEncodings,
+        /// A log says how many recoveries and restores preceded it, and whether its heights continue theirs.
+        Generations,
+        /// A stalled shard's draw passes over the keepers that failed that shard.
+        NewKeepersForStalls,
+        /// Some folders are placed in shards, and probed in filters, by their names.
+        Placements,
+        /// A peer declares itself ready for a version by an action, and not by a mark in its address.
+        ReadyActions,
+        /// A header commits to clients' nonces.
+        SharedFreshness,
+        /// A voter can stand by.
+        StandbyVoters,
+        /// A resolution can force or postpone a switch of versions.
+        SteeredSwitches,
+        /// Leaders hold terms.
+        Terms,
+        /// A request key is stored without the white space around it.
+        TrimmedRequestKeys,
+    }
+    V3 {
+        /// Rows of lanes' names are counted, so that readers can bound them.
+        BoundedLaneNames,
+        /// A listing that is too long is not written.
+        BoundedListings,
+        /// A page has only the start of a long note.
+        CutNotes,
+        /// An archivist that fails two audits counts only for what it reports again.
+        DoubtedArchivists,
+        /// Every gateway takes a batch's rows in one order.
+        FixedBatchOrder,
+        /// The id of a facility's webhook has the change's height.
+        HeightsInWebhookIds,
+        /// A proposal fails as soon as another resolution makes it impossible.
+        ImpossibleProposalsEnd,
+        /// No keeper or archivist is let go while it may have the only copy.
+        LastCopiesStay,
+        /// A receipt or an export may leap over epochs.
+        Leaps,
+        /// A mark ends a visit's stranding.
+        MarksEndStrandings,
+        /// A new laptop stands by even if its firm has no regular voter.
+        NewcomersStandBy,
+        /// A firm's regular voters keep its shards and its part of the archive, before laptops and kiosks.
+        OfficesKeepData,
+        /// An owner that keeps losing races can pause its facility.
+        Pauses,
+        /// No resolution, change of seats or switch may leave the log without a quorum.
+        QuorumGuards,
+        /// A bulk eviction counts in a page that has inherited bookings.
+        SweepsBesideInherited,
+        /// A take is tried on every lane that it lists.
+        TakesTryEveryLane,
+        /// A transaction that keeps losing a key gets a turn at that key.
+        Turns,
+        /// A claim's row names the version that wrote it.
+        VersionedStamps,
+    }
+}
+
+impl Protocol {
+    #[inline]
+    pub const fn has(self, rule: Rule) -> bool {
+        self.0 >= rule.since().0
+    }
+}
