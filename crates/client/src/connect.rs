@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use parking_lot::{Mutex, RwLock};
 use proofs::{Hash, SecretKey};
 use rand::{RngExt, SeedableRng};
@@ -129,6 +130,7 @@ impl Client {
 
     /// Like [`Self::connect`], but a damaged header file is first made again, from a height that is proved fresh and so is
     /// above all that the file can have held. That takes a block, so it fails while the log is stalled or out of reach.
+    #[boxed]
     pub async fn connect_mending(config: Config) -> Result<Self, Error> {
         let (path, genesis) = match Self::connect(config.clone()) {
             Err(Error::HeaderFile { path, .. }) => {

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use proofs::pieces::Share;
@@ -72,6 +73,7 @@ impl Client {
     /// Gives the archivists of `vault` what they lack of its scarce pre-recovery epochs, from the disks of the peer that
     /// has or had `key`. Returns whether a quorum of places now has all of that, so that nothing would be lost with those
     /// disks.
+    #[boxed]
     pub async fn hand_over(&self, stored: &Stored, key: PeerKey, vault: Shard) -> bool {
         let Ok(view) = self.core.vault(vault, self.core.deadline()).await else { return false };
         let mut holder = Holder { core: &self.core, stored, key, view, headers: BTreeMap::new() };

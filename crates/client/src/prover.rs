@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use proofs::transaction::Offer;
 use proofs::{Hash, Height, PeerKey, Rule, SecretKey};
 use tokio::time::sleep;
@@ -15,6 +16,7 @@ use crate::{Error, Fate, Ticket};
 
 impl Core {
     /// The proofs are made here and not by those who wait, so that a caller who gives up strands no other.
+    #[boxed]
     pub async fn keep_proving(self: Arc<Self>) {
         let mut member = None;
         loop {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use client::{Broker, Client};
 use parking_lot::Mutex;
 use proofs::claims::{Kind, Resource};
@@ -47,6 +48,7 @@ struct Shared {
 
 impl Freight {
     /// Finds the broker's keyring, and whether it allows leases.
+    #[boxed]
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
         let (client, id) = (broker.client(), broker.id().await?);
         let name = client.broker_name(id).await?.to_string();

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use borsh::{BorshDeserialize, BorshSerialize};
 use client::{KeyRange, Snapshot};
 use futures::future::try_join_all;
@@ -275,6 +276,7 @@ impl ClaimReceipt {
 impl Freight {
     /// Proves the door and the time of the appointment's newest revision, or of the one at `height`, to anyone who has the
     /// genesis file. For an appointment that has ended, it proves what that held until then. The load stays sealed.
+    #[boxed]
     pub async fn receipt(&self, id: &str, height: Option<Height>) -> Result<Receipt, Error> {
         let none =
             || Error::NotFound("the appointment has no such revision: its history shows those it has".into());

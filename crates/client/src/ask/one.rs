@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use async_recursion::async_recursion as boxed;
 use proofs::{Contact, Height};
 use protocol::wire::{AskId, Cannot, Message, Query, Service};
 use tokio::time::Instant;
@@ -21,11 +22,13 @@ impl Core {
     }
 
     /// Waits for as long as the link lasts.
+    #[boxed]
     pub async fn ask(&self, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
         self.ask_as_of(self.height(), remote, query).await
     }
 
     /// Likewise, for an answer whose header is to be tied to the block at `known`.
+    #[boxed]
     pub async fn ask_as_of(&self, known: Height, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
         if !query.needs_enrolment() {
             return self.ask_once(known, remote, query).await;

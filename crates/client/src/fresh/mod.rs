@@ -9,6 +9,7 @@ pub mod renewal;
 
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::{Height, Time};
 use tokio::time::{Instant, timeout_at};
 
@@ -45,29 +46,34 @@ impl Freshness {
 impl Client {
     /// A height that is above every write that was confirmed before this call, to anyone. It takes a block, so it fails
     /// while the log is stalled or out of reach. Reads that are given it as their `min_height` need no proof of their own.
+    #[boxed]
     pub async fn fresh_height(&self) -> Result<Height, Error> {
         let height = self.core.fresh_height(self.core.deadline()).await?;
         self.core.report(self.tip()).await.map(|_| height)
     }
 
     /// As [`Self::fresh_height`], for [requests](crate::Request::fresh_by) to share.
+    #[boxed]
     pub async fn fresh(&self) -> Result<Fresh, Error> {
         self.fresh_height().await.map(Fresh)
     }
 
     /// The `min_height` for a read that must be proved fresh, and also be no lower than a height seen elsewhere.
+    #[boxed]
     pub async fn fresh_from(&self, min_height: Height) -> Result<Height, Error> {
         let fresh = self.fresh_height().await?;
         self.reach(min_height).await.map(|()| fresh.max(min_height))
     }
 
     /// The date of the block at an answer's `height`. A read that names a `min_height` may be of any age.
+    #[boxed]
     pub async fn block_time(&self, height: Height) -> Result<Time, Error> {
         Ok(self.core.header(height, self.core.deadline()).await?.time)
     }
 
     /// Brings the client up to a height that the caller has seen elsewhere. The client may only be cut off, so it says
     /// [`Error::TooNew`] only with a proof that the log had not got there.
+    #[boxed]
     pub async fn reach(&self, height: Height) -> Result<(), Error> {
         let core = &self.core;
         if height <= core.height() {
@@ -83,6 +89,7 @@ impl Client {
 
 impl Core {
     /// The lowest height that a read may be of. A `min_height` of 0 names none, so that read must be fresh.
+    #[boxed]
     pub async fn floor(&self, min_height: Height, deadline: Instant) -> Result<Height, Error> {
         if min_height == Height(0) {
             self.fresh_height(deadline).await?;
@@ -90,11 +97,13 @@ impl Core {
         Ok(min_height.max(self.height()))
     }
 
+    #[boxed]
     pub async fn fresh_height(&self, deadline: Instant) -> Result<Height, Error> {
         self.await_proof(Urgency::Urgent, deadline).await
     }
 
     /// Whether a proof has come promptly. While proofs are late, this does not wait, and only has the next one timed.
+    #[boxed]
     pub async fn prove_promptly(&self) -> bool {
         let now = Instant::now();
         let until = if self.freshness.are_proofs_late() { now } else { now + PROMPT };
@@ -113,6 +122,7 @@ impl Core {
 
     /// Waits for a lease, which a proof that is already on its way gives sooner than a new one. Returns whether it also has a
     /// proof that was begun after this call.
+    #[boxed]
     pub async fn obtain_lease(&self, deadline: Instant) -> Result<bool, Error> {
         tokio::select! {
             biased;

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -59,6 +60,7 @@ pub struct Sender<'a> {
 
 impl<'a> Sender<'a> {
     /// Returns once no one is waiting.
+    #[boxed]
     pub async fn run(core: &'a Core, member: &'a mut Option<PeerKey>) -> Result<(), Error> {
         let (owed, answers, failed, timeouts) = Default::default();
         let (send_at, height) = (Instant::now(), core.height());

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::CertifiedHeader;
 use tokio::time::{Instant, sleep};
 
@@ -74,6 +75,7 @@ impl Core {
         self.recency.leases.lock().add(lease);
     }
 
+    #[boxed]
     pub async fn keep_renewing(self: Arc<Self>) {
         let Recency { leases, used, .. } = &self.recency;
         let mut pause = RENEWAL_POLL;

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -64,6 +65,7 @@ impl Core {
     }
 
     /// `wanted` is a block whose votes must be good, since the log does not commit to those.
+    #[boxed]
     pub async fn open(
         &self,
         epoch: Epoch,
@@ -105,6 +107,7 @@ impl Core {
         self.archive.epochs.get(epoch, fetch).await
     }
 
+    #[boxed]
     pub async fn catalog_of(&self, from: &Remote, bundle: Bundle, digest: Hash) -> Result<Catalog, Trouble> {
         match self.ask(from, Query::Archive(archive::Query::Manifest(bundle))).await?.answer {
             Answer::Manifest(contents) => {
@@ -114,6 +117,7 @@ impl Core {
         }
     }
 
+    #[boxed]
     pub async fn archived_header(&self, height: Height, deadline: Instant) -> Result<CertifiedHeader, Error> {
         let epoch = self.settings().epoch_of(height);
         loop {
@@ -124,6 +128,7 @@ impl Core {
         }
     }
 
+    #[boxed]
     pub async fn archived_pieces(&self, height: Height, deadline: Instant) -> Result<Gathered, Error> {
         let (settings, epoch) = (self.settings(), self.settings().epoch_of(height));
         let (opened, item) = (

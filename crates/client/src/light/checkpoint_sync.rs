@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use proofs::bundle::Catalog;
@@ -34,6 +35,7 @@ impl Core {
     }
 
     /// Moves the tip past the newest checkpoint that `from`, or a member that it names, can show, if that is seconded.
+    #[boxed]
     pub async fn checkpoint_sync(&self, from: &Remote) -> Result<(), Trouble> {
         let tip = self.tip();
         let (mut found, members) = self.checkpoint_of(from, &tip).await?;
@@ -147,6 +149,7 @@ impl Core {
         }
     }
 
+    #[boxed]
     pub async fn checkpoint_of(
         &self,
         from: &Remote,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::registry::Topic;
 use protocol::wire::{Cannot, Message};
 use tokio::time::{Instant, sleep};
@@ -16,6 +17,7 @@ const RENEWAL_GAP: Duration = Duration::from_millis(500);
 const RESUBSCRIBE_GAP: Duration = Duration::from_secs(10);
 
 impl Core {
+    #[boxed]
     pub async fn keep_enrolment(self: Arc<Self>) {
         tokio::join!(self.follow_own_peers_enrolment(), self.renew_enrolment_when_wanted());
     }

@@ -1,5 +1,6 @@
 //! Whether a broker has been expelled, with as few questions to the registry as can show that.
 
+use async_recursion::async_recursion as boxed;
 use proofs::registry::Topic;
 use proofs::{BrokerId, Header};
 
@@ -9,6 +10,7 @@ use crate::{Client, Error};
 
 impl Client {
     /// Whether a resolution has removed `broker`, as of `header` or later.
+    #[boxed]
     pub async fn is_expelled(&self, broker: BrokerId, header: &Header) -> Result<bool, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         if let Some(count) = header.expelled {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use proofs::committee::Committee;
@@ -35,12 +36,14 @@ const CONTACT_GAP: Duration = Duration::from_secs(1);
 
 impl Client {
     /// The newest header that peers can show, however old it is.
+    #[boxed]
     pub async fn latest(&self) -> Result<CertifiedHeader, Error> {
         self.core.report(self.core.latest(self.core.deadline()).await?).await
     }
 
     /// Like [`Self::latest`], but each epoch that it passes renews its patience. A client that may not skip ahead can
     /// have more epochs to walk than fit in one call, and a program that gave up would begin again from the first.
+    #[boxed]
     pub async fn catch_up(&self) -> Result<CertifiedHeader, Error> {
         loop {
             let began = self.core.tip().epoch;
@@ -51,12 +54,14 @@ impl Client {
         }
     }
 
+    #[boxed]
     pub async fn header(&self, height: Height) -> Result<CertifiedHeader, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         core.report(core.with_votes(core.header(height, deadline).await?, deadline).await?).await
     }
 
     /// The block that `epoch` starts from.
+    #[boxed]
     pub async fn opening(&self, epoch: Epoch) -> Result<BlockId, Error> {
         let (core, height) = (&self.core, self.core.settings().closing(epoch.previous()));
         // Anyone can make up blocks that extend the tip, so one of those needs its votes.
@@ -68,11 +73,13 @@ impl Client {
     }
 
     /// The pool of an epoch that has been drawn.
+    #[boxed]
     pub async fn pool(&self, epoch: Epoch) -> Result<Arc<Pool>, Error> {
         self.core.pool(epoch, self.core.deadline()).await
     }
 
     /// The seats whose votes `header` carries. Genesis has none.
+    #[boxed]
     pub async fn committee(&self, header: &CertifiedHeader) -> Result<Committee, Error> {
         if header.epoch == Epoch(0) {
             return Err(Error::BadRequest("genesis has no committee: ask for a later block"));
@@ -135,12 +142,14 @@ impl Core {
         }
     }
 
+    #[boxed]
     pub async fn recent(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
         self.follow_host();
         let tip = self.tip();
         if self.age(&tip) <= RECENT { Ok(tip) } else { Box::pin(self.latest(deadline)).await }
     }
 
+    #[boxed]
     pub async fn header(&self, height: Height, deadline: Instant) -> Result<CertifiedHeader, Error> {
         if let Some(header) = self.trust.read().header(height) {
             return Ok(header.clone());
@@ -165,6 +174,7 @@ impl Core {
     }
 
     /// The same block, for showing to others. A client has its pin on an invitation's word, without votes.
+    #[boxed]
     pub async fn with_votes(
         &self,
         header: CertifiedHeader,
@@ -187,6 +197,7 @@ impl Core {
         Box::pin(self.pool_or_archive(height, deadline, from_pool, from_archive)).await
     }
 
+    #[boxed]
     pub async fn pool(&self, epoch: Epoch, deadline: Instant) -> Result<Arc<Pool>, Error> {
         let ask = |from: Arc<Remote>| async move {
             let _turn = from.catching_up.lock().await;
@@ -200,6 +211,7 @@ impl Core {
         self.pool_or_archive(self.settings().closing(epoch), deadline, from_pool, from_archive).await
     }
 
+    #[boxed]
     pub async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {
         let advance = self.ask(from, Query::Tip).await?.advance.ok_or(Trouble::OFF_THE_POINT)?;
         // Boxing erases the type of this deep future, which would take every caller to the compiler's recursion limit.
@@ -212,6 +224,7 @@ impl Core {
     }
 
     /// The header at `height`, which `from` has proved something against.
+    #[boxed]
     pub async fn certify(
         &self,
         from: &Remote,
@@ -265,10 +278,12 @@ impl Core {
         claim.is_none_or(|claim| claim.header.leaf == *header.leaf()).then_some(header)
     }
 
+    #[boxed]
     pub async fn step(&self, from: &Remote, query: Query) -> Result<Reply, Trouble> {
         timeout(STEP_TIME_MAX, self.ask(from, query)).await.unwrap_or(Err(Trouble::Silent))
     }
 
+    #[boxed]
     pub async fn fetch_header(&self, from: &Remote, height: Height) -> Result<Box<Advance>, Trouble> {
         let advance = self.step(from, Query::Header(height)).await?.advance;
         // A peer leaves out the header that it knows this client to have.
@@ -279,6 +294,7 @@ impl Core {
     }
 
     /// A proof that joins `block` to the log as it is now, or nothing if `from` gives a wrong one.
+    #[boxed]
     pub async fn fetch_tie(
         &self,
         from: &Remote,
@@ -292,6 +308,7 @@ impl Core {
         }
     }
 
+    #[boxed]
     pub async fn adopt(
         &self,
         from: &Remote,
@@ -339,6 +356,7 @@ impl Core {
     }
 
     /// A wrong proof is only a lie, unless its sender can also show a rival to the tip that is certified.
+    #[boxed]
     pub async fn probe_fork(&self, from: &Remote) -> Trouble {
         let tip = self.tip();
         let pool = self.trust.read().pool(tip.epoch).cloned();

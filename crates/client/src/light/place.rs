@@ -4,6 +4,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use async_recursion::async_recursion as boxed;
 use proofs::{BlockId, CertifiedHeader, FederationId, Height};
 
 use crate::client::Core;
@@ -87,6 +88,7 @@ impl Client {
     }
 
     /// The height of `place`. Unless this log is surely the same up to there, this fails with [`Error::LostPlace`].
+    #[boxed]
     pub async fn height_of(&self, place: Place) -> Result<Height, Error> {
         self.core.height_of(place).await
     }
@@ -104,6 +106,7 @@ impl Core {
     }
 
     /// The height of `place`, if this log is the same up to there. Only a place from before a recovery takes a question.
+    #[boxed]
     pub async fn height_of(&self, place: Place) -> Result<Height, Error> {
         let (genesis, Place { height, federation, seen }) = (&self.config.genesis, place);
         let is_of_this_log = match (federation, seen) {

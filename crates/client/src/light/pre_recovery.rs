@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::stream::FuturesUnordered;
 use proofs::pieces::Gathered;
 use proofs::registry::{Bundle, Topic};
@@ -22,6 +23,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_secs(5);
 
 impl Core {
+    #[boxed]
     pub async fn former(
         &self,
         height: Height,
@@ -62,6 +64,7 @@ impl Core {
     }
 
     /// A vault and its archivists.
+    #[boxed]
     pub async fn vault(&self, number: Shard, deadline: Instant) -> Result<View, Error> {
         let registry = self.registry(Topic::Archivists(number), deadline).await?;
         View::of(&registry, self.height(), number, self.settings().shards).ok_or(Error::NotHeld)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::checkpoint::Route;
 use proofs::codec::{List, encoded_len};
 use proofs::pool::Pool;
@@ -43,6 +44,7 @@ impl Client {
     /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
     /// its own or, where those are too many, of the epochs in which the voters changed. Failing that it begins at a
     /// checkpoint, and so does not prove it alone.
+    #[boxed]
     pub async fn provenance(&self, block: &CertifiedHeader) -> Result<Provenance, Error> {
         let first = CertifiedHeader::genesis(self.genesis());
         let epochs_max = EPOCHS_MAX.min(ROSTERS_BYTES_MAX / encoded_len(self.genesis().pool().roster()));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use proofs::registry::{Registry, Sharing, Topic};
@@ -17,11 +18,13 @@ use crate::rpc::remote::Remote;
 use crate::{Error, Trouble};
 
 impl Core {
+    #[boxed]
     pub async fn registry(&self, topic: Topic, deadline: Instant) -> Result<Registry, Error> {
         Ok(futures::FutureExt::boxed(self.registry_and_header(topic, deadline)).await?.0)
     }
 
     /// The same, with the header that commits to it.
+    #[boxed]
     pub async fn registry_and_header(
         &self,
         topic: Topic,
@@ -89,6 +92,7 @@ impl Core {
     }
 
     /// Makes sure that no namespace that `offer` writes in has been declared since this client last looked.
+    #[boxed]
     pub async fn learn_namespaces(&self, offer: &Offer, deadline: Instant) -> Result<(), Error> {
         let is_unknown = |key: &Key| !key.namespace().starts_with('@') && self.sharing(key).is_none();
         if offer.parts().flat_map(|part| &part.writes).any(|write| is_unknown(&write.key)) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use proofs::CertifiedHeader;
 use tokio::time::timeout;
 
@@ -12,6 +13,7 @@ use crate::wait::until;
 
 impl Core {
     /// Gives `header` back once a restart could no longer take this client below it.
+    #[boxed]
     pub async fn report(&self, header: CertifiedHeader) -> Result<CertifiedHeader, Error> {
         self.trust.read().rely();
         if let Some(Stored { path, tried, changed, .. }) = &self.stored {
@@ -22,6 +24,7 @@ impl Core {
         Ok(header)
     }
 
+    #[boxed]
     pub async fn keep_storing(self: Arc<Self>) {
         let Some(stored) = &self.stored else { return };
         loop {

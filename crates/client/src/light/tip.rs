@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use proofs::{CertifiedHeader, Height};
@@ -40,6 +41,7 @@ impl Core {
         std::iter::from_fn(next).take(WARM_MEMBERS).collect()
     }
 
+    #[boxed]
     pub async fn latest(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
         let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
         persist(deadline, || self.ask_members(Pace::Prompt, deadline, ask)).await?;
@@ -82,6 +84,7 @@ impl Core {
     }
 
     /// Whether the members left `header` behind a good while ago, besides the time that it spent in `transit`.
+    #[boxed]
     pub async fn is_outdated(&self, header: &CertifiedHeader, transit: Duration) -> bool {
         if self.age(header) <= FRESH + transit {
             return false;
@@ -91,6 +94,7 @@ impl Core {
     }
 
     /// Overdue transactions wait for this, so it polls twice as often as a canvass does.
+    #[boxed]
     pub async fn keep_up(self: Arc<Self>) {
         let (mut gap, mut polled) = (Duration::ZERO, None::<(Height, Instant)>);
         loop {
@@ -115,6 +119,7 @@ impl Core {
     }
 
     /// Fetches each pool before its epoch begins, so that no booking waits for that. A host has it sooner.
+    #[boxed]
     pub async fn keep_pools(self: Arc<Self>) {
         let (settings, mut seen) = (self.settings(), self.height());
         let spread = (settings.epoch_blocks / 2).saturating_sub(POOL_MARGIN_BLOCKS);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::{StreamExt, join, stream};
 use parking_lot::Mutex;
 use proofs::bundle::{Catalog, Walked};
@@ -32,6 +33,7 @@ const PERSISTED_AHEAD_MAX: usize = 10;
 
 impl Core {
     /// Moves the tip from a closing header towards the start of `until`, by the headers and rosters that `from` has.
+    #[boxed]
     pub async fn walk_the_block_stores(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
         let settings = self.settings();
         let fetch = |epoch: Epoch| async move {
@@ -71,6 +73,7 @@ impl Core {
     }
 
     /// Moves the tip at least an epoch towards the start of `until`, by the archive's copies.
+    #[boxed]
     pub async fn walk_the_archive(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
         let (tip, open) = (self.tip(), self.open_epoch());
         let is_stuck = || self.open_epoch() == open && open < until;
@@ -108,6 +111,7 @@ impl Core {
     }
 
     /// The ends of `epoch`, if a quorum of this client's own pool voted in it. They are not tied to the tip.
+    #[boxed]
     pub async fn leap_into(&self, member: &Remote, epoch: Epoch) -> Result<Walked, Trouble> {
         let pool = seconding::own_pool(&self.tip(), |epoch| self.trust.read().pool(epoch).cloned());
         let (pool, view) = (pool.ok_or(NOT_HELD)?, self.vault_by(member, epoch).await?);
@@ -153,6 +157,7 @@ impl Core {
     }
 
     /// What `member` says of the vault that has `epoch`.
+    #[boxed]
     pub async fn vault_by(&self, member: &Remote, epoch: Epoch) -> Result<View, Trouble> {
         let shards = self.settings().shards;
         let answer = self.step(member, Query::Registry(View::topic(epoch, shards))).await?.answer;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use async_recursion::async_recursion as boxed;
 use futures::future::{OptionFuture, join};
 use proofs::read::{ProvenChanges, Watched};
 use proofs::row::Row;
@@ -18,6 +19,7 @@ const LAG_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 4;
 
 impl Client {
     /// Every key of `range` that holds a value, in order.
+    #[boxed]
     pub async fn list_in(&self, range: &NameRange, min_height: Height) -> Result<Listing, Error> {
         let (rows, header) = Box::pin(self.sift_pages(range, None, At::AtLeast(min_height), Some)).await?;
         Ok(Listing { header, rows, next: None })

@@ -1,5 +1,6 @@
 //! The past: old blocks, all that was ever written to a key, and proofs that can be kept.
 
+use async_recursion::async_recursion as boxed;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::body::Body;
 use proofs::log::{ConsistencyProof, InclusionProof, Subtree};
@@ -29,6 +30,7 @@ pub struct Written {
 impl Client {
     /// A block with all that it holds, from its seats or from the archive. A genesis holds nothing: imported rows are
     /// in no block.
+    #[boxed]
     pub async fn block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
         let (header, body) = self.unreported_block(height).await?;
         Ok((self.core.report(header).await?, body))
@@ -43,6 +45,7 @@ impl Client {
     }
 
     /// The heights at which `key` was written, as of `min_height` or later, with none left out.
+    #[boxed]
     pub async fn history(&self, key: &Key, min_height: Height) -> Result<ProvenHistory, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         let at = At::AtLeast(core.floor(min_height, deadline).await?);
@@ -51,11 +54,13 @@ impl Client {
     }
 
     /// What the blocks at `heights` wrote to `key`, in order.
+    #[boxed]
     pub async fn writes(&self, key: &Key, heights: Vec<Height>) -> Result<Vec<Written>, Error> {
         self.first_writes(key, heights, usize::MAX).await
     }
 
     /// The same, but it ends with the block that takes the rows past `bytes_max`. One block can have megabytes of them.
+    #[boxed]
     pub async fn first_writes(
         &self,
         key: &Key,
@@ -79,6 +84,7 @@ impl Client {
 
     /// A receipt for the last write to `key` in the block at `height`, if there is one. For a key of freight's, use
     /// `freight::receipt`.
+    #[boxed]
     pub async fn receipt(&self, key: &Key, height: Height) -> Result<Option<ReceiptFile>, Error> {
         self.receipt_with(key, height, |_| None).await
     }
@@ -138,6 +144,7 @@ impl Client {
     }
 
     /// Proves that the log which ends with `last` has `block` in it, and extends the log which ends with `block`.
+    #[boxed]
     pub async fn prove(
         &self,
         block: &CertifiedHeader,
@@ -166,6 +173,7 @@ impl Client {
 }
 
 impl crate::client::Core {
+    #[boxed]
     pub async fn history(&self, key: &Key, at: At, deadline: Instant) -> Result<ProvenHistory, Error> {
         let (_, (history, _)) = self.history_proof(key, at, deadline).await?;
         Ok(history)

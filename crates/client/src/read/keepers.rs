@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::StreamExt;
 use proofs::registry::Topic;
 use proofs::{Contact, Shard};
@@ -152,6 +153,7 @@ impl Core {
         Ok(())
     }
 
+    #[boxed]
     pub async fn keep_keepers(self: Arc<Self>) {
         loop {
             self.keepers.has_doubts.notified().await;

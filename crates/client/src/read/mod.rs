@@ -19,6 +19,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use proofs::codec::List;
@@ -66,6 +67,7 @@ pub struct ShardRead {
 
 impl Client {
     /// What `keys` hold at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
+    #[boxed]
     pub async fn get(&self, keys: &[Key], min_height: Height) -> Result<Rows, Error> {
         let folder = keys.first().map_or(Hash::ZERO, Key::folder_hash);
         let rows = self.admit(folder, min_height, |at, deadline| self.core.read(keys, at, deadline)).await?;
@@ -73,6 +75,7 @@ impl Client {
     }
 
     /// What `keys` held at exactly `height`, which keepers can answer for during 64 blocks.
+    #[boxed]
     pub async fn get_at(&self, keys: &[Key], height: Height) -> Result<Rows, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         let read = core.read(keys, At::Exactly(height), deadline);
@@ -81,12 +84,14 @@ impl Client {
     }
 
     /// Every key directly in `folder`.
+    #[boxed]
     pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
         self.list_in(&folder.clone().into(), min_height).await
     }
 
     /// Up to `limit` keys that follow `after`. Ask for later pages at exactly the first one's height. After
     /// 64 blocks, each key that has changed since costs a history and a block.
+    #[boxed]
     pub async fn page(
         &self,
         folder: &Folder,
@@ -155,6 +160,7 @@ impl Core {
         chunks.collect()
     }
 
+    #[boxed]
     pub async fn read(&self, keys: &[Key], at: At, deadline: Instant) -> Result<Rows, Error> {
         self.read_showing(keys, at, deadline, |_, _| {}).await
     }
@@ -196,6 +202,7 @@ impl Core {
     }
 
     /// The proof stands alone, so it can be shown to others.
+    #[boxed]
     pub async fn read_shard(
         &self,
         shard: Shard,
@@ -232,6 +239,7 @@ impl Core {
         Ok(ShardRead { header, proof, rows })
     }
 
+    #[boxed]
     pub async fn page(
         &self,
         folder: &Folder,
@@ -244,6 +252,7 @@ impl Core {
         Ok(Listing { header, rows: page.rows().to_vec(), next: page.next().cloned() })
     }
 
+    #[boxed]
     pub async fn proven_page(
         &self,
         folder: &Folder,

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use async_recursion::async_recursion as boxed;
 use proofs::read::{KeyRange, Scan};
 use proofs::{Folder, Key};
 
@@ -103,6 +104,7 @@ impl fmt::Display for NameRange {
 
 impl Client {
     /// Like [`Self::page`], for the keys of `range`. A page may be empty and yet have a `next`, if its keys were all deleted.
+    #[boxed]
     pub async fn page_in(
         &self,
         range: &NameRange,

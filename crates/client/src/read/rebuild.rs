@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt, TryStreamExt};
 use proofs::body::Body;
@@ -45,6 +46,7 @@ impl Core {
             .buffered(BLOCKS_AT_ONCE)
     }
 
+    #[boxed]
     pub async fn body(&self, height: Height, deadline: Instant) -> Result<(CertifiedHeader, Body), Error> {
         let header = self.header(height, deadline).await?;
         if header.transactions == 0 {
@@ -53,6 +55,7 @@ impl Core {
         self.body_of(&header, deadline).await.map(|body| (header, body))
     }
 
+    #[boxed]
     pub async fn body_of(&self, header: &CertifiedHeader, deadline: Instant) -> Result<Body, Error> {
         // A genesis has no body, so no one has pieces of one.
         if header.epoch == Epoch(0) {
@@ -70,6 +73,7 @@ impl Core {
     }
 
     /// The block at `height`, with the federation that made it, if a recovery handed it on and it has any transaction.
+    #[boxed]
     pub async fn inherited(
         &self,
         height: Height,
@@ -145,6 +149,7 @@ impl Core {
     }
 
     /// Looks for a transaction in the bodies of the blocks up to `last`.
+    #[boxed]
     pub async fn search_bodies(
         &self,
         doubt: PendingTransaction,

@@ -1,5 +1,6 @@
 //! The registry's rows and names, as programs ask for them.
 
+use async_recursion::async_recursion as boxed;
 use proofs::registry::{Name, Registry, Sharing, Topic};
 use proofs::{BrokerId, Key, PeerKey, Writer};
 
@@ -17,6 +18,7 @@ pub enum NoOneBroker {
 
 impl Client {
     /// The registry, with only the rows of `topic` in sight. It is proved fresh.
+    #[boxed]
     pub async fn registry(&self, topic: Topic) -> Result<Registry, Error> {
         self.core.fresh_height(self.core.deadline()).await?;
         self.known_registry(topic).await
@@ -37,6 +39,7 @@ impl Client {
     }
 
     /// The one broker that a typed name means, or else why there is none.
+    #[boxed]
     pub async fn broker_named(&self, typed: &str) -> Result<Result<BrokerId, NoOneBroker>, Error> {
         let is_exact = |all: &Registry| all.brokers().any(|(_, broker)| *broker.name == *typed.trim());
         let registry = self.registry_showing(Topic::Brokers, is_exact).await?;
@@ -50,6 +53,7 @@ impl Client {
     }
 
     /// The registry as of this client's height or later, which may be long ago. It sends no transaction.
+    #[boxed]
     pub async fn known_registry(&self, topic: Topic) -> Result<Registry, Error> {
         let deadline = self.core.deadline();
         match topic {
@@ -69,11 +73,13 @@ impl Client {
         Some(self.known_broker(broker)?.0)
     }
 
+    #[boxed]
     pub async fn broker_name(&self, broker: BrokerId) -> Result<Name, Error> {
         Ok(self.meet(broker).await?.0)
     }
 
     /// The sealing key that `broker` was founded or admitted with.
+    #[boxed]
     pub async fn first_sealing_key(&self, broker: BrokerId) -> Result<PeerKey, Error> {
         Ok(self.meet(broker).await?.1)
     }
@@ -92,6 +98,7 @@ impl Client {
     }
 
     /// The names of the broker that wrote a row, and of the peer that signed for it unless that has been revoked.
+    #[boxed]
     pub async fn names(&self, writer: Writer) -> Result<(Name, Option<Name>), Error> {
         let peer =
             self.known_registry(Topic::Writer(writer)).await?.peer(writer.peer).map(|peer| peer.name.clone());

@@ -1,6 +1,7 @@
 //! Reading at a height that no keeper has any more, as after they have all restarted or late in a long listing: a later
 //! read, less the writes since.
 
+use async_recursion::async_recursion as boxed;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::read::ProvenRow;
@@ -36,6 +37,7 @@ impl Core {
         }
     }
 
+    #[boxed]
     pub async fn rewind_rows(&self, keys: &[Key], height: Height, deadline: Instant) -> Result<Rows, Error> {
         self.check_recent(height)?;
         let later = self.read(keys, At::AtLeast(height), deadline).await?;
@@ -50,6 +52,7 @@ impl Core {
         Ok(Rows { header: self.header(height, deadline).await?, rows })
     }
 
+    #[boxed]
     pub async fn rewind_page(
         &self,
         folder: &Folder,
@@ -79,6 +82,7 @@ impl Core {
         if height >= tip.minus(WINDOW_BLOCKS).max(origin) { Ok(()) } else { Err(Error::NotHeld) }
     }
 
+    #[boxed]
     pub async fn rewind(&self, key: Key, height: Height, deadline: Instant) -> Result<ProvenRow, Error> {
         let history = self.history(&key, At::AtLeast(height), deadline).await?;
         let body = match history.last_up_to(height).filter(|written| *written > Height(0)) {

@@ -1,6 +1,7 @@
 //! Scans of several ranges of one shard. The ranges that were read lately are kept, so that a keeper need prove only what
 //! has been written to them since.
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
 use proofs::{CertifiedHeader, Height};
@@ -14,6 +15,7 @@ use crate::{Error, Trouble};
 
 impl Core {
     /// The rows of `ranges`, which must make one [`Scan`].
+    #[boxed]
     pub async fn scan(
         &self,
         ranges: &[KeyRange],
@@ -44,6 +46,7 @@ impl Core {
     }
 
     /// Has a name's deed proved together with `scan`'s ranges in the owner's resource, and caches them all.
+    #[boxed]
     pub async fn scan_by_deed(
         &self,
         scan: &Scan,
@@ -91,6 +94,7 @@ impl Core {
         }
     }
 
+    #[boxed]
     pub async fn scan_once(
         &self,
         scan: &Scan,

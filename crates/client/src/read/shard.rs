@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use futures::future::try_join_all;
 use proofs::chunk::ProvenChunk;
 use proofs::registry::{Registry, Topic};
@@ -22,6 +23,7 @@ use crate::{Client, Error, Trouble};
 
 impl Client {
     /// The brokers and every shard's entry, all at one height that is no lower than this client's.
+    #[boxed]
     pub async fn entries(&self) -> Result<(CertifiedHeader, Registry, Vec<EntryProof>), Error> {
         let (core, deadline, probes) =
             (&self.core, self.core.deadline(), &self.core.settings().shards.probes());
@@ -35,6 +37,7 @@ impl Client {
     }
 
     /// The runs that have not been folded into the shard's tree, oldest first, and the entry that says so.
+    #[boxed]
     pub async fn unfolded(&self, shard: Shard) -> Result<(EntryProof, Vec<Run>), Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         persist(deadline, || async {
@@ -61,6 +64,7 @@ impl Client {
     }
 
     /// The rows that follow `after` in whichever tree the shard has now.
+    #[boxed]
     pub async fn chunk(&self, shard: Shard, after: Option<&Key>) -> Result<ProvenChunk, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         persist(deadline, || async {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use proofs::body::Body;
@@ -122,6 +123,7 @@ impl Watch {
 
     /// Waits for at least one change. Even an idle log grows, so this fails if the watch gets no further for the
     /// client's patience: the log is then stalled or out of reach. It may be called again after an error.
+    #[boxed]
     pub async fn next(&mut self) -> Result<Changes, Error> {
         self.next_or(|_| false).await
     }

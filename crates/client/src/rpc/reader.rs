@@ -7,6 +7,7 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use links::Links;
 use parking_lot::Mutex;
@@ -113,6 +114,7 @@ impl Reader {
     }
 
     /// Waits until a read wants a new proof, and returns the key that the proof is to be of.
+    #[boxed]
     pub async fn renewal_wanted(&self) -> PeerKey {
         self.renewal_wanted.notified().await;
         self.key().expect("only a reader with a key asks for a proof")

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use parking_lot::Mutex;
 use proofs::Height;
 use tokio::sync::Notify;
@@ -47,6 +48,7 @@ pub struct Demand {
 
 impl Freshness {
     /// Waits for the result of a nonce that is drawn after this call. None is sought after `deadline`.
+    #[boxed]
     pub async fn wait(&self, urgency: Urgency, deadline: Instant) -> Result<Height, Error> {
         let first = {
             let Numbers { drawn, wanted, .. } = &mut *self.numbers.lock();
@@ -65,6 +67,7 @@ impl Freshness {
     }
 
     /// Waits until the demand is no longer what was `seen`.
+    #[boxed]
     pub async fn change_from(&self, seen: Option<Demand>) {
         until(&self.asked, || (self.demand() != seen).then_some(())).await
     }

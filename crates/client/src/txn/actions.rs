@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::outcome::Receipt;
 use proofs::registry::{Action, BrokerOp, Card, Invitation, Refusal, Registry, Topic};
 use proofs::transaction::Offer;
@@ -17,12 +18,14 @@ const LAST_LOOK_MAX: Duration = Duration::from_secs(2);
 
 impl Broker {
     /// Signs `action` with this key, and sees it into the log.
+    #[boxed]
     pub async fn act(&self, action: Action) -> Result<Receipt, Error> {
         self.act_after(action, None).await
     }
 
     /// The same, for an action that was decided on by what was read at `read_height`. Seats refuse a bar, or its lifting, if
     /// there has been another since.
+    #[boxed]
     pub async fn act_after(&self, action: Action, read_height: Option<Height>) -> Result<Receipt, Error> {
         let (core, deadline) = (&self.client.core, self.client.core.deadline());
         let read_height = match read_height {
@@ -40,6 +43,7 @@ impl Broker {
     }
 
     /// Enrols the peer that `card` names. This must be the invitation's key. It may safely be tried again.
+    #[boxed]
     pub async fn join(&self, invitation: Invitation, card: Card) -> Result<(), Error> {
         let (key, broker, voter) = (card.key, invitation.terms.broker, card.voter.clone());
         let is_enrolled = |registry: Registry| {
@@ -54,6 +58,7 @@ impl Broker {
     }
 
     /// Gives `broker`'s next order. This must be its root key.
+    #[boxed]
     pub async fn order(&self, broker: BrokerId, order: BrokerOp) -> Result<Receipt, Error> {
         let deadline = self.client.core.deadline();
         loop {
@@ -70,6 +75,7 @@ impl Broker {
     ///
     /// A root key may read no blocks, so it cannot search them for an outcome that the pool has forgotten. The registry
     /// still shows that the peer is gone.
+    #[boxed]
     pub async fn revoke(
         &self,
         broker: BrokerId,
@@ -89,11 +95,13 @@ impl Broker {
     }
 
     /// The broker that this key signs for.
+    #[boxed]
     pub async fn id(&self) -> Result<BrokerId, Error> {
         Ok(self.writer().await?.broker)
     }
 
     /// Whether this key may write, as far as this client knows. A kiosk's may not.
+    #[boxed]
     pub async fn may_write(&self) -> Result<bool, Error> {
         Ok(self.client.known_registry(Topic::Peer(self.key)).await?.writer(&self.key).is_some())
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{OptionFuture, try_join};
 use proofs::read::{ProvenRow, Watched};
@@ -227,6 +228,7 @@ pub(crate) fn need(holds: bool, otherwise: &'static str) -> Result<(), Error> {
 impl Broker {
     /// Whether this broker still has all of `won`, and its keys as they are, by a read that is proved fresh. A stalled log cannot
     /// prove that, and must not hold back a repeat's stored answer, so there is nothing after 5 s.
+    #[boxed]
     pub async fn still_holds(&self, won: &Won) -> Option<(bool, Vec<ProvenRow>)> {
         let read = try_join(self.id(), self.client().get(&won.keys, Height(0)));
         let (own, read) = timeout(Duration::from_secs(5), Box::pin(read)).await.ok()?.ok()?;

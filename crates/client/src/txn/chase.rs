@@ -11,6 +11,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -99,6 +100,7 @@ struct Chase<'a> {
 
 impl Core {
     /// Returns the fate, and when its proof arrived.
+    #[boxed]
     pub async fn see_through(
         &self,
         signed: &SignedTransaction,

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use parking_lot::Mutex;
 use proofs::outcome::{Receipt, Searched};
 use proofs::transaction::{Offer, Part, Read};
@@ -21,6 +22,7 @@ use crate::{At, Client, Error, Trouble};
 impl Client {
     /// Proves what became of a transaction, however long ago it was sent. One that is in no block yet, and whose
     /// window is still open, is undecided. So is one that was sent to another log.
+    #[boxed]
     pub async fn look_up(&self, ticket: Ticket) -> Result<Fate, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         if !ticket.is_of(self.genesis()) {
@@ -48,6 +50,7 @@ impl Client {
 
 impl Core {
     /// To keep a certified outcome from the caller would do more harm than a height that may go back.
+    #[boxed]
     pub async fn report_receipt(&self, receipt: &Receipt) {
         if let Err(error) = self.report(receipt.header().clone()).await {
             tracing::warn!(%error, "reporting a receipt all the same");
@@ -65,6 +68,7 @@ impl Core {
     }
 
     /// Searches up to `height`, rebuilding any blocks whose outcomes the pool has forgotten.
+    #[boxed]
     pub async fn search_to(
         &self,
         height: Height,
@@ -121,6 +125,7 @@ impl Core {
     }
 
     /// Tests a batcher's word that `offer` was doomed by height `by`.
+    #[boxed]
     pub async fn prove_doomed(
         &self,
         offer: &Offer,

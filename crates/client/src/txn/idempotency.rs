@@ -11,6 +11,7 @@
 
 use std::pin::pin;
 
+use async_recursion::async_recursion as boxed;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{Either, maybe_done, pending, select, try_join};
 use parking_lot::Mutex;
@@ -260,6 +261,7 @@ impl Client {
     }
 
     /// The row that first gave a value to the key whose row is now `newest`. Unless that is `newest` itself, it takes a block.
+    #[boxed]
     pub async fn first_row(&self, newest: &Row) -> Result<Option<Row>, Error> {
         let history = self.history(&newest.key, newest.position.height).await?;
         if newest.value.is_some()
@@ -340,6 +342,7 @@ pub(crate) fn restored(row: Row, was_rewritten: bool) -> Row {
 
 impl Client {
     /// Rebuilds the block for [`changed_anything`].
+    #[boxed]
     pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
         let body = self.any_body(position.height).await?;
         // An imported row's position is of no transaction, and what wrote that row is not known.
@@ -368,6 +371,7 @@ impl Client {
     }
 
     /// The block at `height`, which may be from before a recovery.
+    #[boxed]
     pub async fn any_body(&self, height: Height) -> Result<Body, Error> {
         Ok(match self.genesis().predecessor() {
             Some(old) if old.last_blocks.iter().any(|(block, _)| block.height == height) => {
@@ -444,6 +448,7 @@ pub(crate) fn store_result(
 impl MarkerPlace {
     /// Where a new marker goes, of the `places` that a [`Namer`] gave, unless any of them has ever been written. The
     /// transaction then conflicts with any other call under that request key.
+    #[boxed]
     pub async fn unused(tx: &Tx, places: Vec<Self>) -> Result<Option<Self>, Error> {
         let keys = Vec::from_iter(places.iter().map(|place| place.key.clone()));
         tx.fetch(keys.iter()).await?;
@@ -453,6 +458,7 @@ impl MarkerPlace {
 
     /// A request's `own` places, and any of an `alias` where the same request has ended. The transaction conflicts with a call
     /// under that alias, and learns nothing of another request that has used it.
+    #[boxed]
     pub async fn with_alias(tx: &Tx, mut own: Vec<Self>, alias: Vec<Self>) -> Result<Vec<Self>, Error> {
         let keys = Vec::from_iter(own.iter().chain(&alias).map(|place| place.key.clone()));
         tx.fetch(keys.iter()).await?;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use async_recursion::async_recursion as boxed;
 use parking_lot::Mutex;
 use proofs::read::ListProof;
 use proofs::{Folder, Height};
@@ -20,6 +21,7 @@ impl Listings {
     }
 
     /// All of `folder`, at a height that suits `at`, or at a later one if the listing takes many blocks.
+    #[boxed]
     pub async fn list(
         &self,
         client: &Client,

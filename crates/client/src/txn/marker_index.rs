@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use async_recursion::async_recursion as boxed;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use proofs::read::ListProof;
@@ -35,6 +36,7 @@ fn number_of(marker: &Key) -> Option<u128> {
 
 impl MarkerIndex {
     /// Lists each of `broker`'s folders that is not listed yet, at `min_height` or later. Deleted markers count.
+    #[boxed]
     pub async fn fill(&self, client: &Client, broker: &str, min_height: Height) -> Result<(), Error> {
         let mut lists = Vec::new();
         for (number, folder) in self.0.iter().enumerate().filter(|(_, folder)| !folder.initialized()) {
@@ -87,6 +89,7 @@ impl OldMarkers {
     }
 
     /// Fills the index, and adds `broker`'s markers of the blocks at `heights`.
+    #[boxed]
     pub async fn fill(&self, client: &Client, broker: &str, heights: &[Height]) -> Result<(), Error> {
         self.index.fill(client, broker, self.listed_at).await?;
         let folders = &format!("@{broker}{}", Key::MARKERS);

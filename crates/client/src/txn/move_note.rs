@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use async_recursion::async_recursion as boxed;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::row::Row;
 use proofs::transaction::Basis;
@@ -64,6 +65,7 @@ pub(crate) struct Replaced<'a> {
 
 impl<'a> Replaced<'a> {
     /// There is at least one of `keys`.
+    #[boxed]
     pub async fn of(holder: &'a Broker, keys: &'a [Key], value: &'a Value) -> Result<Self, Error> {
         let broker = holder.client.broker_name(holder.id().await?).await?;
         let (first, keys) = (&keys[0], BTreeSet::from_iter(keys));
@@ -86,6 +88,7 @@ impl<'a> Replaced<'a> {
     }
 
     /// Whether the booking, all of whose keys the broker still has, is now only a part of a longer one.
+    #[boxed]
     pub async fn is_outgrown(&self, tx: &Tx) -> Result<bool, Error> {
         let Some((note, own)) = tx.get(&self.place).await?.zip(tx.row(self.first)) else { return Ok(false) };
         let booked = match own.position.height {
@@ -98,6 +101,7 @@ impl<'a> Replaced<'a> {
     }
 
     /// Whether `choice`, which the broker has and of which `own` is a row, is only a part of a booking. A move to it then repeats none.
+    #[boxed]
     pub async fn has_gone_beyond(&self, tx: &Tx, choice: &[Key], own: &Row) -> Result<bool, Error> {
         if own.position.height == Height(0) {
             let was_moved = tx.get(&self.place).await?.is_some();

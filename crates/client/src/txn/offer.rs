@@ -1,5 +1,6 @@
 //! Transactions with ranked choices, for layers that give keys a meaning of their own.
 
+use async_recursion::async_recursion as boxed;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::row::Row;
 use proofs::transaction::Read;
@@ -20,12 +21,14 @@ pub struct Choice {
 
 impl Tx {
     /// The stored row of each key that holds a value, with its writer. The transaction depends on all of `keys`.
+    #[boxed]
     pub async fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
         self.fetch(keys.iter()).await?;
         Ok(keys.iter().map(|key| self.row(key).filter(|row| row.value.is_some())).collect())
     }
 
     /// Reads `keys` in one round trip, so that later calls need none. The transaction does not yet depend on them.
+    #[boxed]
     pub async fn prefetch(&self, keys: &[Key]) -> Result<(), Error> {
         self.fetch(keys.iter()).await
     }
@@ -46,6 +49,7 @@ impl Tx {
     }
 
     /// Whether `key` has ever been written, even if it has since been deleted. The transaction depends on it.
+    #[boxed]
     pub async fn was_written(&self, key: &Key) -> Result<bool, Error> {
         self.fetch([key].into_iter()).await?;
         Ok(self.row(key).is_some())
@@ -57,6 +61,7 @@ impl Tx {
     /// If a key that the choice takes holds a value, and is not among those `vacated`, nothing is added. That key
     /// is then returned, and the transaction commits only while that key holds a value, unless it
     /// [may drop fallbacks](Self::may_drop_fallbacks) and has a better choice.
+    #[boxed]
     pub async fn choose(&self, choice: Choice, vacated: &[Key]) -> Result<Option<Key>, Error> {
         let (Choice { takes, value, also }, place) = (choice, self.choice_count());
         self.fetch(takes.iter()).await?;

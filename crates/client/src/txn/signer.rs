@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use parking_lot::Mutex;
 use proofs::transaction::{BadTransaction, Offer, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned};
 use proofs::{FederationId, SecretKey};
@@ -31,6 +32,7 @@ impl Pen {
         Self { secret, state: Mutex::default() }
     }
 
+    #[boxed]
     pub async fn sign(&self, federation: FederationId, offer: &Offer) -> Signed {
         let unsigned = offer.unsigned(federation, self.secret.peer_key());
         if unsigned.encoded_len() > SHARED_BYTES_MAX {

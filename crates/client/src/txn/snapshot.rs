@@ -6,6 +6,7 @@
 
 use std::sync::OnceLock;
 
+use async_recursion::async_recursion as boxed;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::claims::{Name, Resource};
 use proofs::read::{KeyRange, ProvenRow, ReadProof, Scan, ScanProof, Sieve};
@@ -35,6 +36,7 @@ enum Reader {
 
 impl Client {
     /// The store at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
+    #[boxed]
     pub async fn snapshot(&self, min_height: Height) -> Result<Snapshot, Error> {
         let floor = self.core.floor(min_height, self.core.deadline()).await?;
         Ok(Snapshot(Reader::Alone { client: self.clone(), floor, header: OnceLock::new() }))
@@ -83,11 +85,13 @@ impl Snapshot {
     }
 
     /// The row of each of `keys` that holds a value.
+    #[boxed]
     pub async fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
         Ok(self.get(keys).await?.iter().map(with_value).collect())
     }
 
     /// The newest write to each of `keys`.
+    #[boxed]
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<ProvenRow>, Error> {
         if let Reader::Within(tx) = &self.0 {
             tx.fetch(keys.iter()).await?;
@@ -114,6 +118,7 @@ impl Snapshot {
     }
 
     /// The rows of each of `ranges` that hold a value, in order of key.
+    #[boxed]
     pub async fn scan(&self, ranges: &[KeyRange]) -> Result<Vec<Scanned>, Error> {
         let mut sorted = Vec::from_iter(ranges.iter().map(|range| (range.folder().hash(), range)).zip(0..));
         sorted.sort_unstable();
@@ -156,6 +161,7 @@ impl Snapshot {
     }
 
     /// Proofs of all of `scan` that stand alone, so that they can be shown to others.
+    #[boxed]
     pub async fn prove(&self, scan: &Scan) -> Result<Vec<ScanProof>, Error> {
         let prove = |at, deadline| async move {
             let mut proofs = Vec::new();

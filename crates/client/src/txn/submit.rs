@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::codec::List;
 use proofs::outcome::OutcomeProof;
 use proofs::transaction::SignedTransaction;
@@ -93,6 +94,7 @@ impl Core {
         self.transport.send(&to.contact(), message);
     }
 
+    #[boxed]
     pub async fn keep_sending(self: Arc<Self>) {
         let mut due = Instant::now();
         loop {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -105,11 +106,13 @@ impl Draft {
 }
 
 impl Tx {
+    #[boxed]
     pub async fn get(&self, key: &Key) -> Result<Option<Value>, Error> {
         Ok(self.get_all(std::slice::from_ref(key)).await?.pop().flatten())
     }
 
     /// Reads all of `keys` in one round trip. A key that this transaction has written holds what it wrote.
+    #[boxed]
     pub async fn get_all(&self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
         self.fetch(keys.iter()).await?;
         let value = |key| {
@@ -120,6 +123,7 @@ impl Tx {
     }
 
     /// Every key directly in `folder`, in order. Any other write there before this commits is a conflict.
+    #[boxed]
     pub async fn list(&self, folder: &Folder) -> Result<Vec<(Key, Value)>, Error> {
         while !self.0.draft.lock().lists.contains_key(folder) {
             let _permit = self.admit_read(&folder.hash()).await?;
@@ -303,6 +307,7 @@ impl Tx {
     }
 
     /// Like [`Self::prefetch`], for a few keys that many transactions read. Transactions of one height share one proof.
+    #[boxed]
     pub async fn prefetch_shared(&self, keys: &[Key]) -> Result<(), Error> {
         if keys.iter().all(|key| self.has_or_recalls(key)) {
             return Ok(());

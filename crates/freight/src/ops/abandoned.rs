@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use async_recursion::async_recursion as boxed;
 use client::Snapshot;
 use jiff::tz::TimeZone;
 use parking_lot::Mutex;
@@ -82,6 +83,7 @@ impl BookedRuns {
     }
 
     /// The stranded bookings on `runs` that no earlier poll gave. What cannot be read is left for the next poll.
+    #[boxed]
     pub async fn poll(&self, freight: &Freight, runs: &[RunId]) -> Vec<StrandedSpace> {
         let keys = Vec::from_iter(runs.iter().map(|(resource, page)| resource.plan_key(Some(*page))));
         let read = async { Ok::<_, Error>(freight.at_tip().snapshot().await?.rows(&keys).await?) };

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use client::Snapshot;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::ToSpan;
@@ -86,16 +87,19 @@ fn live_claims(copies: &[Arc<[Row]>], time: Time, has_cancelled: bool) -> ByFaci
 impl Freight {
     /// This broker's appointments that start on `day`, at every facility. Those that it has cancelled are left out, and
     /// those that an owner has evicted are not.
+    #[boxed]
     pub async fn appointments(&self, day: &str) -> Result<Appointments, Error> {
         self.appointments_on(&[parse_day(day)?]).await
     }
 
     /// The same for several days. All are read at one height, so an appointment that is being moved appears once.
+    #[boxed]
     pub async fn appointments_on(&self, days: &[Date]) -> Result<Appointments, Error> {
         self.appointments_at(None, days).await
     }
 
     /// The same, at one `facility` if that is named.
+    #[boxed]
     pub async fn appointments_at(
         &self,
         facility: Option<&str>,
@@ -105,6 +109,7 @@ impl Freight {
     }
 
     /// The same, as a list that may be [`partial`](Search::partial).
+    #[boxed]
     pub async fn search_days(
         &self,
         facility: Option<&str>,
@@ -123,11 +128,13 @@ impl Freight {
     }
 
     /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted.
+    #[boxed]
     pub async fn stranded_appointments(&self) -> Result<Appointments, Error> {
         self.search_stranded(false).await
     }
 
     /// The same, as a list that may be [`partial`](Search::partial).
+    #[boxed]
     pub async fn search_stranded(&self, partial: bool) -> Result<Appointments, Error> {
         let (snapshot, now) = (&self.snapshot().await?, self.now());
         let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();

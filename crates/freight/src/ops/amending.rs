@@ -1,5 +1,6 @@
 //! A holder's changes that leave an appointment where it is: confirming a hold, and editing the load.
 
+use async_recursion::async_recursion as boxed;
 use client::Tx;
 use proofs::claims::{Claims, Edit, Refusal};
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,7 @@ impl Placed {
 
 impl Freight {
     /// Makes a held appointment permanent, unless it has lapsed. Confirming a booked one writes nothing, and is no error.
+    #[boxed]
     pub async fn confirm(&self, id: &str, request_key: Option<&str>) -> Result<Saved<()>, Error> {
         let id = self.parse_id(id)?;
         let ask = &Ask::of(request_key, &("confirm", id.to_string()))?;
@@ -83,6 +85,7 @@ impl Freight {
     }
 
     /// Changes an appointment's load or its details. Its history keeps the earlier ones.
+    #[boxed]
     pub async fn edit_load(
         &self,
         id: &str,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use async_recursion::async_recursion as boxed;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::claims::{Moment, Party};
@@ -253,6 +254,7 @@ impl Freight {
     }
 
     /// One of this broker's appointments, in any state.
+    #[boxed]
     pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
         let (id, mut snapshot) = (self.parse_id(id)?, self.snapshot().await?);
         let mut found = vec![self.find(&snapshot, id).await?];
@@ -267,6 +269,7 @@ impl Freight {
     }
 
     /// Every change that the appointment's holder or its facility's owner has made to it, with nothing left out.
+    #[boxed]
     pub async fn history(&self, id: &str) -> Result<AppointmentHistory, Error> {
         let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
         let (placed, height) = (self.story(snapshot, id).await?.revisions(), header_of(snapshot).height);

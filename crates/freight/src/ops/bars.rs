@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use client::{NoOneBroker, Tx};
 use futures::TryFutureExt;
 use proofs::outcome::Receipt;
@@ -36,6 +37,7 @@ pub struct Barred {
 impl Freight {
     /// Bars `broker`, or lifts the bar. While it is barred, the seats deny all that it asks at this broker's facilities and
     /// trailers, even a cancellation. Its bookings stand until they are evicted.
+    #[boxed]
     pub async fn set_barred(
         &self,
         broker: &str,
@@ -104,6 +106,7 @@ impl Freight {
     }
 
     /// The brokers that this one has barred.
+    #[boxed]
     pub async fn barred(&self) -> Result<Barred, Error> {
         let (client, topic) = (self.client(), Topic::Account(self.broker_id()));
         client.reach(self.floor()).await?;

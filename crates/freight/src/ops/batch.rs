@@ -9,6 +9,7 @@ mod unbound;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 
+use async_recursion::async_recursion as boxed;
 use client::{Ending, Kind};
 use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
@@ -261,6 +262,7 @@ impl Freight {
     /// Running it again books only what is missing: a row whose appointment still stands is left alone,
     /// even if that has been moved or edited. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
     /// each row keeps its first result, a refusal included, and other rows are refused.
+    #[boxed]
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let (own_key, request_key) =
             (request_key.filter(|_| batch.alone), request_key.filter(|_| !batch.dry_run));

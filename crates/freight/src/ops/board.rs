@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use async_recursion::async_recursion as boxed;
 use client::Snapshot;
 use futures::future::try_join;
 use jiff::civil::Date;
@@ -105,6 +106,7 @@ impl Freight {
     }
 
     /// Who holds the doors of `facility` on `day`, with the loads that this broker may open.
+    #[boxed]
     pub async fn day(&self, facility: &str, day: &str) -> Result<FacilityDay, Error> {
         let (day, facility) = (parse_day(day)?, &Name::new("facility", facility)?);
         let snapshot = &self.snapshot().await?;
@@ -205,11 +207,13 @@ impl Freight {
     }
 
     /// Where an appointment of `minutes`, or else of one slot, could start at `facility` on `day`.
+    #[boxed]
     pub async fn free(&self, facility: &str, day: &str, minutes: Option<u32>) -> Result<FreeDoors, Error> {
         self.free_for(facility, day, minutes, None).await
     }
 
     /// The same, for this broker's appointment `moving`, whose own door and time count as free.
+    #[boxed]
     pub async fn free_for(
         &self,
         facility: &str,
@@ -221,6 +225,7 @@ impl Freight {
     }
 
     /// The same, at the doors and for the length of a `load_type`. An appointment that is `moving` keeps its own type.
+    #[boxed]
     pub async fn free_of_type(
         &self,
         facility: &str,

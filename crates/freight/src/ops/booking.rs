@@ -6,6 +6,7 @@ pub mod twin;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
+use async_recursion::async_recursion as boxed;
 use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
@@ -207,6 +208,7 @@ impl Freight {
     ///
     /// With a `request_key` the request takes effect once, however often and through whichever peer it is made. Without
     /// one, an identical appointment that still stands is returned as a repeat. If that is stranded, the request is refused.
+    #[boxed]
     pub async fn book(
         &self,
         request: &AppointmentRequest,

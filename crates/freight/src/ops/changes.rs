@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use client::{Changes, Errand, Place, Snapshot};
 use futures::future::join_all;
 use proofs::claims::{Copies, Entry, Fact, Kind, Moment, Page, Position, Resource, Tag, Target};
@@ -389,6 +390,7 @@ impl ChangeFeed {
     }
 
     /// Waits for at least one change, one booking of pallets that is stranded, or a change in what is unread.
+    #[boxed]
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         loop {
             if self.backlog.is_full() {
@@ -457,6 +459,7 @@ impl ChangeFeed {
     }
 
     /// About how much memory the feed keeps between changes. The first call loads that.
+    #[boxed]
     pub async fn kept_bytes(&mut self) -> Result<usize, Error> {
         Ok(self.backlog.bytes()
             + if self.watch.has_switched() && self.pending.is_none() {

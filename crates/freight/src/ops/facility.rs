@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use client::{Evidence, Tx};
 use proofs::claims::{Claims, Kind, Publication};
 use proofs::row::Row;
@@ -187,6 +188,7 @@ impl Freight {
 
     /// Changes only some of a facility's plan, or makes the facility. The changes are made to the plan that is in force
     /// when they are saved, so they undo no one else's.
+    #[boxed]
     pub async fn change_facility(
         &self,
         id: &str,

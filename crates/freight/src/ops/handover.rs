@@ -1,5 +1,6 @@
 //! Handing one sealing key from a peer that has it to a peer that has just joined.
 
+use async_recursion::async_recursion as boxed;
 use client::Client;
 use proofs::{BrokerId, Height, Key, PeerKey, Value};
 
@@ -9,6 +10,7 @@ use crate::{Error, SealingKey, parse_recipient};
 
 impl SealingKey {
     /// The key that `broker`'s loads are sealed to, by a read that is proved fresh.
+    #[boxed]
     pub async fn announced(client: &Client, broker: BrokerId) -> Result<PeerKey, client::Error> {
         let read = client.get(&[keys::seal_to(&client.broker_name(broker).await?)], Height(0)).await?;
         match read.rows[0].value().and_then(|value| parse_recipient(&value.to_string())) {

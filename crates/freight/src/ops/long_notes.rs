@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use async_recursion::async_recursion as boxed;
 use client::Snapshot;
 use proofs::claims::{Entry, Resource};
 
@@ -10,6 +11,7 @@ use crate::model::notice::Notice;
 use crate::model::remark::Remark;
 
 /// Makes whole those of the `amendments` at `resource` that are notices or remarks.
+#[boxed]
 pub async fn complete(
     snapshot: &Snapshot,
     resource: &Resource,

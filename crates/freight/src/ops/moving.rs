@@ -1,6 +1,7 @@
 //! Moving and cancelling an appointment. Each amends every live claim of the appointment, and so conflicts with any other
 //! change to it.
 
+use async_recursion::async_recursion as boxed;
 use client::Tx;
 use proofs::claims::{self, Against, Amendment, Area, Claim, Claims, Edit, Guard, Lane, Note, Party, Wish};
 use proofs::codec::List;
@@ -118,6 +119,7 @@ impl Placed {
 
 impl Freight {
     /// Moves an appointment whole, even to a time that overlaps its old one. If it is refused, it stands as it was.
+    #[boxed]
     pub async fn move_to(
         &self,
         id: &str,
@@ -230,6 +232,7 @@ impl Freight {
     /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.
     ///
     /// `replaces` is as for a move. If it has been changed since, it is not cancelled.
+    #[boxed]
     pub async fn cancel(
         &self,
         id: &str,
@@ -240,6 +243,7 @@ impl Freight {
     }
 
     /// The same, with the state that the appointment has ended in. One that was evicted, or has lapsed, stays so.
+    #[boxed]
     pub async fn end(
         &self,
         id: &str,

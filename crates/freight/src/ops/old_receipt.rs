@@ -1,6 +1,7 @@
 //! What the writes of a transaction of protocol version 1 prove about doors. A broker could write any record in its own namespace, so only cells
 //! count, and only cells of the length that the facility's plan then had keep others from a door.
 
+use async_recursion::async_recursion as boxed;
 use client::Client;
 use proofs::provenance::{Held, ReceiptFile};
 use proofs::row::Row;
@@ -14,6 +15,7 @@ use crate::{Appointment, State};
 
 /// A receipt for the last write to `key` in the block at `height`, if there is one. If that transaction booked or moved an
 /// appointment, the receipt also proves its facility's plan.
+#[boxed]
 pub async fn receipt(
     client: &Client,
     key: &Key,

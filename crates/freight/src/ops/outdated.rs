@@ -1,6 +1,7 @@
 //! Text that an earlier release took and that is now refused. Under a request key it may repeat a request that was saved,
 //! so it is refused only once the log has shown the key to be unused.
 
+use async_recursion::async_recursion as boxed;
 use client::Tx;
 
 use crate::ops::load::Load;
@@ -51,6 +52,7 @@ impl Freight {
 
     /// Whether the log holds an ending for `request_key`. If so, a request under it can only be told that ending, or that
     /// the key was for another request.
+    #[boxed]
     pub async fn has_used(&self, request_key: &str) -> Result<bool, Error> {
         let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
         match Box::pin(self.rehearse(&Ask::of(Some(request_key), &"no request")?, body)).await {

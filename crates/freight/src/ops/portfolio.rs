@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use client::{At, Place, Watched};
 use parking_lot::Mutex;
 use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Resource};
@@ -110,6 +111,7 @@ fn found_by<T: Default>(poll: Result<T, JoinError>) -> T {
 
 impl Polls {
     /// Polls until there are suspects or stranded pallets, or other plans are lost than before. A cancelled call loses none.
+    #[boxed]
     pub async fn next(
         &mut self,
         portfolio: &Arc<Portfolio>,
@@ -178,6 +180,7 @@ impl Polls {
 impl Portfolio {
     /// Reads the claims that matter to a feed that goes on `from` a place after the switch to version 2.
     /// Their holds are added to `lapses`.
+    #[boxed]
     pub async fn load(freight: Freight, from: Place, lapses: Lapses) -> Result<Self, Error> {
         let time = freight.date_of(from).await?;
         let first = Minute::of_block(time).minus(FOLLOWED_MINUTES).page();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use async_recursion::async_recursion as boxed;
 use client::{KeyRange, Snapshot};
 use futures::TryFutureExt;
 use futures::future::try_join;
@@ -174,6 +175,7 @@ pub fn end_of_run(page: Page) -> Minute {
 
 impl Freight {
     /// A run and its bookings, with the loads that this broker may open.
+    #[boxed]
     pub async fn trailer(&self, trailer: &str, day: &str) -> Result<TrailerRun, Error> {
         let which = &Which::new(trailer, day)?;
         let survey =
@@ -260,6 +262,7 @@ impl Freight {
     }
 
     /// Every run on `day`, whoever owns it.
+    #[boxed]
     pub async fn trailers(&self, day: &str) -> Result<TrailerRuns, Error> {
         let day = parse_day(day)?;
         let parse = |row: &Row| Run::parse(row).map(|run| (run.trailer, run.pallets));

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use async_recursion::async_recursion as boxed;
 use client::At;
 use futures::FutureExt;
 use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Target};
@@ -87,6 +88,7 @@ fn fingerprint(load: &str) -> u64 {
 
 impl Freight {
     /// This broker's appointments that `search` asks for, at every facility.
+    #[boxed]
     pub async fn search(&self, search: &Search) -> Result<Appointments, Error> {
         let Some(day) = search.parse_day()? else {
             return self.search_pages(search, [Page::FIRST, Page::LAST]).await;
@@ -120,6 +122,7 @@ impl Freight {
 
     /// A warning for each other appointment that has a door for the same load while `booked` does. It is for after a
     /// booking, which must not then fail, so trouble in looking is a warning too.
+    #[boxed]
     pub async fn warnings(&self, booked: &Appointment) -> Vec<String> {
         let span = |it: &Appointment| Some(Span::new(Minute::stored(&it.start)?, it.minutes));
         let Some((load, own)) = booked.load.as_deref().zip(span(booked)) else { return Vec::new() };

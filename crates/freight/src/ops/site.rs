@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use client::{At, KeyRange, Snapshot};
 use futures::future::try_join;
 use proofs::claims::{Kind, Listing, Page};
@@ -95,6 +96,7 @@ pub fn no_facility(id: &Name) -> Error {
 
 impl Freight {
     /// A facility, whoever owns it.
+    #[boxed]
     pub async fn facility(&self, id: &str) -> Result<Facility, Error> {
         let id = &Name::new("facility", id)?;
         let site = self.site(&self.snapshot().await?, id).await?.ok_or_else(|| no_facility(id))?;
@@ -108,6 +110,7 @@ impl Freight {
     }
 
     /// Every facility, whoever owns it.
+    #[boxed]
     pub async fn facilities(&self) -> Result<Facilities, Error> {
         let parse = |row: &Row| {
             let StoredEntry { id, name, time_zone } = from_row(row)?;

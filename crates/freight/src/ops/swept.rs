@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use async_recursion::async_recursion as boxed;
 use client::{KeyRange, Snapshot};
 use proofs::BrokerId;
 use proofs::claims::{
@@ -24,6 +25,7 @@ async fn copies(snapshot: &Snapshot, ranges: Vec<KeyRange>) -> Result<Vec<Entry>
 ///
 /// Each bulk eviction starts a new count. So if a party has more rows than one count, each period between two evictions is
 /// read by itself.
+#[boxed]
 pub async fn rows_ever(
     snapshot: &Snapshot,
     (resource, page): (&Resource, Page),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use client::{Evidence, Snapshot, Tx};
 use futures::future::try_join;
 use proofs::claims::{
@@ -85,6 +86,7 @@ impl Which {
 impl Freight {
     /// Offers a run of a trailer, or changes the run's size. The broker that first offers a trailer owns its name on all
     /// days. A run cannot shrink below what is sold.
+    #[boxed]
     pub async fn put_trailer(
         &self,
         trailer: &str,
@@ -206,6 +208,7 @@ impl Freight {
     }
 
     /// Books pallets on a run, all or none. Fails with [`Error::Taken`] if too few are left.
+    #[boxed]
     pub async fn book_space(
         &self,
         trailer: &str,
@@ -343,6 +346,7 @@ impl Freight {
     }
 
     /// Gives back all the pallets of this broker's booking `id`, unless the run's day is past.
+    #[boxed]
     pub async fn release_space(
         &self,
         trailer: &str,
@@ -386,6 +390,7 @@ impl Freight {
     }
 
     /// Takes back all that `broker` has claimed of this broker's trailer on `day`, whether or not a run is offered then.
+    #[boxed]
     pub async fn evict_space(
         &self,
         trailer: &str,

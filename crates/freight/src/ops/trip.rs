@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use async_recursion::async_recursion as boxed;
 use client::Tx;
 use futures::future::{try_join, try_join_all};
 use proofs::Height;
@@ -89,6 +90,7 @@ impl Freight {
     /// Books all of a trip, or nothing. Fails with [`Error::Taken`] if any part of it is not free.
     ///
     /// Without a `request_key`, an identical trip that stands is returned as a repeat, and one that stands in part is refused.
+    #[boxed]
     pub async fn book_trip(
         &self,
         TripRequest { appointments, space }: &TripRequest,

@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
+use async_recursion::async_recursion as boxed;
 use client::Client;
 use proofs::read::ProvenRow;
 use proofs::registry::Topic;
@@ -47,6 +48,7 @@ impl Secret {
     }
 
     /// The keyring of the broker named `broker`, as of the newest block.
+    #[boxed]
     pub async fn keyring(&self, client: &Client, broker: &str) -> Result<Keyring, Error> {
         let sealing = self.sealing.get();
         let held: Vec<_> = [&self.identity].into_iter().chain(sealing).collect();

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::{StreamExt, stream};
 use proofs::{Height, Key, Shard};
 use protocol::wire::Cannot;
@@ -21,6 +22,7 @@ const PROBES_AT_ONCE: usize = 32;
 
 impl Client {
     /// Keeps [`Self::cannot_read`] true to the facts. It never returns.
+    #[boxed]
     pub async fn probe_shards(self) {
         let (core, keepers) = (&self.core, &self.core.keepers);
         let probe = |shard| async move {

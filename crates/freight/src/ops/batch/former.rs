@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
+use async_recursion::async_recursion as boxed;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::tz::TimeZone;
 use proofs::Hash;
@@ -62,6 +63,7 @@ impl Freight {
     }
 
     /// Whether any row of `batch` has ended under `request_key`.
+    #[boxed]
     pub async fn has_begun(&self, batch: &BatchRequest, request_key: &str) -> Result<bool, Error> {
         let (weeks, key) = (batch.weeks.unwrap_or(1), Some(request_key));
         let rows = batch.rows(weeks, Reading::Former)?;

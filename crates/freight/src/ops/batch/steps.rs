@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use jiff::tz::TimeZone;
 use proofs::{Hash, Key, Rule, Time};
 use tokio::time::Instant;
@@ -69,6 +70,7 @@ impl<'a> Steps<'a> {
 
     /// What the run's first step found [usable](Self::usable), through whichever gateway. That step leaves a row in the log if it
     /// misses a facility, or if an earlier run has left one. A step that `is_wary` is refused if that is no longer so.
+    #[boxed]
     pub async fn share(
         &mut self,
         freight: &Freight,
@@ -120,6 +122,7 @@ impl<'a> Steps<'a> {
 
     /// Fails if the run may have begun at release 9647447a while a facility was missing: this gateway did not take the step before,
     /// a plan is newer than the run may be, and one of the bookings that count as `earlier` has yet to be made.
+    #[boxed]
     pub async fn check_none_left_out(
         &self,
         freight: &Freight,

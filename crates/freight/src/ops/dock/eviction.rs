@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use async_recursion::async_recursion as boxed;
 use client::{Snapshot, Tx};
 use proofs::claims::{Against, Claim, Entry, Fact, Old, Page};
 use proofs::{Height, Position};
@@ -59,6 +60,7 @@ struct Committed {
 impl Dock {
     /// Evicts each appointment that a broker has here which has not ended or been marked. Bar the broker first, or it can book
     /// and move meanwhile. A large hoard takes several transactions.
+    #[boxed]
     pub async fn evict_all(
         &self,
         EvictionRequest { broker, reason }: &EvictionRequest,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use async_recursion::async_recursion as boxed;
 use client::{Changes, Errand, Place, Snapshot, Watched};
 use proofs::claims::{Entry, Fact, Kind, Target};
 use proofs::row::Row;
@@ -48,6 +49,7 @@ pub enum Feed {
 
 impl Freight {
     /// Follows this broker's appointments after `from`, or else every broker's at its facility `visitors_at`.
+    #[boxed]
     pub async fn feed(&self, visitors_at: Option<&str>, from: Place) -> Result<Feed, Error> {
         Ok(match visitors_at {
             Some(facility) => Feed::Visits(self.dock(facility)?.changes(from).await?.into()),
@@ -58,6 +60,7 @@ impl Freight {
 
 impl Dock {
     /// Follows the changes after `from`, as [`Freight::changes`] does. Each has the sequence that its holder sees.
+    #[boxed]
     pub async fn changes(&self, from: Place) -> Result<VisitFeed, Error> {
         let is_owned = || async { self.owned(&self.freight.at_tip().snapshot().await?).await };
         // Only a fresh read shows that there is no such facility, and only one that seems not to exist needs that.
@@ -176,6 +179,7 @@ impl VisitFeed {
     }
 
     /// Waits for at least one change, or a change in what is unread.
+    #[boxed]
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         loop {
             if self.pending.is_none() {
@@ -230,6 +234,7 @@ impl Feed {
         self.place().height()
     }
 
+    #[boxed]
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         match self {
             Self::Own(feed) => feed.next().await,
@@ -237,6 +242,7 @@ impl Feed {
         }
     }
 
+    #[boxed]
     pub async fn kept_bytes(&mut self) -> Result<usize, Error> {
         match self {
             Self::Own(feed) => feed.kept_bytes().await,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use async_recursion::async_recursion as boxed;
 use jiff::ToSpan;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,7 @@ impl Report {
 
 impl Dock {
     /// Sums up the days `from` one `to` another, both included, by the facility's clocks.
+    #[boxed]
     pub async fn report(&self, from: &str, to: &str) -> Result<Report, Error> {
         let (from, to) = (parse_day(from)?, parse_day(to)?);
         require!(

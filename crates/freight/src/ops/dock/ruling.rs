@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use async_recursion::async_recursion as boxed;
 use client::{RequestKey, Snapshot, Tx};
 use jiff::civil::Date;
 use proofs::claims::{Claims, Edit, Kind, Target};
@@ -50,6 +51,7 @@ fn key_of_gate(request_key: Option<&str>) -> Result<Option<String>, Error> {
 
 impl Dock {
     /// Approves, marks or evicts the appointment `id`. One that is in that state already is left as it is.
+    #[boxed]
     pub async fn rule(
         &self,
         id: &str,
@@ -61,6 +63,7 @@ impl Dock {
 
     /// The same for a kiosk, which must not use up, or test for, the request keys of its firm's other requests. One ruling under
     /// one key still takes effect once, whether a kiosk or the office sends it.
+    #[boxed]
     pub async fn rule_at_gate(
         &self,
         id: &str,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use async_recursion::async_recursion as boxed;
 use client::Snapshot;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
@@ -73,11 +74,13 @@ impl Freight {
 
 impl Dock {
     /// Every broker's appointments here that `search` asks for. Without a day, it looks from 24 hours ago on.
+    #[boxed]
     pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
         self.freight.narrow(search, self.list(search.parse_day()?.map(|day| [day; 2]), search).await?).await
     }
 
     /// Those that start from the day `first` to the day `last`, but for the cancelled ones.
+    #[boxed]
     pub async fn visits_on(&self, first: Date, last: Date) -> Result<Appointments, Error> {
         let (first, last) = (parse_day(&first.to_string())?, parse_day(&last.to_string())?);
         self.list(Some([first, last.max(first)]), &Search::default()).await
@@ -103,6 +106,7 @@ impl Dock {
     }
 
     /// One appointment here, in any state.
+    #[boxed]
     pub async fn visit(&self, id: &str, whereabouts: &Whereabouts) -> Result<Appointment, Error> {
         let (id, day) = (self.parse_id(id)?, whereabouts.day.as_deref().map(parse_day).transpose()?);
         let snapshot = &self.freight.snapshot().await?;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use async_recursion::async_recursion as boxed;
 use client::Place;
 use proofs::claims::Resource;
 use proofs::row::Row;
@@ -68,6 +69,7 @@ impl Backlog {
     }
 
     /// Waits for a resource that can be read again, and gives up its causes. A cancelled call loses none.
+    #[boxed]
     pub async fn next(&mut self) -> (Place, ByResource) {
         match self.probes.join_next().await {
             Some(Ok(resource)) => {

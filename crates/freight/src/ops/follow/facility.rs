@@ -1,5 +1,6 @@
 //! Following a facility's plan and doors: each row of its folder, and each hold that lapses.
 
+use async_recursion::async_recursion as boxed;
 use client::{At, Changes, Errand, Place, Watched};
 use proofs::Time;
 use proofs::claims::{Entry, Kind, Page, Resource};
@@ -90,6 +91,7 @@ impl FacilityWatch {
     }
 
     /// Waits for at least one change. There are no rows if only a hold's time has run out.
+    #[boxed]
     pub async fn next(&mut self) -> Result<Changes, Error> {
         Ok(self.pass().await?.changes)
     }

@@ -1,6 +1,7 @@
 //! A watch that moves from version 1's folder to version 2's when the log switches, so that one cursor serves for both.
 //! It also stops at the blocks in which holds may have lapsed.
 
+use async_recursion::async_recursion as boxed;
 use client::{Changes, Client, Place, Watch, Watched};
 use proofs::{Folder, Height, Rule};
 
@@ -42,6 +43,7 @@ impl Follower {
 
     /// Waits for a change to the old folder or, after the switch, to `new` if that is known. At the switch it may return with
     /// none, and it does so while a lapse is due.
+    #[boxed]
     pub async fn next(&mut self, new: Option<Watched>) -> Result<Changes, client::Error> {
         let new = new.filter(|_| self.has_switched());
         let (has_switched, wanted) =

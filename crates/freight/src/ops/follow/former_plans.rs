@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use proofs::claims::{Party, Resource, Sheet};
 use proofs::{Height, Time};
 use tokio::time::Instant;
@@ -146,6 +147,7 @@ impl Freight {
 
     /// When the present plan of each of `facilities` was saved. That may have stranded an appointment, or allowed one
     /// again, with no revision. A plan's block may have no date here. With each comes whether its owner has gone.
+    #[boxed]
     pub async fn plan_dates(
         &self,
         facilities: BTreeSet<String>,

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use client::{Client, Place};
 use parking_lot::Mutex;
 use proofs::claims::{Entry, Fact, Moment, Page, Position, Resource, Tag};
@@ -72,6 +73,7 @@ impl Lapses {
     }
 
     /// Those that the block at `height` has reached. They stay until they are [passed](Self::pass).
+    #[boxed]
     pub async fn due_at(&self, client: &Client, height: Height) -> Result<Vec<Lapse>, client::Error> {
         if !self.is_any_due(client.tip().time) {
             return Ok(Vec::new());
@@ -100,6 +102,7 @@ impl<'a> LapseHeights<'a> {
     }
 
     /// The first block that is dated at `time` or later. There is none for a lapse in a log that this one imported.
+    #[boxed]
     pub async fn of(&mut self, time: Time) -> Result<Option<Height>, client::Error> {
         let ([mut before, mut reached], genesis) = (self.between, self.client.genesis());
         // Blocks from before a recovery may be gone, so they are asked for only if the lapse is among them.
@@ -116,6 +119,7 @@ impl<'a> LapseHeights<'a> {
     }
 
     /// The same, and true. If old headers cannot be read by `deadline`, it is the first block that is known to be so dated, and false.
+    #[boxed]
     pub async fn at_latest(&mut self, time: Time, deadline: Instant) -> Option<(Height, bool)> {
         if let Ok(Ok(exact)) = timeout_at(deadline, self.of(time)).await {
             return exact.map(|height| (height, true));

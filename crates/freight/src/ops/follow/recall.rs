@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::Height;
 use tokio::time::Instant;
 
@@ -40,6 +41,7 @@ impl Recall {
     }
 
     /// More of the newest revisions `found` that are no later than `from`, and that a former plan has contradicted since.
+    #[boxed]
     pub async fn advance(&mut self, freight: &Freight, from: Height, found: &[Placed]) -> BTreeSet<Id> {
         let (deadline, now) = (archive_deadline(), freight.now());
         let (mut all, mut by_first_plan, mut unsure) =
