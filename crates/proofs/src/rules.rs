@@ -94,6 +94,8 @@ rules! {
         /// A claim's row names the version that wrote it.
         VersionedStamps,
     }
+    V4 {
+    }
 }
 
 impl Protocol {

@@ -20,9 +20,11 @@ impl Protocol {
     pub const V1: Self = Self(1);
     /// The rules of release 9647447a.
     pub const V2: Self = Self(2);
+    /// The rules of release 0.2.0.
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// This release's version. New federations start on it.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
     /// The newest that this process runs: [`Self::NEWEST`], unless a test has it play the next release.
     pub fn known() -> Self {
@@ -71,7 +73,8 @@ impl fmt::Display for Protocol {
 }
 
 /// The version of the genesis file of a federation that starts on each protocol version, oldest first.
-pub const GENESIS: [(Protocol, u8); 3] = [(Protocol::V1, 9), (Protocol::V2, 10), (Protocol::V3, 11)];
+pub const GENESIS: [(Protocol, u8); 4] =
+    [(Protocol::V1, 9), (Protocol::V2, 10), (Protocol::V3, 11), (Protocol::V4, 12)];
 /// That of release 7089d78. [`crate::legacy`] reads it, only to check an export.
 pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
