@@ -36,6 +36,7 @@ use crate::state::proxies::Proxies;
 use crate::state::rebuilt::Rebuilt;
 use crate::state::registry::{Known, Memberships};
 use crate::state::scans::ScanCache;
+use crate::state::stages::Stages;
 use crate::state::stored::Stored;
 use crate::state::trust::Trust;
 use crate::{Error, Transport};
@@ -110,6 +111,7 @@ pub struct Core {
     pub retries: Mutex<RetryBudget>,
     /// It depends on the log, and hardly on the proxy.
     pub receipt_time: Mutex<Estimator>,
+    pub stages: Mutex<Stages>,
     pub random: Mutex<ChaCha12Rng>,
     /// Whether nonces come from `random` too, so that a simulation can be replayed.
     pub is_seeded: bool,
@@ -139,6 +141,11 @@ impl Client {
     /// What this client has sent and received so far, and over how many links.
     pub fn traffic(&self) -> links::Counters {
         self.core.transport.counters()
+    }
+
+    /// Where the time of this client's write requests has gone.
+    pub fn stages(&self) -> Stages {
+        self.core.stages.lock().clone()
     }
 
     /// The highest header that this client has verified. It may be old, and may not be on disk yet.

@@ -102,6 +102,7 @@ impl Client {
             archive: Archive::default(),
             leaves: Mutex::default(),
             known: Known::new(&config.genesis),
+            stages: Mutex::default(),
             outbox: Outbox::default(),
             proxies: Proxies::new(config.genesis.pool().clone(), random.random()),
             searches: Semaphore::new(32),

@@ -67,6 +67,7 @@ pub use rpc::meter::{count_fetched, note_retry_after, with_has_sent, with_retry_
 pub use rpc::transport::Transport;
 pub use state::host::{Host, HostView};
 pub use state::lease::Lease;
+pub use state::stages::Stages;
 pub use ticket::{BadTicket, Fate, Ticket};
 pub use txn::attempt::{Attempt, Outcome};
 pub use txn::booking::{Booked, Booking, Won};

@@ -150,6 +150,7 @@ pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     own.healthy.set(super::health::fault(&status).is_none().into());
     text += &in_prometheus_text(&own.registry);
     text += &in_prometheus_text(&traffic_of(gateway.client.get()));
+    text.extend(gateway.client.get().map(|client| client.stages().prometheus_text()));
     text += &in_prometheus_text(&stalls_of(&gateway));
     let upgrade = gateway.upgrade_for_metrics().await;
     text += &in_prometheus_text(&versions_of(&status, upgrade));

@@ -4,6 +4,8 @@ use std::fmt::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use protocol::gate::{Closings, SIGNALS};
+use protocol::runtime::Histogram;
 use protocol::wire::{Answer, Message, Query, SeatMessage};
 
 use crate::Status;
@@ -124,6 +126,7 @@ impl Kind {
 pub struct Metrics {
     /// Messages and bytes, by kind.
     sent: [[Counter; 2]; Kind::ALL.len()],
+    keeper_closings: [Counter; SIGNALS.len()],
     pub join_proof_bytes: Counter,
     pub malformed_messages: Counter,
     pub refused_messages: Counter,
@@ -142,6 +145,21 @@ impl Metrics {
         let [messages, all_bytes] = &self.sent[kind as usize];
         messages.add(copies);
         all_bytes.add(copies * bytes);
+    }
+
+    pub fn note_keeper_closings(&self, closings: Closings) {
+        let some = self.keeper_closings.iter().zip(closings).filter(|(_, more)| *more > 0);
+        some.for_each(|(counter, more)| counter.add(more as usize));
+    }
+
+    fn gate_closings(&self, of_writes: Closings) -> String {
+        let name = "harborline_gate_closings_total";
+        let mut text = format!("# HELP {name} Limits set on clients, by the longest wait.\n# TYPE {name} counter\n");
+        for ((signal, writes), reads) in SIGNALS.iter().zip(of_writes).zip(&self.keeper_closings) {
+            let _ = writeln!(text, "{name}{{gate=\"writes\",signal=\"{signal}\"}} {writes}");
+            let _ = writeln!(text, "{name}{{gate=\"reads\",signal=\"{signal}\"}} {}", reads.get());
+        }
+        text
     }
 
     fn sent_by_kind(&self) -> String {
@@ -208,7 +226,10 @@ impl Metrics {
         ];
         let help = "Weight that this peer's broker may still add to the log.";
         let budget = node.seat.budget_left.map(|left| ("budget_left_bytes", left as f64, help));
-        all.into_iter().chain(budget).fold(self.sent_by_kind(), |mut text, (name, value, help)| {
+        let help = "The stages of the transactions that this peer has batched.";
+        let stages = Histogram::family("harborline_batcher_stage_seconds", help, node.seat.batcher_stages.named());
+        let labelled = [self.sent_by_kind(), self.gate_closings(node.gate_closings), stages].concat();
+        all.into_iter().chain(budget).fold(labelled, |mut text, (name, value, help)| {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
             let name = format!("harborline_{name}");
             let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}");

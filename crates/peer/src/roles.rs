@@ -382,6 +382,7 @@ impl Roles {
                         }
                     }
                 }
+                self.post.metrics.note_keeper_closings(keeper.take_gate_closings());
                 if has_news {
                     let is_serving = keeper.is_serving();
                     if !self.serving[lane].swap(is_serving, Ordering::Relaxed) || !is_serving || is_assigned {

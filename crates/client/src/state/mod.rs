@@ -16,5 +16,6 @@ pub mod proxies;
 pub mod rebuilt;
 pub mod registry;
 pub mod scans;
+pub mod stages;
 pub mod stored;
 pub mod trust;

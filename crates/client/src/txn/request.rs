@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::flow::admission::OVERLOADED;
 use crate::rpc::meter::note_refusal;
 use crate::state::adds::AddQueues;
+use crate::state::stages::{Stage, Stopwatch};
 use crate::ticket::PendingTransaction;
 use crate::txn::listings::Listings;
 use crate::txn::marker::{Namer, Refusal};
@@ -263,9 +264,10 @@ impl<'a> Request<'a> {
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
-        let arrived = Instant::now();
+        let (arrived, mut watch) = (Instant::now(), Stopwatch::start(&core.stages));
         let _permit = core.admit_write(self.broker.key).await?;
         let waited = arrived.elapsed();
+        watch.enter(Stage::Freshness);
         // A request does not spend its own patience while it waits for this proof.
         if self.must_be_fresh && !self.is_fresh {
             self.prove_fresh(core.deadline()).await?;
@@ -280,6 +282,7 @@ impl<'a> Request<'a> {
         let (starved_at, mut turn) =
             (Instant::now() + self.think + WAIT_BEFORE_A_TURN.min(core.config.patience / 4), None);
         loop {
+            watch.enter(Stage::Reads);
             let (tx, listed) =
                 (Tx::new(core.clone(), self.min_height, deadline, listings.clone()), listings.count());
             let needs_admission = std::mem::take(&mut is_first);
@@ -317,13 +320,16 @@ impl<'a> Request<'a> {
             }
             self.must_be_fresh |= tx.needs_fresh_reads();
             let Some(prepared) = prepared.transpose() else {
+                watch.enter(Stage::Freshness);
                 self.prove_fresh(deadline).await?;
                 continue;
             };
+            watch.enter(Stage::Commit);
             let error = match self.attempt(&tx, prepared, deadline, &mut turn).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
+            watch.enter(Stage::Retries);
             if matches!(error, Error::Overdrawn { .. }) {
                 note_refusal(&error);
             }

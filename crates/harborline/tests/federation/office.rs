@@ -177,6 +177,13 @@ fn without_a_quorum_the_log_says_so_health_fails_and_the_metrics_show_it() {
     assert_eq!(ended, [1.0, 1.0, 0.0]);
     let waited = ann.metric(r#"request_seconds_sum{route="POST /v1/bookings",result="booked"}"#);
     assert!(0.0 < waited && waited < PATIENCE.as_secs_f64());
+    let stage = |name| ann.metric(&format!("write_stage_seconds_sum{{stage=\"{name}\"}}"));
+    assert!(0.0 < stage("commit") && stage("commit") < stage("whole"));
+    let has_batched = |peer: &Peer| {
+        peer.download("/metrics").contains(r#"harborline_batcher_stage_seconds_count{stage="certified"}"#)
+    };
+    eventually("a batcher has timed a booking", || federation.peers.iter().any(has_batched).then_some(()));
+    assert_eq!(ann.metric(r#"gate_closings_total{gate="writes",signal="log"}"#), 0.0);
     eventually("it is healthy", || (health().0 == 200 && ann.metric("healthy") == 1.0).then_some(()));
 
     others.iter().for_each(|peer| signal(peer.pid, Signal::STOP));

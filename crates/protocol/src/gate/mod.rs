@@ -59,6 +59,12 @@ pub struct Wait {
     pub for_log: Duration,
 }
 
+/// What a wait may be the longest of: this server's threads, a place in a block, the client's reads, and heavy rounds.
+pub const SIGNALS: [&str; 4] = ["threads", "log", "reads", "rounds"];
+
+/// How often each of the [`SIGNALS`] has set a limit where there was none.
+pub type Closings = [u64; SIGNALS.len()];
+
 #[derive(Default)]
 pub struct Gate {
     links: BTreeMap<PeerKey, Link>,
@@ -73,6 +79,9 @@ pub struct Gate {
     rounds: Rounds,
     /// The wait that recent stalls explain, and until when.
     excuse: (Duration, Tick),
+    /// The sum of each signal's waits since the last review.
+    waits: [f64; SIGNALS.len()],
+    pub closings: Closings,
 }
 
 #[derive(Default)]
@@ -163,6 +172,8 @@ impl Gate {
         let read_lag = f64::from(link.report(now, REVIEW_GAP).read_lag_ms) / 1000.0;
         let besides_log = here.as_secs_f64().max(read_lag * READ_LAG_PART);
         let whole = (here + for_log).as_secs_f64().max(besides_log).max(self.rounds.strain() * TARGET_WAIT);
+        let waits = [here.as_secs_f64(), for_log.as_secs_f64(), read_lag * READ_LAG_PART, self.rounds.strain() * TARGET_WAIT];
+        self.waits.iter_mut().zip(waits).for_each(|(sum, wait)| *sum += wait);
         let (sums, count) = link.sums;
         link.sums = ([sums[0] + whole, sums[1] + besides_log], count + 1);
         self.tell(now, &key, |_, _| false)
@@ -243,12 +254,17 @@ impl Gate {
         let loads = Vec::from_iter(brokers.values().filter_map(|tally| median(&tally.loads)));
         let rate = brokers.values().map(|tally| tally.rate).sum::<f64>() / brokers.len().max(1) as f64;
         let load = median(&loads).filter(|_| loads.len() >= BROKERS_MIN).unwrap_or(Load::at(rate));
-        self.common = self.common.steer(interval, Load { rate, ..load }, BROKER_WINDOW_MIN);
+        let waits = std::mem::take(&mut self.waits);
+        let longest = (0..waits.len()).max_by(|one, other| waits[*one].total_cmp(&waits[*other]));
+        let mut steer = |throttle: &mut Throttle, load, least| {
+            let before = std::mem::replace(throttle, throttle.steer(interval, load, least));
+            self.closings[longest.unwrap_or(0)] += u64::from(before.window().is_none() && throttle.window().is_some());
+        };
+        steer(&mut self.common, Load { rate, ..load }, BROKER_WINDOW_MIN);
         let is_open = matches!(self.common, Throttle::Open);
         for (link, own) in self.links.values_mut().filter(|link| !link.is_member).zip(own_loads) {
             // The common window answers for the wait that most brokers have, and spares the quiet ones.
-            link.own =
-                link.own.steer(interval, if is_open { own } else { own.beyond(load) }, LINK_WINDOW_MIN);
+            steer(&mut link.own, if is_open { own } else { own.beyond(load) }, LINK_WINDOW_MIN);
             if is_open {
                 link.has_waited = None;
             } else if link.means[0] > TARGET_WAIT / 2.0 {

@@ -204,6 +204,11 @@ impl Keeper {
         self.holdings.iter().flatten().filter_map(|(shard, holding)| Some((*shard, holding.forged()?)))
     }
 
+    /// How often its gate has closed since the last call.
+    pub fn take_gate_closings(&mut self) -> crate::gate::Closings {
+        std::mem::take(&mut self.gate.closings)
+    }
+
     /// Whether it knows its shards, and can answer for them all.
     pub fn is_serving(&self) -> bool {
         self.is_current && !self.is_catching_up()

@@ -41,7 +41,7 @@ pub struct Pending {
     pub transaction: SignedTransaction,
     pub weight: usize,
     sender: Sender,
-    arrived: Tick,
+    pub arrived: Tick,
     /// How many payloads had been sealed by then.
     since: u64,
 }

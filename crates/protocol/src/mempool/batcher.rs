@@ -19,7 +19,7 @@ use super::clients::{Client, Waiting, busy};
 use super::{BEHIND_BLOCKS_MAX, Host, LATE_ROUNDS, LIGHT_WEIGHT_MAX, PART_WEIGHT, is_large};
 use crate::consensus::{SEALING_ROUNDS_MAX, Schedule};
 use crate::ledger::{Block, State, weight};
-use crate::runtime::{Context, Tick};
+use crate::runtime::{Context, Histogram, Tick};
 use crate::wire::{PARTS_MAX, Part, Rejection, SeatMessage, Taken};
 
 /// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that has a queue,
@@ -34,11 +34,36 @@ struct Sent {
     leader: MemberId,
     /// Once the leader has answered, only what it says that it took.
     parts: Vec<Vec<Pending>>,
+    /// When each part was sent.
+    times: Vec<Tick>,
     /// What was not sent because a notarized block has it already, by way of another batcher.
     withheld: Vec<Pending>,
-    is_sealed: bool,
-    /// Whether the round is over, and what is left in `parts` is in a notarized block.
-    is_notarized: bool,
+    sealed_at: Option<Tick>,
+    /// Since when the round is over, and what is left in `parts` is in a notarized block.
+    notarized_at: Option<Tick>,
+}
+
+/// The stages of the transactions that a batcher has seen through: until it sent them to the leader that took them, until
+/// that leader said that it had sealed them, until their block was notarized, and until that block was certified.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BatcherStages([Histogram; 4]);
+
+impl BatcherStages {
+    pub fn named(self) -> impl Iterator<Item = (&'static str, Histogram)> {
+        ["queued", "sealed", "notarized", "certified"].into_iter().zip(self.0)
+    }
+
+    fn note(&mut self, now: Tick, tip: &State, sent: &Sent) {
+        let notarized = sent.notarized_at.unwrap_or(now);
+        let sealed = sent.sealed_at.map_or(notarized, |sealed| sealed.min(notarized));
+        for (part, sent_at) in sent.parts.iter().zip(&sent.times) {
+            let is_decided = part.first().is_some_and(|first| tip.has_decided(&first.transaction));
+            for each in part.iter().take_while(|_| is_decided) {
+                let ends = [each.arrived, *sent_at, sealed, notarized, now];
+                self.0.iter_mut().zip(ends.windows(2)).for_each(|(stage, at)| stage.note(at[1].since(at[0])));
+            }
+        }
+    }
 }
 
 /// A part for our own builder: its round and number, and its transactions.
@@ -60,11 +85,13 @@ pub struct Batcher {
     /// Leaders whose blocks lacked what they were sent, each with the round by which its term is surely over, and
     /// whether it is passed over until then.
     suspects: BTreeMap<MemberId, (Round, bool)>,
+    pub stages: BatcherStages,
 }
 
 impl Sent {
     fn new(leader: MemberId) -> Self {
-        Self { leader, parts: Vec::new(), withheld: Vec::new(), is_sealed: false, is_notarized: false }
+        let (parts, times, withheld) = Default::default();
+        Self { leader, parts, times, withheld, sealed_at: None, notarized_at: None }
     }
 }
 
@@ -144,9 +171,10 @@ impl Batcher {
             return;
         }
         let sent = self.sent.entry(taken.round).or_insert(Sent::new(from));
-        if std::mem::replace(&mut sent.is_sealed, true) {
+        if sent.sealed_at.is_some() {
             return;
         }
+        sent.sealed_at = Some(cx.now.tick);
         let mut left = Vec::new();
         for (number, part) in sent.parts.iter_mut().enumerate() {
             if number >= taken.parts.len() {
@@ -198,9 +226,9 @@ impl Batcher {
         let Some(parent) = &schedule.parent else { return };
         let block = (parent.header().epoch, parent.header().round);
         let (mut lacking, mut unanswered) = (Vec::new(), 0);
-        for (round, sent) in self.sent.range_mut(..schedule.round()).filter(|(_, sent)| !sent.is_notarized) {
-            sent.is_notarized = true;
-            unanswered += usize::from(!sent.is_sealed);
+        for (round, sent) in self.sent.range_mut(..schedule.round()).filter(|(_, sent)| sent.notarized_at.is_none()) {
+            sent.notarized_at = Some(cx.now.tick);
+            unanswered += usize::from(sent.sealed_at.is_none());
             let before = lacking.len();
             for part in &mut sent.parts {
                 lacking.extend(part.extract_if(.., |each| !parent.has_decided(&each.transaction)));
@@ -209,7 +237,7 @@ impl Batcher {
             let was_due = |each: &Pending| each.transaction.read_height() < parent.id.height;
             if block == (schedule.pool().epoch(), *round) && lacking[before..].iter().any(was_due) {
                 // An answer that never came may have been lost, so that is forgiven once.
-                let is_proved = sent.is_sealed || self.suspects.contains_key(&sent.leader);
+                let is_proved = sent.sealed_at.is_some() || self.suspects.contains_key(&sent.leader);
                 self.suspects.insert(sent.leader, (round.plus(TERM_SPAN as u32), is_proved));
             }
         }
@@ -223,7 +251,7 @@ impl Batcher {
         let rounds = schedule.round().through(schedule.round().plus(ROUNDS_OPEN));
         let rounds = rounds.filter(|round| !schedule.is_past_closing(*round));
         let mut open = rounds
-            .filter(|round| self.sent.get(round).is_none_or(|sent| !sent.is_sealed))
+            .filter(|round| self.sent.get(round).is_none_or(|sent| sent.sealed_at.is_none()))
             .filter_map(|round| Some((round, schedule.leader_of(round)?)));
         let has_lied = |(_, leader): &(Round, MemberId)| {
             self.suspects.get(leader).is_some_and(|(_, is_proved)| *is_proved)
@@ -282,6 +310,7 @@ impl Batcher {
             cx.out.send(schedule.pool().key(leader), SeatMessage::Part(part));
         }
         sent.parts.push(part);
+        sent.times.push(cx.now.tick);
         Some(())
     }
 
@@ -296,8 +325,9 @@ impl Batcher {
     /// Lets go of what was sent for the rounds up to `last`, now that `tip` is certified and they are settled.
     pub fn settle(&mut self, cx: &mut Context<impl Host>, tip: &State, last: Round) {
         let later = self.sent.split_off(&last.next());
-        let settled = std::mem::replace(&mut self.sent, later).into_values();
-        let settled = settled.flat_map(|sent| sent.parts.into_iter().flatten().chain(sent.withheld));
+        let settled = std::mem::replace(&mut self.sent, later);
+        settled.values().for_each(|sent| self.stages.note(cx.now.tick, tip, sent));
+        let settled = settled.into_values().flat_map(|sent| sent.parts.into_iter().flatten().chain(sent.withheld));
         let awaited = settled.filter(|each| self.waiting.has(&each.transaction.id()));
         let (decided, lacking): (Vec<_>, Vec<_>) =
             awaited.partition(|each| tip.has_decided(&each.transaction));

@@ -23,6 +23,7 @@ mod proxy;
 mod record;
 
 pub(crate) use self::batcher::Batcher;
+pub use self::batcher::BatcherStages;
 pub(crate) use self::builder::{Builder, CheckedParts};
 pub(crate) use self::cap::Cap;
 pub(crate) use self::clients::Client;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofs::Height;
 use proofs::caller::Class;
 
-use crate::gate::{Gate, STALL, Wait};
+use crate::gate::{Closings, Gate, STALL, Wait};
 use crate::runtime::{Context, Effect, Origin, Tick};
 use crate::seat::{Host, Seat};
 use crate::wire::{Message, Service};
@@ -22,6 +22,10 @@ pub struct Admission {
 }
 
 impl Admission {
+    pub fn closings(&self) -> Closings {
+        self.gate.closings
+    }
+
     /// Call this before `message` is handled.
     pub fn receive(&mut self, cx: &mut Context<impl Host>, seat: &Seat, origin: &Origin, message: &Message) {
         let submitted = match message {
@@ -63,7 +67,7 @@ impl Admission {
             self.gate.note_block(tip.weight.into(), is_timed.then_some(block_gap));
             self.resumed_at = if gap > STALL { moved_at } else { self.resumed_at };
             if !cx.chain.is_member(&cx.me.key) {
-                self.gate = Gate::default();
+                self.gate.closings = std::mem::take(&mut self.gate).closings;
             }
         }
         // An idle log is slow on purpose, and so is the tip of a member that defers certificates.

@@ -164,6 +164,7 @@ pub struct Status {
     /// How far it has got in checking and mending its block store and its part of the archive, unless it has finished.
     pub mending: Option<Height>,
     pub seat: SeatStatus,
+    pub gate_closings: crate::gate::Closings,
     /// Its entry in the registry, once that is known.
     pub enrolled: Option<Arc<Enrolled>>,
     pub seems_revoked: bool,
@@ -283,6 +284,7 @@ impl Node {
                 .then_some(self.roles.pruner.floor)),
             seat: self.roles.seat.status(self.handled_at.since(self.chain.moved_at) >= ms(1000)),
             enrolled: self.roles.place.enrolled.clone(),
+            gate_closings: self.admission.closings(),
             archive: archive::Status {
                 health: self.roles.place.archive,
                 bytes: self.chain.stored.block_store.archive().bytes(),

@@ -6,6 +6,7 @@
 mod chain;
 mod context;
 mod effect;
+mod histogram;
 mod origin;
 mod time;
 
@@ -13,5 +14,6 @@ pub(crate) use self::chain::{Chain, NEXT_ASK, QUIET_MAX, SKIPPED_ASK, Verified};
 pub(crate) use self::context::{Context, Me, RoleHost, Served};
 pub use self::context::{Enrolled, Options};
 pub use self::effect::{Disk, Effect, Effects, Host, Job, SyncId, Urgency};
+pub use self::histogram::Histogram;
 pub use self::origin::Origin;
 pub use self::time::{Now, Tick, ms};

@@ -8,6 +8,7 @@ use proofs::{Round, Rule};
 use super::Seat;
 use super::duty_times::DutyTimes;
 use super::eligibility::VoteEligibility;
+use crate::mempool::BatcherStages;
 use crate::storage::AbstainReason;
 
 #[derive(Clone, Debug, Default)]
@@ -30,6 +31,7 @@ pub struct SeatStatus {
     pub abstaining: Vec<(Name, AbstainReason)>,
     pub window_bytes: usize,
     pub duty_times: DutyTimes,
+    pub batcher_stages: BatcherStages,
     /// The weight left in the budget of this peer's broker. Only a member of the pool knows, from protocol version 2 on.
     pub budget_left: Option<u64>,
     pub evidence: Vec<Evidence>,
@@ -47,6 +49,7 @@ impl Seat {
             may_vote: self.may_vote(),
             doubt: self.standing.doubt(&self.held.wal),
             window_bytes: self.held.blocks.tip.window.bytes(),
+            batcher_stages: self.mempool.batcher.stages,
             duty_times: self.held.duty_times,
             evidence: self.held.wal.evidence.clone(),
             ..SeatStatus::default()
