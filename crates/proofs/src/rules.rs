@@ -85,6 +85,8 @@ rules! {
         Pauses,
         /// No resolution, change of seats or switch may leave the log without a quorum.
         QuorumGuards,
+        /// Every gateway that makes a name with spaces also takes the deed that stands for all of that name's spacings.
+        SpacingDeeds,
         /// A bulk eviction counts in a page that has inherited bookings.
         SweepsBesideInherited,
         /// A take is tried on every lane that it lists.

@@ -90,6 +90,15 @@ impl Facility {
     }
 }
 
+/// What `parse` makes of a row in a list of facilities or runs, and the broker that listed it.
+pub fn line_of<T>(row: &Row, parse: impl Fn(&Row) -> Option<(Name, T)>) -> Option<(Name, BrokerId, T)> {
+    let (label, broker) = match Listing::parse(row) {
+        Some(Listing { resource, .. }) => (resource.name.label.as_str().to_owned(), resource.owner),
+        None => (row.key.name().to_owned(), row.writer.broker),
+    };
+    parse(row).filter(|(id, _)| id.folded() == label).map(|(id, rest)| (id, broker, rest))
+}
+
 pub fn no_facility(id: &Name) -> Error {
     Error::NotFound(format!("there is no facility {id}"))
 }
@@ -131,26 +140,30 @@ impl Freight {
         parse: impl Fn(&Row) -> Option<(Name, T)>,
     ) -> Result<(Vec<(String, String, T)>, Height), Error> {
         let snapshot = self.snapshot().await?;
-        let line = |row: Row| {
-            let (label, broker) = match Listing::parse(&row) {
-                Some(Listing { resource, .. }) => (resource.name.label.as_str().to_owned(), resource.owner),
-                None => (row.key.name().to_owned(), row.writer.broker),
-            };
-            parse(&row).filter(|(id, _)| id.folded() == label).map(|(id, rest)| (id, broker, rest))
-        };
+        let line = |row: Row| line_of(&row, &parse);
         let (client, new) = (self.client(), run.map_or(Kind::Facility, |_| Kind::Trailer).listings(run));
         let at = At::AtLeast(client.tip().height.max(self.floor()));
         let ((mut lines, first), (later, second)) =
             try_join(client.sift(old, None, at, &line), client.sift(&new, None, at, &line)).await?;
         lines.extend(later);
+        Ok((self.owned(&snapshot, lines, run).await?, first.min(second)))
+    }
+
+    /// Those `lines` that their names' owners wrote, each with the owner's name.
+    pub(crate) async fn owned<T>(
+        &self,
+        snapshot: &Snapshot,
+        lines: Vec<(Name, BrokerId, T)>,
+        run: Option<Page>,
+    ) -> Result<Vec<(String, String, T)>, Error> {
         let ids = Vec::from_iter(lines.iter().map(|(id, ..)| id.clone()));
         let mut owned = BTreeMap::new();
-        for (title, (id, broker, rest)) in self.titles(&snapshot, &ids, run).await?.into_iter().zip(lines) {
+        for (title, (id, broker, rest)) in self.titles(snapshot, &ids, run).await?.into_iter().zip(lines) {
             if title.is_some_and(|title| title.resource.owner == broker) {
                 owned.insert(id.label(), (id.to_string(), self.name_of(broker).await?, rest));
             }
         }
-        Ok((owned.into_values().collect(), first.min(second)))
+        Ok(owned.into_values().collect())
     }
 
     /// A snapshot that is fresh, unless this handle names a height.

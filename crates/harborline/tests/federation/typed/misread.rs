@@ -43,6 +43,38 @@ fn a_name_that_differs_from_anothers_only_in_spacing_is_not_made() {
     }
 }
 
+/// A log that began under version 2 may have names that no deed tells of, so its list is searched.
+#[test]
+fn making_a_facility_or_a_run_reads_no_list_of_the_others() {
+    for (flags, most) in [("", 2.0), ("--protocol 2", 6.0)] {
+        let federation = Federation::start(&format!("--peers 1 --epoch-blocks 12 {flags}"));
+        let peer = &federation.peers[0];
+        federation.out("upgrade ready");
+        let is_newest = || peer.get("/v1/status")["protocol"] == proofs::Protocol::NEWEST.0;
+        eventually("the log runs the newest version", || is_newest().then_some(()));
+        let plan = json!({"name": "x", "time_zone": "UTC", "slot_minutes": 60, "doors": ["1"], "hours": {}});
+        for (path, body) in [("facilities/NAME", plan), ("trailers/NAME/2100-01-04", json!({"pallets": 4}))] {
+            let put = |name: &str| format!("PUT /v1/{}", path.replace("NAME", name));
+            let fetched = |name: &str| {
+                let sent = || peer.metric(r#"offered_bytes_total{kind="rows"}"#);
+                let before = sent();
+                peer.expect(200, &put(name), body.clone());
+                sent() - before
+            };
+            let make = |names: std::ops::Range<u32>| {
+                names.for_each(|nth| _ = peer.expect(200, &put(&format!("Yard%20{nth}")), body.clone()))
+            };
+            make(0..5);
+            let among_few = fetched("Yard%20998");
+            std::thread::scope(|all| (1..100).for_each(|nth| _ = all.spawn(move || make(9 * nth..9 * nth + 9))));
+            // Proofs grow with the runs that are not yet folded, which an idle minute would end.
+            let among_many = fetched("Yard%20999");
+            assert!(0.0 < among_few && among_many < most * among_few + 30_000.0, "{among_few}, then {among_many}");
+            peer.refuses(409, &put("ya%20rd457"), body.clone(), "only in spacing from Yard 457");
+        }
+    }
+}
+
 #[test]
 fn no_flag_and_no_part_of_one_is_dropped() {
     let federation = with_facility();
