@@ -154,7 +154,8 @@ impl Metrics {
 
     fn gate_closings(&self, of_writes: Closings) -> String {
         let name = "harborline_gate_closings_total";
-        let mut text = format!("# HELP {name} Limits set on clients, by the longest wait.\n# TYPE {name} counter\n");
+        let mut text =
+            format!("# HELP {name} Limits set on clients, by the longest wait.\n# TYPE {name} counter\n");
         for ((signal, writes), reads) in SIGNALS.iter().zip(of_writes).zip(&self.keeper_closings) {
             let _ = writeln!(text, "{name}{{gate=\"writes\",signal=\"{signal}\"}} {writes}");
             let _ = writeln!(text, "{name}{{gate=\"reads\",signal=\"{signal}\"}} {}", reads.get());
@@ -227,7 +228,8 @@ impl Metrics {
         let help = "Weight that this peer's broker may still add to the log.";
         let budget = node.seat.budget_left.map(|left| ("budget_left_bytes", left as f64, help));
         let help = "The stages of the transactions that this peer has batched.";
-        let stages = Histogram::family("harborline_batcher_stage_seconds", help, node.seat.batcher_stages.named());
+        let stages =
+            Histogram::family("harborline_batcher_stage_seconds", help, node.seat.batcher_stages.named());
         let labelled = [self.sent_by_kind(), self.gate_closings(node.gate_closings), stages].concat();
         all.into_iter().chain(budget).fold(labelled, |mut text, (name, value, help)| {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };

@@ -97,6 +97,8 @@ rules! {
         VersionedStamps,
     }
     V4 {
+        /// A no-show hides a visit's times of arrival and completion, and does not erase them.
+        NoShowsKeepTimes,
     }
 }
 

@@ -47,8 +47,11 @@ impl Stages {
 
     pub fn prometheus_text(&self) -> String {
         let stages = NAMES.into_iter().zip(self.each).chain([("whole", self.whole)]);
-        let mut text =
-            Histogram::family("harborline_write_stage_seconds", "The stages of this gateway's writes.", stages);
+        let mut text = Histogram::family(
+            "harborline_write_stage_seconds",
+            "The stages of this gateway's writes.",
+            stages,
+        );
         let name = "harborline_write_blame_seconds_total";
         _ = writeln!(text, "# HELP {name} Their sums, by the whole write's bucket.\n# TYPE {name} counter");
         for (bucket, sums) in self.by_whole.iter().enumerate() {
@@ -97,7 +100,9 @@ mod tests {
         let stages = Mutex::default();
         let mut watch = Stopwatch::start(&stages);
         use Stage::*;
-        for (stage, ms) in [(Reads, 10), (Freshness, 100), (Reads, 20), (Commit, 250), (Retries, 5), (Reads, 15)] {
+        for (stage, ms) in
+            [(Reads, 10), (Freshness, 100), (Reads, 20), (Commit, 250), (Retries, 5), (Reads, 15)]
+        {
             watch.enter(stage);
             tokio::time::advance(Duration::from_millis(ms)).await;
         }

@@ -2,10 +2,10 @@
 
 use client::{At, Tx};
 use futures::future::try_join;
-use proofs::{Folder, Hash, Key, Rule};
 use proofs::claims::{self, Kind, PUBLICATIONS_MAX, Page};
 use proofs::codec::List;
 use proofs::row::Row;
+use proofs::{Folder, Hash, Key, Rule};
 
 use crate::json::from_row;
 use crate::model::name::Name;
@@ -61,7 +61,8 @@ impl Freight {
         let old = run.map_or_else(old_keys::facilities, old_keys::runs);
         let new = run.map_or(Kind::Facility, |_| Kind::Trailer).listings(run);
         let (snapshot, unspaced) = (self.snapshot().await?, id.folded().replace(' ', ""));
-        let (old, new) = try_join(self.near_spacings(&old, &unspaced), self.near_spacings(&new, &unspaced)).await?;
+        let (old, new) =
+            try_join(self.near_spacings(&old, &unspaced), self.near_spacings(&new, &unspaced)).await?;
         let lines = old.iter().chain(&new).filter_map(|row| line_of(row, alike)).collect();
         match self.owned(&snapshot, lines, run).await?.first() {
             Some((other, owner, ())) => Err(Error::Conflict(format!(

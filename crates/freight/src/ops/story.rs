@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
-use proofs::{BrokerId, Height, Time, Value};
+use proofs::{BrokerId, Height, Rule, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -86,6 +86,8 @@ struct Step {
     confirmed: Option<Party>,
     /// The state that the owner gave the appointment.
     ruled: Option<State>,
+    /// Whether that was ruled under [`Rule::NoShowsKeepTimes`].
+    keeps_times: bool,
     /// The new sealed load, if the holder edited that.
     edit: Vec<u8>,
     remarks: Remarks,
@@ -98,6 +100,8 @@ pub struct Remarks {
     pub mark: Option<State>,
     pub arrived: Option<Time>,
     pub completed: Option<Time>,
+    /// The two times that a no-show has hidden. The next mark brings them back.
+    pub hidden: (Option<Time>, Option<Time>),
     /// The sealed reason of the owner's last ruling.
     pub reason: Option<Value>,
     /// The sealed load, if that has been edited.
@@ -151,10 +155,15 @@ impl Step {
     /// The remarks after this step, whose own have only its reason so far.
     fn remarks_after(&self, mut remarks: Remarks) -> Remarks {
         let now = Some(self.moment.time);
+        let hidden = if self.ruled.is_some() { std::mem::take(&mut remarks.hidden) } else { (None, None) };
+        let arrived = remarks.arrived.or(hidden.0);
+        if self.ruled == Some(State::NoShow) && self.keeps_times {
+            remarks.hidden = (arrived, remarks.completed.or(hidden.1));
+        }
         (remarks.mark, remarks.arrived, remarks.completed) = match self.ruled {
             Some(State::Booked) => (None, None, None),
-            Some(State::Arrived) => (self.ruled, remarks.arrived.or(now), None),
-            Some(State::Completed) => (self.ruled, remarks.arrived, now),
+            Some(State::Arrived) => (self.ruled, arrived.or(now), None),
+            Some(State::Completed) => (self.ruled, arrived, hidden.1.or(now)),
             Some(State::NoShow) => (self.ruled, None, None),
             _ => (remarks.mark, remarks.arrived, remarks.completed),
         };
@@ -256,7 +265,8 @@ impl Story {
                     let step = steps.entry(entry.moment()).or_default();
                     match remark {
                         Some(Remark::Ruling(state, why)) => {
-                            (step.ruled, step.remarks.reason) = (Some(state), sealed(why))
+                            (step.ruled, step.remarks.reason) = (Some(state), sealed(why));
+                            step.keeps_times = entry.protocol.has(Rule::NoShowsKeepTimes);
                         }
                         Some(Remark::IN_VERSION) => step.remarks.is_load_in_version = true,
                         Some(Remark::Load(piece)) => step.edit.extend(piece),

@@ -172,7 +172,12 @@ impl Gate {
         let read_lag = f64::from(link.report(now, REVIEW_GAP).read_lag_ms) / 1000.0;
         let besides_log = here.as_secs_f64().max(read_lag * READ_LAG_PART);
         let whole = (here + for_log).as_secs_f64().max(besides_log).max(self.rounds.strain() * TARGET_WAIT);
-        let waits = [here.as_secs_f64(), for_log.as_secs_f64(), read_lag * READ_LAG_PART, self.rounds.strain() * TARGET_WAIT];
+        let waits = [
+            here.as_secs_f64(),
+            for_log.as_secs_f64(),
+            read_lag * READ_LAG_PART,
+            self.rounds.strain() * TARGET_WAIT,
+        ];
         self.waits.iter_mut().zip(waits).for_each(|(sum, wait)| *sum += wait);
         let (sums, count) = link.sums;
         link.sums = ([sums[0] + whole, sums[1] + besides_log], count + 1);
@@ -258,7 +263,8 @@ impl Gate {
         let longest = (0..waits.len()).max_by(|one, other| waits[*one].total_cmp(&waits[*other]));
         let mut steer = |throttle: &mut Throttle, load, least| {
             let before = std::mem::replace(throttle, throttle.steer(interval, load, least));
-            self.closings[longest.unwrap_or(0)] += u64::from(before.window().is_none() && throttle.window().is_some());
+            self.closings[longest.unwrap_or(0)] +=
+                u64::from(before.window().is_none() && throttle.window().is_some());
         };
         steer(&mut self.common, Load { rate, ..load }, BROKER_WINDOW_MIN);
         let is_open = matches!(self.common, Throttle::Open);

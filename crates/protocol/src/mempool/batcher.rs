@@ -226,7 +226,9 @@ impl Batcher {
         let Some(parent) = &schedule.parent else { return };
         let block = (parent.header().epoch, parent.header().round);
         let (mut lacking, mut unanswered) = (Vec::new(), 0);
-        for (round, sent) in self.sent.range_mut(..schedule.round()).filter(|(_, sent)| sent.notarized_at.is_none()) {
+        for (round, sent) in
+            self.sent.range_mut(..schedule.round()).filter(|(_, sent)| sent.notarized_at.is_none())
+        {
             sent.notarized_at = Some(cx.now.tick);
             unanswered += usize::from(sent.sealed_at.is_none());
             let before = lacking.len();
@@ -327,7 +329,8 @@ impl Batcher {
         let later = self.sent.split_off(&last.next());
         let settled = std::mem::replace(&mut self.sent, later);
         settled.values().for_each(|sent| self.stages.note(cx.now.tick, tip, sent));
-        let settled = settled.into_values().flat_map(|sent| sent.parts.into_iter().flatten().chain(sent.withheld));
+        let settled =
+            settled.into_values().flat_map(|sent| sent.parts.into_iter().flatten().chain(sent.withheld));
         let awaited = settled.filter(|each| self.waiting.has(&each.transaction.id()));
         let (decided, lacking): (Vec<_>, Vec<_>) =
             awaited.partition(|each| tip.has_decided(&each.transaction));

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 /// The buckets' upper bounds. They are closest where a booking's stages usually end.
 const BOUNDS_MS: [u16; 24] = [
-    5, 10, 20, 40, 60, 80, 100, 130, 160, 200, 250, 320, 400, 500, 650, 800, 1000, 1300, 1600, 2000, 3000, 5000,
-    10_000, 20_000,
+    5, 10, 20, 40, 60, 80, 100, 130, 160, 200, 250, 320, 400, 500, 650, 800, 1000, 1300, 1600, 2000, 3000,
+    5000, 10_000, 20_000,
 ];
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,7 +40,11 @@ impl Histogram {
             let mut count = 0;
             for (bucket, more) in counts.iter().enumerate() {
                 count += more;
-                _ = writeln!(text, "{name}_bucket{{stage=\"{stage}\",le=\"{}\"}} {count}", Self::bound(bucket));
+                _ = writeln!(
+                    text,
+                    "{name}_bucket{{stage=\"{stage}\",le=\"{}\"}} {count}",
+                    Self::bound(bucket)
+                );
             }
             _ = writeln!(text, "{name}_sum{{stage=\"{stage}\"}} {}", sum.as_secs_f64());
             _ = writeln!(text, "{name}_count{{stage=\"{stage}\"}} {count}");

@@ -93,6 +93,29 @@ fn a_gates_token_finds_and_marks_at_its_own_firms_facilities_and_does_nothing_el
 }
 
 #[test]
+fn a_stray_no_show_erases_no_time_of_a_visit() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+    let times_after = |marks: &[&str]| {
+        for mark in marks {
+            // Times are given in whole seconds.
+            std::thread::sleep(std::time::Duration::from_millis(1100));
+            owner.rule(&id, mark);
+        }
+        let shown = acme.get(&format!("/v1/appointments/{id}"));
+        ["arrived_at", "completed_at"].map(|field| shown[field].as_str().map(str::to_owned))
+    };
+    let first = times_after(&["arrived", "completed"]);
+    assert!(first[0].is_some() && first[0] < first[1]);
+    assert_eq!(times_after(&["no_show"]), [None, None]);
+    assert_eq!(times_after(&["completed"]), first);
+    assert_eq!(times_after(&["no_show", "arrived"]), [first[0].clone(), None]);
+    assert!(times_after(&["no_show", "booked", "arrived"])[0] > first[1]);
+}
+
+#[test]
 fn an_owners_feed_and_calendar_have_each_revision_as_its_holder_numbers_it() {
     let federation = Federation::start("--peers 2 --shards 2");
     let [owner, acme] = &federation.peers[..] else { panic!() };

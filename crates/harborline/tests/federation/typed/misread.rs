@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Federation, Peer, has, run};
+use crate::harness::{Federation, Peer, eventually, has, run};
 
 const BATCH: &str = "POST /v1/appointment-batches";
 const BOOK: &str = "POST /v1/appointments";
@@ -66,10 +66,15 @@ fn making_a_facility_or_a_run_reads_no_list_of_the_others() {
             };
             make(0..5);
             let among_few = fetched("Yard%20998");
-            std::thread::scope(|all| (1..100).for_each(|nth| _ = all.spawn(move || make(9 * nth..9 * nth + 9))));
+            std::thread::scope(|all| {
+                (1..100).for_each(|nth| _ = all.spawn(move || make(9 * nth..9 * nth + 9)))
+            });
             // Proofs grow with the runs that are not yet folded, which an idle minute would end.
             let among_many = fetched("Yard%20999");
-            assert!(0.0 < among_few && among_many < most * among_few + 30_000.0, "{among_few}, then {among_many}");
+            assert!(
+                0.0 < among_few && among_many < most * among_few + 30_000.0,
+                "{among_few}, then {among_many}"
+            );
             peer.refuses(409, &put("ya%20rd457"), body.clone(), "only in spacing from Yard 457");
         }
     }
