@@ -448,6 +448,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An edit that a mark overtook called the marked visit stranded](bugs/freight/edit-overtaken-by-a-mark.md)
 - [After many changes of time zone, the owner's list called a restored visit stranded](bugs/freight/owner-disagreed-on-old-clocks.md)
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
+- [Making a facility read every facility](bugs/freight/making-read-every-facility.md)
+- [A stray no-show erased a visit's times](bugs/freight/no-show-erased-times.md)
 
 **Keys and tokens**
 
@@ -477,6 +479,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [By default, a load could be sealed to a stolen key or an expelled owner](bugs/keys/sealed-under-a-lease.md)
 - [A restored peer had lost its operator's consent to an upgrade](bugs/keys/backup-lacked-two-marks.md)
 - [A backup that was restored into its emptied folder revived revoked tokens](bugs/keys/stamp-outlived-a-restore.md)
+- [On macOS a secret's file was open to others for a moment](bugs/keys/inherited-access-list.md)
 
 **Floods and bounds**
 
