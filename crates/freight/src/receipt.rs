@@ -12,7 +12,7 @@ use client::{KeyRange, Snapshot};
 use futures::future::try_join_all;
 use jiff::tz::TimeZone;
 use proofs::claims::{
-    self, Entry, Fact, Hold, Label, Limits, Moment, Page, Position, Shown, Tag, Target, Tenure, View,
+    self, Edit, Entry, Fact, Hold, Label, Limits, Moment, Page, Position, Shown, Tag, Target, Tenure, View,
 };
 use proofs::codec::{self, List};
 use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
@@ -26,6 +26,7 @@ use crate::model::site::Site;
 use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::ops::frozen::{self, Era, Unmeasured};
+use crate::ops::timeline::made;
 use crate::ops::survey::{Survey, counted, header_of};
 use crate::{Error, Freight, State};
 
@@ -183,7 +184,12 @@ impl Evidence {
         let lapses = own.clone().filter(|claim| claim.state == claims::State::Lapsed);
         let lapse = lapses.filter_map(|claim| Some(Moment { time: claim.hold?.lapse, position: None })).max();
         let lapse = lapse.filter(|_| !own.clone().any(|claim| claim.is_live()));
-        let mut changes = own.flat_map(|claim| &claim.amendments).map(Entry::moment);
+        // A note or a confirmation ends nothing, unless its transaction also takes more time.
+        let is_end = |entry: &&Entry| {
+            !matches!(entry.fact, Fact::Amendment { edit: Edit::Note(_) | Edit::Confirm, .. })
+                || own.clone().any(|claim| made(claim) == entry.moment())
+        };
+        let mut changes = own.clone().flat_map(|claim| &claim.amendments).filter(is_end).map(Entry::moment);
         let mut end = |position| changes.find(|moment| moment.position == Some(position));
         let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?.or(lapse);
         let shown = if subject.skips_evicted { Shown::SinceEvictions } else { Shown::All };

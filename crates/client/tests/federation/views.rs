@@ -161,6 +161,20 @@ async fn a_receipt_proves_each_revision_between_its_own_heights_and_no_changed_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_receipt_says_that_a_mere_note_ended_an_appointment() {
+    let dock = Dock::with_two_doors().await;
+    let id = dock.book(1, ("A".into(), 60, 60)).await.unwrap().id;
+    let target = dock.targets(1).await[0];
+    dock.amend(1, 1, vec![Change::Of(target, Edit::Note(List::first_of([9])))]).await.unwrap();
+    let mut forged = dock.receipt(1, &id, None).await;
+    let from = dock.verify(&forged).unwrap().from.position.unwrap();
+    for height in from.height.through(forged.provenance.leaf.header.height) {
+        forged.subject.before = Some(proofs::claims::Position { height, index: 0, ..from });
+        assert!(dock.verify(&forged).is_err(), "it is said to have ended at height {height}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancellation_after_the_start_stays_in_the_owners_day() {
     let mut dock = Dock::with_two_doors().await;
     let late = dock.book(1, ("A".into(), 30, 60)).await.unwrap().id;
