@@ -25,6 +25,7 @@ def test_two_machines_sum_up_and_check_each_phase_and_then_another_on_the_same_f
 
     try:
         first, second = run(1, "50:3", "50:2:race:period-ms=2000"), run(2, "50:2")
+        third = run(3, "--facilities", "20", "20:2:appointments", "40:2:appointments")
     finally:
         for place in "01":
             subprocess.run([*FLEET, "stop", tmp_path / place])
@@ -37,3 +38,11 @@ def test_two_machines_sum_up_and_check_each_phase_and_then_another_on_the_same_f
     assert steady["bytes_per_s_by_purpose"]["votes"] > 0 and steady["cores"]["members"] > 0
     assert (race["races"]["entries"], race["races"]["wins"]) == (40, 32)
     assert second["check"]["ok"] and second["blocks"][0]["height"] >= first["blocks"][-1]["height"]
+
+    assert list(first["steps"]) == ["founding", "load", "check"]
+    assert third["check"]["ok"] and list(third["steps"]) == ["founding", "set-up", "load", "read-back", "check"]
+    assert sum(each["work"] for each in third["steps"]["set-up"]["last"].values()) == 20
+    assert sum(phase["trace"]["writes"] for phase in third["phases"]) > 0
+    assert any(phase["trace"]["typical_ms"].get("commit") and phase["trace"]["batcher_ms"] for phase in third["phases"])
+    assert steady["peers_by_role"]["members"]["spreads"]["sent_mbit_per_s"][0] > 0
+    assert steady["machines_by_role"]["members and load"]["count"] == 2 and steady["worst_seconds"]

@@ -32,6 +32,7 @@ def test_every_mode_is_measured_and_checked_among_sites_and_peers_that_do_not_vo
     assert sum(cold["cold"]["results"].values()) == sum(cold["warm"]["results"].values()) == 5
     assert {role: each["peers"] for role, each in steady["roles"].items()} == {"members": 4, "keepers": 2}
     assert steady["each_appointment"]["client_sent_bytes"] > 0 and steady["each_block"]["messages"]["votes"] > 0
+    assert steady["trace"]["typical_ms"]["commit"] > 0 and flood["during"]["trace"]["batcher_ms"]["sealed"]["mean"] > 0
     assert sum(overload["results"].values()) > 4 * sum(overload["before"]["results"].values()) > 0
     assert stall["each_second_during"]["blocks_per_s"] < stall["each_second_before"]["blocks_per_s"]
     assert stall["after"]["results"]["booked"] > 0
@@ -42,6 +43,7 @@ def test_every_mode_is_measured_and_checked_among_sites_and_peers_that_do_not_vo
 def test_a_rate_of_appointments_is_measured_and_checked():
     [rung] = lines_of("appointments", "10", "--seconds=2", "--seed=1", "--extras")
     assert rung["ok"] and rung["results"]["booked"] > 0 and rung["each"]["sent_bytes"] > 0
+    assert rung["trace"]["writes"] >= rung["results"]["booked"] and "log" in rung["trace"]["gate_closings"]["writes"]
 
 
 @pytest.mark.parametrize(

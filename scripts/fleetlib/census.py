@@ -8,7 +8,7 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
-from . import meter
+from . import meter, stages
 from .rig import Figures
 
 ASKED_AT_ONCE = 64
@@ -95,7 +95,11 @@ class Spending:
             "mb": round(sum(self.after.megabytes.values())),
             "unheard_peers": self.unheard,
             "dead_peers": self.after.dead,
+            "trace": self.trace(),
         }
+
+    def trace(self) -> Figures | None:
+        return stages.figures(self.rates, self.seconds)
 
     def traffic(self, per_s: float = 1) -> Figures:
         """For each of something that happens `per_s` times a second. None if the program has no such counter."""

@@ -9,6 +9,8 @@ import json
 import os
 import time
 
+from . import machine, stages
+
 # The pool changes with each epoch, so a peer's role is looked at this often.
 SAMPLE_SECONDS = 10
 ASK_SECONDS = 3
@@ -30,13 +32,14 @@ def ask(peer, path):
 
 
 def usage(pid):
-    """A process's CPU seconds and resident megabytes, or None if it is gone."""
+    """A process's CPU seconds, its resident megabytes and the kernel's part of those seconds, or None if it is gone."""
     try:
         with open(f"/proc/{pid}/stat") as stat:
             fields = stat.read().rpartition(")")[2].split()
     except OSError:
         return None
-    return (int(fields[11]) + int(fields[12])) / TICKS_A_SECOND, int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 1e6
+    user, system = (int(ticks) / TICKS_A_SECOND for ticks in fields[11:13])
+    return user + system, int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 1e6, system
 
 
 def listed(folder):
@@ -53,6 +56,30 @@ class Reading:
     in_pool: bool
     lies: bool
     shards: int
+    system_seconds: float
+    # By thread, since threads come and go.
+    queued_seconds: dict
+
+    def role(self):
+        """Its costliest. Members keep shards too, and every peer is a gateway."""
+        return "liars" if self.lies else "members" if self.in_pool else "keepers" if self.shards else "gateways"
+
+    def counted_since(self, old):
+        is_counter = lambda name: "_total" in name or stages.METRIC.match(name)
+        return {name: count - old.metrics.get(name, 0) for name, count in self.metrics.items() if is_counter(name)}
+
+    def time_since(self, old):
+        """Seconds of its threads, and megabits."""
+        grown = lambda name: self.metrics.get(name, 0) - old.metrics.get(name, 0)
+        system = self.system_seconds - old.system_seconds
+        return {
+            "seconds": self.at - old.at,
+            "user_cores": grown("cpu_seconds_total") - system,
+            "system_cores": system,
+            "threads_without_a_core": sum(each - old.queued_seconds.get(name, 0) for name, each in self.queued_seconds.items()),
+            "threads_writing_the_wal": grown("journal_seconds_total"),
+            "sent_mbit_per_s": (grown("sent_bytes_total") + grown("client_sent_bytes_total")) * 8 / 1e6,
+        }
 
 
 def read(peer):
@@ -62,7 +89,14 @@ def read(peer):
     pairs = (line.rsplit(None, 1) for line in text.splitlines() if line and not line.startswith("#"))
     metrics = {name.removeprefix("harborline_"): float(value) for name, value in pairs}
     health, metrics["cpu_seconds_total"] = json.loads(health), used[0]
-    return Reading(at, metrics, used[1], health["in_pool"], peer["liar"], len(health["shards"]))
+    queued = machine.queued_seconds(peer["pid"])
+    return Reading(at, metrics, used[1], health["in_pool"], peer["liar"], len(health["shards"]), used[2], queued)
+
+
+def shards_kept(folder):
+    with concurrent.futures.ThreadPoolExecutor(8) as threads:
+        healths = threads.map(lambda peer: ask(peer, "/v1/health"), listed(folder))
+    return sum(len(json.loads(health)["shards"]) for health in healths if health)
 
 
 def counters(folder):
@@ -79,15 +113,11 @@ def counters(folder):
 class Sample:
     """The whole machine at one moment."""
 
-    def __init__(self, folder, load_pid, before=None):
-        self.at = time.time()
-        with open("/proc/stat") as stat:
-            user, nice, system, idle, iowait, irq, softirq, stolen = map(int, stat.readline().split()[1:9])
-        self.busy_ticks = user + nice + system + irq + softirq + stolen
-        self.ticks = self.busy_ticks + idle + iowait
+    def __init__(self, second, folder, load_pid, before=None):
+        self.second, self.machine = second, machine.read()
         with open("/proc/meminfo") as memory:
             self.free_mb = next(int(line.split()[1]) for line in memory if line.startswith("MemAvailable")) / 1000
-        self.load_cpu_seconds, self.load_mb = usage(load_pid) or (0, 0)
+        self.load_cpu_seconds, self.load_mb, _ = usage(load_pid) or (0, 0, 0)
         peers = listed(folder)
         with concurrent.futures.ThreadPoolExecutor(8) as threads:
             readings = dict(zip((peer["name"] for peer in peers), threads.map(read, peers)))
@@ -101,7 +131,7 @@ def watch(folder, load_pid, start, spans):
 
     def sample(second, before):
         time.sleep(max(start + second - time.time(), 0))
-        return Sample(folder, load_pid, before)
+        return Sample(second, folder, load_pid, before)
 
     samples, spent = [sample(0, None)], []
     for span in spans:
@@ -115,11 +145,17 @@ def watch(folder, load_pid, start, spans):
 def spending(samples):
     first, last = samples[0], samples[-1]
     totals = {"members": collections.Counter(), "others": collections.Counter()}
-    members = collections.defaultdict(collections.Counter)
+    members, times = collections.defaultdict(collections.Counter), collections.defaultdict(collections.Counter)
+    windows = []
     for before, after in itertools.pairwise(samples):
+        counts = collections.Counter()
+        windows.append({"seconds": [before.second, after.second], "counts": counts})
         for name in before.peers:
             old, new = before.peers[name], after.peers[name]
-            spent = {key: count - old.metrics.get(key, 0) for key, count in new.metrics.items() if "_total" in key}
+            spent = new.counted_since(old)
+            counts.update(spent, **{f"{new.role()}_cpu_seconds": spent["cpu_seconds_total"]})
+            if old.role() == new.role():
+                times[name, new.role()].update(new.time_since(old))
             totals["members" if old.in_pool or new.in_pool else "others"].update(spent)
             if old.in_pool and new.in_pool and not new.lies:
                 members[name].update({key: count for key, count in spent.items() if "bytes" in key}, seconds=new.at - old.at)
@@ -128,7 +164,10 @@ def spending(samples):
         "totals": totals,
         "members": members,
         "load_cpu_seconds": last.load_cpu_seconds - first.load_cpu_seconds,
-        "busy": (last.busy_ticks - first.busy_ticks) / max(last.ticks - first.ticks, 1),
+        "windows": windows,
+        "times": [[role, each] for (_, role), each in times.items() if each["seconds"]],
+        "machine": machine.between(first.machine, last.machine),
+        "members_here": sum(reading.in_pool for reading in alive),
         "resident_mb": {
             "members": [reading.resident_mb for reading in alive if reading.in_pool],
             "others": [reading.resident_mb for reading in alive if not reading.in_pool],

@@ -167,6 +167,7 @@ def flood(scene: Scene, args: argparse.Namespace, rate: float, flood_rate: float
     disks: list[tuple[float, list[float]]] = []
     for second in usual, start, end:
         scene.at(second, lambda: disks.append((time.monotonic(), [disk_megabytes(peer) for peer in scene.peers])))
+    scene.count_at(start, end)
 
     def growth(span: int) -> Figures:
         (began, old), (ended, new) = disks[span : span + 2]
@@ -178,7 +179,7 @@ def flood(scene: Scene, args: argparse.Namespace, rate: float, flood_rate: float
         return {
             "p99_against_before": ratio(during["p99_ms"], before["p99_ms"]),
             "before": before | growth(0),
-            "during": during | growth(1),
+            "during": during | growth(1) | {"trace": scene.spent(start, end).trace()},
             "flooder": {"booked_per_s": scene.booked_per_s(flooding, start, end)} | waits(scene.due(flooding)),
         }
 

@@ -1,13 +1,22 @@
 """A run's load: several workloads, one after another, in one trace."""
 
+import contextlib
 import dataclasses
+import itertools
 import re
+import shutil
 import subprocess
 
 from . import Trouble, harborline
 
 # These go through the gateways, which listen only on their own machines.
 FREIGHT = {"appointments", "freight", "door-race", "pallet-race"}
+# `workload appointments` has a facility for each this many requests.
+REQUESTS_A_FACILITY = 50
+DUE, BROKER = re.compile(rb'(?<="at_ms":)\d+'), re.compile(rb'(?<="broker":)\d+')
+SET_UP = re.compile(rb'"op":"(facility|run)"')
+# A run's traces, in the order in which they are offered.
+PARTS = ("set-up", "load")
 
 
 @dataclasses.dataclass
@@ -35,18 +44,61 @@ def spans(phases):
         first += phase.seconds
 
 
-def write_trace(path, phases, brokers, part, first_seed, renumber):
-    """Each phase has a seed of its own, and so keys and ids of its own. `renumber` maps the workload's brokers to the federation's."""
-    due, broker = re.compile(rb'(?<="at_ms":)\d+'), re.compile(rb'(?<="broker":)\d+')
-    renumbered = lambda number: b"%d" % renumber(int(number[0]))
-    with open(path, "wb") as trace:
-        for seed, (phase, span) in enumerate(zip(phases, spans(phases)), first_seed):
-            words = harborline(
-                "workload", phase.workload, "--rate", phase.rate, "--seconds", phase.seconds,
-                "--brokers", brokers, "--seed", seed, "--part", part, *phase.flags,
-            )
-            later = lambda at_ms: b"%d" % (int(at_ms[0]) + span.start * 1000)
-            with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as workload:
-                trace.writelines(broker.sub(renumbered, due.sub(later, line, 1), 1) for line in workload.stdout)
-                if workload.wait():
-                    raise Trouble(f"phase {phase.name}: {workload.stderr.readline().decode().strip()}")
+def workload(phase, brokers, part, seed):
+    """Yields each line with the millisecond at which it is due."""
+    words = harborline(
+        "workload", phase.workload, "--rate", phase.rate, "--seconds", phase.seconds,
+        "--brokers", brokers, "--seed", seed, "--part", part, *phase.flags,
+    )
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        yield from ((int(DUE.search(line)[0]), line) for line in process.stdout)
+        if process.wait():
+            raise Trouble(f"phase {phase.name}: {process.stderr.readline().decode().strip()}")
+
+
+def trace(phases, brokers, part, first_seed, facilities=None):
+    """Each phase has a seed of its own, and so keys and ids of its own, unless all share that many `facilities`."""
+    if facilities:
+        yield from at_the_same_facilities(phases, brokers, part, first_seed, facilities)
+        return
+    for seed, (phase, span) in enumerate(zip(phases, spans(phases)), first_seed):
+        yield from ((due + span.start * 1000, line) for due, line in workload(phase, brokers, part, seed))
+
+
+def at_the_same_facilities(phases, brokers, part, seed, facilities):
+    """Plays one workload, which has a request in each millisecond on average, at each phase's speed in turn."""
+    if any(phase.workload != "appointments" or phase.flags for phase in phases):
+        raise Trouble("with --facilities, every phase must be RATE:SECONDS:appointments")
+    ends = list(itertools.accumulate(phase.rate * phase.seconds for phase in phases))
+    seconds = max(facilities * REQUESTS_A_FACILITY, ends[-1]) / 1000
+    ahead = list(zip(phases, spans(phases), ends))
+    with contextlib.closing(workload(Phase(phases[0].name, 1000, seconds, "appointments", []), brokers, part, seed)) as lines:
+        for due, line in lines:
+            while ahead and due >= ahead[0][2]:
+                del ahead[0]
+            if not ahead:
+                return
+            phase, span, end = ahead[0]
+            yield int(1000 * (span.stop - (end - due) / phase.rate)), line
+
+
+def write_traces(folder, lines, renumber):
+    """Returns how many operations each of the PARTS has. `renumber` maps the workload's brokers to the federation's."""
+    counts, renumbered = dict.fromkeys(PARTS, 0), lambda number: b"%d" % renumber(int(number[0]))
+    with contextlib.ExitStack() as stack:
+        files = {part: stack.enter_context(open(folder / f"{part}.trace", "wb")) for part in PARTS}
+        for due, line in lines:
+            part = "set-up" if SET_UP.search(line) else "load"
+            files[part].write(BROKER.sub(renumbered, DUE.sub(b"%d" % due, line, 1), 1))
+            counts[part] += 1
+    return counts
+
+
+def join_files(folder):
+    """Makes one trace and one history of those of the PARTS, for `check`."""
+    for kind in "trace", "history":
+        with open(folder / kind, "wb") as whole:
+            for path in (folder / f"{part}.{kind}" for part in PARTS):
+                with contextlib.suppress(FileNotFoundError), open(path, "rb") as part:
+                    shutil.copyfileobj(part, whole)
+                path.unlink(missing_ok=True)

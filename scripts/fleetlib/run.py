@@ -15,13 +15,14 @@ import sys
 import threading
 import time
 
-from . import Trouble, check, federation, harborline, last_words, latency, meter, phases, summary
+from . import Trouble, check, federation, harborline, last_words, latency, machine, meter, phases, summary, tails
 from .exchange import Exchange
 
 FIRST = 0
 # How long `bench` may go on after the last operation is due.
 DRAIN_SECONDS = 120
 SEEDS_A_RUN = 100
+LOAD_ENDED = "The load has ended."
 
 
 def run(args):
@@ -59,6 +60,7 @@ class Run:
         self.args, self.exchange, self.is_first = args, exchange, args.place == FIRST
         self.spans = list(phases.spans(args.phases))
         self.began, self.troubles, self.blocks = time.time(), [], []
+        self.recorder = machine.Recorder()
         # The lowest parts have the busiest brokers, and the first hosts the most peers.
         self.loaders = list(reversed(range(len(args.hosts))))[: args.load_only or args.loaders]
         if is_freight(args):
@@ -68,11 +70,46 @@ class Run:
         if self.part and is_freight(args):
             self.part, self.stride = f"{args.place}/{len(args.hosts)}", len(args.hosts)
 
-    def write_trace(self, first_seed: int) -> None:
+    def write_traces(self, first_seed: int) -> None:
         """Freight passes over the brokers whose gateways are on the first hosts, if those offer no load."""
         loaders = len(self.loaders)
         brokers = [broker for broker in range(self.args.brokers) if broker % self.stride >= self.stride - loaders]
-        phases.write_trace(self.folder / "trace", self.args.phases, len(brokers), self.workload_part, first_seed, brokers.__getitem__)
+        lines = phases.trace(self.args.phases, len(brokers), self.workload_part, first_seed, self.args.facilities)
+        self.ops = phases.write_traces(self.folder, lines, brokers.__getitem__)
+
+    def bench(self, name, *flags):
+        """The command that runs the trace of that name."""
+        files = [word for kind in ("trace", "history") for word in (f"--{kind}", self.folder / f"{name}.{kind}")]
+        words = harborline("bench", "--dir", self.args.dir / "federation", *files, "--part", self.part, *flags)
+        return words + shlex.split(self.args.bench_flags)
+
+    def barrier(self, name, places):
+        """The machines among `places` that have come this far, and a time soon after the last did."""
+        self.exchange.publish(name, True)
+        if self.is_first:
+            present = list(self.exchange.gather(places, name, self.troubles))
+            self.exchange.publish(f"all_{name}", [present, time.time() + self.args.lead])
+            self.say(f"{len(present)} of {len(self.args.hosts)} machines were {name.replace('_', ' ')} after {time.time() - self.began:.0f} s")
+        return self.exchange.fetch(FIRST, f"all_{name}", self.args.wait)
+
+    def set_up(self):
+        """Makes this machine's facilities and trailers' runs. No load is due until every machine has."""
+        began, log = time.time(), self.args.out / f"{self.name}.set-up.log"
+        with open(log, "w") as output:
+            if subprocess.run(self.bench("set-up"), stdout=output, stderr=output).returncode:
+                raise Trouble(f"bench failed: {last_words(log)}")
+        self.recorder.finish("set-up", began, self.ops["set-up"])
+
+    def follow_bench(self, bench, log):
+        """Only freight is read back."""
+        step, began = "load", self.start
+        with open(log, "w", buffering=1) as output:
+            for line in bench.stdout:
+                output.write(line)
+                if line.startswith(LOAD_ENDED):
+                    self.recorder.finish(step, began, self.ops["load"])
+                    step, began = "read-back", time.time()
+        self.recorder.finish(step, began, self.ops["load"])
 
     def take_part(self):
         self.prepare()
@@ -94,7 +131,7 @@ class Run:
         return self.conclude(result, finished)
 
     def prepare(self):
-        """Starts the peers, writes the trace meanwhile, and learns when the load starts."""
+        """Starts the peers, writes the traces meanwhile, sets up, and learns when the load starts."""
         args, exchange = self.args, self.exchange
         federation.start(args)
         if self.is_first:
@@ -102,31 +139,38 @@ class Run:
         number = exchange.fetch(FIRST, "number")
         self.name, self.folder = f"run-{number}", args.dir / f"run-{number}"
         self.folder.mkdir()
-        if self.part:
-            self.write_trace(args.seed + SEEDS_A_RUN * number)
-        federation.await_ready(args.dir, args.wait)
-        exchange.publish("ready", True)
-        if self.is_first:
-            present = list(exchange.gather(range(len(args.hosts)), "ready", self.troubles))
-            exchange.publish("start", [time.time() + (args.lead or (30 if is_freight(args) else 5)), present])
-            self.say(f"{len(present)} of {len(args.hosts)} machines were ready after {time.time() - self.began:.0f} s")
-        self.start, self.present = exchange.fetch(FIRST, "start", args.wait)
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            writing = self.part and threads.submit(self.write_traces, args.seed + SEEDS_A_RUN * number)
+            federation.await_ready(args.dir, args.wait)
+            self.recorder.finish("founding", self.began, meter.shards_kept(args.dir / "federation"))
+            if writing:
+                writing.result()
+        self.present, self.start = self.barrier("ready", range(len(args.hosts)))
+        if is_freight(args):
+            if self.part and self.ops["set-up"]:
+                self.set_up()
+            self.present, self.start = self.barrier("set_up", self.present)
 
     def offer_load(self):
         args, folder, peers = self.args, self.folder, self.args.dir / "federation"
         log, bench = args.out / f"{self.name}.bench.log", None
         if self.part:
-            files = [word for name in ("trace", "history", "timeline") for word in (f"--{name}", folder / name)]
-            words = harborline("bench", "--dir", peers, *files, "--part", self.part, "--start-at", self.start)
-            with open(log, "w") as output:
-                bench = subprocess.Popen(words + shlex.split(args.bench_flags), stdout=output, stderr=output)
+            words = self.bench("load", "--timeline", folder / "timeline", "--start-at", self.start)
+            bench = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            logger = threading.Thread(target=self.follow_bench, args=(bench, log), daemon=True)
+            logger.start()
         has_ended = threading.Event()
         follower = threading.Thread(target=meter.follow_log, args=(peers, self.blocks, has_ended), daemon=True)
         if self.is_first:
             follower.start()
         spent = meter.watch(peers, bench and bench.pid, self.start, self.spans)
-        if bench and bench.wait():
-            raise Trouble(f"bench failed: {last_words(log)}")
+        # Reading back may take long, or fail.
+        (folder / "spent.json").write_text(json.dumps(spent))
+        if bench:
+            logger.join()
+            if bench.wait():
+                raise Trouble(f"bench failed: {last_words(log)}")
+            phases.join_files(folder)
         has_ended.set()
         if self.is_first:
             follower.join(10)
@@ -137,6 +181,7 @@ class Run:
         has_race = bench and any(phase.workload.endswith("race") for phase in args.phases)
         return {
             "spent": spent,
+            "machine": self.recorder.record(),
             "timeline": timeline,
             "stages": [latency.stages(staged[span.start : span.stop]) for span in self.spans],
             "racers": racers(folder, self.start) if has_race else [],
@@ -147,16 +192,20 @@ class Run:
         place, sources = self.args.place, [place for place in finished if place in self.loaders]
         if place not in finished or not sources:
             raise Trouble("the first host went on without this one, or without any load")
+        began = time.time()
         splits = [check.split(self.folder, self.exchange, self.part, len(finished))] if self.part else []
         replay = check.replay(self.folder, self.exchange, sources, finished.index(place), len(finished))
-        self.exchange.publish("checked", {"splits": splits, "replay": replay})
+        self.recorder.finish("check", began, replay["counts"].get("committed", 0))
+        self.exchange.publish("checked", {"splits": splits, "replay": replay, "machine": self.recorder.record()})
         self.exchange.publish("farewell", True)
         if replay["ok"]:
             for path in self.folder.glob("slice.*"):
                 path.unlink()
 
     def conclude(self, result, finished):
-        checked = self.exchange.gather(finished, "checked", self.troubles).values()
+        by_place = self.exchange.gather(finished, "checked", self.troubles)
+        checked = by_place.values()
+        steps = tails.of_steps({self.args.hosts[place]: each["machine"] for place, each in by_place.items()})
         # Only now does no machine need another.
         self.exchange.gather(finished, "farewell", [])
         splits = [split for each in checked for split in each["splits"]]
@@ -164,8 +213,8 @@ class Run:
         is_whole = set(self.loaders) <= set(finished) and len(checked) == len(finished)
         is_excused = not self.troubles or bool(self.args.loaders) and is_whole
         verdict |= {"troubles": self.troubles, "ok": verdict["ok"] and verdict["committed"] > 0 and is_excused}
-        words = f"{summary.verdict_text(verdict)}\n{self.name} took {time.time() - self.began:.0f} s"
-        self.report(result | {"check": verdict}, words)
+        words = [*tails.step_lines(steps), summary.verdict_text(verdict), f"{self.name} took {time.time() - self.began:.0f} s"]
+        self.report(result | {"steps": steps, "check": verdict}, "\n".join(words))
         return verdict["ok"]
 
     def report(self, result, words):

@@ -5,7 +5,7 @@ import itertools
 import re
 import statistics
 
-from . import latency, phases
+from . import latency, machine, phases, stages, tails
 
 # What `bench` gives as the wait of a booking that failed or stayed unknown.
 FOREVER_MS = 1e12
@@ -21,13 +21,17 @@ def of_run(args, start, tallies, blocks):
     told = collections.Counter(line[:160] for tally in tallies.values() for line in tally["told"])
 
     def of_phase(number, phase, span):
-        stages = latency.stages(tally["stages"][number] for tally in tallies.values())
-        spent = {args.hosts[place]: tally["spent"][number] for place, tally in tallies.items()}
+        staged = latency.stages(tally["stages"][number] for tally in tallies.values())
+        by_host = {args.hosts[place]: tally for place, tally in tallies.items()}
+        spent = {host: tally["spent"][number] for host, tally in by_host.items()}
+        waits = latency.figures(seconds[span.start : span.stop])
         return {
             "phase": phase.name,
             "offered_per_s": phase.rate,
-            **latency.figures(seconds[span.start : span.stop]),
-            "stages_ms": {name: [latency.percentile(waits, each) for each in (50, 99)] for name, waits in stages},
+            **waits,
+            "stages_ms": {name: [latency.percentile(times, each) for each in (50, 99)] for name, times in staged},
+            "worst_seconds": tails.worst_seconds(waits["p99_ms_by_second"], span, start, by_host, blocks),
+            "windows": tails.windows([each["windows"] for each in spent.values()], seconds),
             "races": races(tallies, span),
             "log": progress(blocks, (start + span.start) * 1000, (start + span.stop) * 1000),
             **costs(spent, phase.seconds),
@@ -104,7 +108,17 @@ def costs(spent, seconds):
     cores = {role: total["cpu_seconds_total"] / seconds for role, total in totals.items()}
     roles = ("members", "others", "load")
     resident = {role: [mb for each in machines for mb in each["resident_mb"][role]] for role in roles}
+    peers, hosts = collections.defaultdict(list), collections.defaultdict(list)
+    for each in machines:
+        work = ["members"] * bool(each["members_here"]) + ["load"] * bool(each["resident_mb"]["load"])
+        hosts[" and ".join(work) or "neither members nor load"].append(each["machine"])
+        for role, time in each["times"]:
+            peers[role].append({name: count / time["seconds"] for name, count in time.items() if name != "seconds"})
     return {
+        "trace": stages.figures(both),
+        "machines_by_role": {role: {"count": len(each), "spreads": tails.spreads(each)} for role, each in sorted(hosts.items())},
+        "peers_by_role": {role: {"count": len(each), "spreads": tails.spreads(each)} for role, each in sorted(peers.items())},
+        "hosts": {host: each["machine"] | {"members": each["members_here"]} for host, each in spent.items()},
         "sent_bytes_per_s": both["sent_bytes_total"] / seconds,
         "bytes_per_s_by_purpose": by_purpose(both, seconds),
         "messages_per_s_by_purpose": by_purpose(both, seconds, "messages"),
@@ -112,7 +126,7 @@ def costs(spent, seconds):
         "member_received_bytes_per_s": spread(list(rates("received_bytes_total").values())),
         "largest_sender": largest and [largest, by_purpose(members[largest], members[largest]["seconds"])],
         "cores": cores | {"load": sum(each["load_cpu_seconds"] for each in machines) / seconds},
-        "busy": dict(sorted(((host, each["busy"]) for host, each in spent.items()), key=lambda pair: -pair[1])),
+        "busy": dict(sorted(((host, machine.busy(each["machine"])) for host, each in spent.items()), key=lambda pair: -pair[1])),
         "processes": {role: len(resident[role]) for role in roles},
         "resident_mb": {role: spread(resident[role]) for role in roles},
         "peers_mb": [sum(each["peers_mb"][end] for each in machines) for end in (0, 1)],
@@ -128,6 +142,22 @@ def ms(*waits):
 
 def listing(pairs):
     return ", ".join(f"{name} {value}" for name, value in pairs) or "none"
+
+
+def worst_lines(phase):
+    first = phase["windows"][0]["seconds"][0]
+    for worst in phase["worst_seconds"]:
+        (busiest, shares), (host, slow) = worst["busiest"], worst["most_slow"]
+        yield (
+            f"worst     second {worst['second']}: {worst['slow_requests']} requests on {worst['slow_machines']} machines, {slow} of them "
+            f"on {host}, waited {ms(worst['p99_ms'])} ms or more. Blocks {worst['heights']} had gaps of up to {worst['block_gap_ms']} ms. "
+            f"Machines were {tails.shown('user', *worst['busy'])} busy, and {shares['stolen']:.0%} of the busiest, {busiest}, was stolen"
+        )
+    if len(phase["windows"]) > 1 and (window := max(phase["windows"], key=lambda each: each["p99_ms"]))["trace"]:
+        yield (
+            f"worst     from second {window['seconds'][0] - first} to {window['seconds'][1] - first}, mean ms in the slowest 1%: "
+            f"{stages.listing(window['trace']['slowest_ms'])}. Gates' closings: {stages.closings_text(window['trace'])}"
+        )
 
 
 def phase_lines(phase):
@@ -149,6 +179,8 @@ def phase_lines(phase):
     # Only the client library tells its stages, so freight has none.
     if any(map(any, phase["stages_ms"].values())):
         yield f"stages    p50/p99 ms: {listing((name, ms(*waits)) for name, waits in phase['stages_ms'].items())}"
+    yield from stages.lines(phase["trace"])
+    yield from worst_lines(phase)
     if race := phase["races"]:
         yield (
             f"races     ended after {ms(*race['ended_ms'])} ms; {race['wins']} wins in {race['entries']} entries, "
@@ -179,10 +211,14 @@ def phase_lines(phase):
         f"{listing((name, f'{count / seconds:.1f}') for name, count in threads.items() if not name.startswith(('cpu', 'duty')))}"
     )
     if rounds := totals["members"]["duty_rounds_total"]:
-        stages = ((name.removeprefix("duty_"), ms(1000 * count / rounds)) for name, count in threads.items() if name.startswith("duty"))
-        yield f"seats     mean ms: {listing(stages)}; {totals['members']['duty_foreseen_total'] / rounds:.0%} of blocks begun before their proposals"
-    busiest = ((host, f"{busy:.0%}") for host, busy in list(phase["busy"].items())[:4])
+        duties = ((name.removeprefix("duty_"), ms(1000 * count / rounds)) for name, count in threads.items() if name.startswith("duty"))
+        yield f"seats     mean ms: {listing(duties)}; {totals['members']['duty_foreseen_total'] / rounds:.0%} of blocks begun before their proposals"
+    busiest = ((host, f"{busy:.0%} with {phase['hosts'][host]['members']} members") for host, busy in list(phase["busy"].items())[:4])
     yield f"machines  median {statistics.median(phase['busy'].values()):.0%} busy, busiest {listing(busiest)}"
+    for role, each in phase["machines_by_role"].items():
+        yield f"time      {each['count']} machines with {role}, median/90%/worst: {tails.spreads_text(each['spreads'])}"
+    for role, each in phase["peers_by_role"].items():
+        yield f"time      {each['count']} {role}: {tails.spreads_text(each['spreads'])}"
     yield (
         f"memory    median/largest MB: {listing((role, ms(*mb)) for role, mb in phase['resident_mb'].items())}. All peers "
         f"{phase['peers_mb'][0]:,.0f} to {phase['peers_mb'][1]:,.0f}, least free on a machine {phase['free_mb_min']:,.0f}"
