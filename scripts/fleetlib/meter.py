@@ -149,7 +149,7 @@ def spending(samples):
     windows = []
     for before, after in itertools.pairwise(samples):
         counts = collections.Counter()
-        windows.append({"seconds": [before.second, after.second], "counts": counts})
+        windows.append({"seconds": [before.second, after.second], "counts": counts, "machine": machine.between(before.machine, after.machine)})
         for name in before.peers:
             old, new = before.peers[name], after.peers[name]
             spent = new.counted_since(old)

@@ -29,6 +29,7 @@ def of_run(args, start, tallies, blocks):
             "phase": phase.name,
             "offered_per_s": phase.rate,
             **waits,
+            "p50_p99_ms_by_host": {host: waits_of(tally["timeline"], span) for host, tally in by_host.items()},
             "stages_ms": {name: [latency.percentile(times, each) for each in (50, 99)] for name, times in staged},
             "worst_seconds": tails.worst_seconds(waits["p99_ms_by_second"], span, start, by_host, blocks),
             "windows": tails.windows([each["windows"] for each in spent.values()], seconds),
@@ -43,6 +44,11 @@ def of_run(args, start, tallies, blocks):
         "told": [line for line, _ in told.most_common(3)],
         "blocks": blocks,
     }
+
+
+def waits_of(timeline, span):
+    merged = latency.merge(second["bookings_ms"] for second in timeline if second["second"] in span)
+    return [latency.percentile(merged, percent) for percent in (50, 99)]
 
 
 def progress(blocks, from_ms, until_ms):

@@ -104,6 +104,7 @@ def windows(machines: list[list[Figures]], seconds: list[Figures]) -> list[Figur
             "seconds": [first, stop],
             **{name: waits[name] for name in ("committed", "results", "p50_ms", "p99_ms")},
             "trace": stages.figures(counts),
+            "machines": spreads([part["machine"] for part in parts]),
             "counts": {name: count for name, count in counts.items() if count and not stages.METRIC.match(name)},
         }
 
