@@ -11,17 +11,22 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 
 class Receiver(http.server.BaseHTTPRequestHandler):
-    """Takes every change but that of the appointment whose load is `undelivered`."""
+    """Takes every change but that of the appointment whose load is `undelivered`, unless its path ends in `down`."""
+
+    taken: ClassVar[list[dict[str, str]]] = []
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
-        self.send_response(503 if b"undelivered" in body else 204)
+        is_refused = b"undelivered" in body or self.path.endswith("down")
+        if not is_refused:
+            self.taken.append({"path": self.path, "id": self.headers["webhook-id"], "body": body.decode()})
+        self.send_response(503 if is_refused else 204)
         self.end_headers()
 
     def log_message(self, format: str, *args: object) -> None:
@@ -55,11 +60,12 @@ class Federation:
         command = [str(self.program), *words.split()]
         return subprocess.check_output(command, cwd=self.folder, env=environment, text=True).strip()
 
-    def send(self, peer: int, request: str, body: object = None, key: str | None = None) -> Any:
+    def send(self, peer: int, request: str, body: object = None, key: str | None = None, **more: str) -> Any:
+        """A `body` that is text is sent as it is. `more` has further headers."""
         method, path = request.split()
         headers = {"authorization": f"Bearer {self.peers[peer]['token']}"} | ({"idempotency-key": key} if key else {})
-        data = None if body is None else json.dumps(body).encode()
-        sent = urllib.request.Request(self.peers[peer]["http"] + path, data, headers, method=method)
+        data = None if body is None else (body if isinstance(body, str) else json.dumps(body)).encode()
+        sent = urllib.request.Request(self.peers[peer]["http"] + path, data, headers | more, method=method)
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(sent)
 
     def ask(self, peer: int, request: str, body: object = None, key: str | None = None) -> Any:
@@ -81,9 +87,12 @@ class Federation:
 
         until(has_them)
 
-    def kill(self) -> None:
-        for peer in self.peers:
-            os.kill(peer["pid"], signal.SIGKILL)
+    def kill(self, peers: Iterable[int] = range(4)) -> None:
+        for peer in peers:
+            os.kill(self.peers[peer]["pid"], signal.SIGKILL)
+
+    def save_answers(self) -> None:
+        (self.folder / "made.json").write_text(json.dumps(self.made, indent=1))
 
 
 def keep(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
@@ -94,7 +103,7 @@ def keep(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return entry
 
 
-def make(live: Callable[[Federation], None], webhook_port: int) -> None:
+def make(live: Callable[[Federation], None], webhook_port: int, flags: str = "--epoch-blocks 12") -> None:
     """Founds a federation whose peers have the four ports after `webhook_port`, has it `live`, and saves its folder."""
     program, out = sys.argv[1:]
     receiver = http.server.HTTPServer(("127.0.0.1", webhook_port), Receiver)
@@ -102,10 +111,10 @@ def make(live: Callable[[Federation], None], webhook_port: int) -> None:
     with tempfile.TemporaryDirectory() as folder:
         federation = Federation(Path(program).resolve(), Path(folder))
         try:
-            federation.start(f"--peers 4 --shards 4 --epoch-blocks 12 --base-port {webhook_port + 1}")
+            federation.start(f"--peers 4 --shards 4 --base-port {webhook_port + 1} {flags}")
             live(federation)
         finally:
             federation.stop()
-        (federation.folder / "made.json").write_text(json.dumps(federation.made, indent=1))
-        with tarfile.open(out, "w:xz") as archive:
+        federation.save_answers()
+        with tarfile.open(out, "w:xz", preset=9) as archive:
             archive.add(folder, ".", filter=keep)
