@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use proofs::transaction::Offer;
-use proofs::{Hash, Height, PeerKey, Protocol, SecretKey};
+use proofs::{Hash, Height, PeerKey, Rule, SecretKey};
 use tokio::time::sleep;
 
 use crate::client::Core;
@@ -15,6 +16,7 @@ use crate::{Error, Fate, Ticket};
 
 impl Core {
     /// The proofs are made here and not by those who wait, so that a caller who gives up strands no other.
+    #[boxed]
     pub async fn keep_proving(self: Arc<Self>) {
         let mut member = None;
         loop {
@@ -27,7 +29,7 @@ impl Core {
     }
 
     async fn meet_demand(&self, member: &mut Option<PeerKey>) -> Result<(), Error> {
-        let is_shared = || self.tip().protocol >= Protocol::V2;
+        let is_shared = || self.tip().protocol.has(Rule::SharedFreshness);
         // A question about the tip finds a live member much sooner than a nonce would.
         if !is_shared() || member.is_none() || self.age(&self.tip()) > AWAY {
             self.recent(self.deadline()).await?;
