@@ -27,6 +27,11 @@ ARCHIVE = Path(__file__).parents[1] / "crates/harborline/tests/v3.tar.xz"
 # The peers have the four ports after this one, and those of the restored federation the two after the next ten.
 WEBHOOK_PORT = 9840
 WORDING = {"message", "error", "covers"}
+# Release 0.2.0 leaves these out of an appointment, or of a result, to say that there is none. So they are not new.
+LEFT_OUT = {
+    "state": ["arrived_at", "completed_at", "lapses_at", "reason", "load_type"],
+    "result": ["current", "current_space", "current_appointments"],
+}
 DAY = "2100-01-04"
 
 
@@ -35,6 +40,9 @@ def differences(now, then, place="", but=()):
     if isinstance(now, dict) and isinstance(then, dict):
         for field in then.keys() - WORDING - set(but):
             yield from differences(now.get(field, "(nothing)"), then[field], f"{place}.{field}")
+        for field in (field for kind in LEFT_OUT.keys() & then.keys() for field in LEFT_OUT[kind]):
+            if field not in then:
+                yield from differences(now.get(field), None, f"{place}.{field}")
     elif isinstance(now, list) and isinstance(then, list) and len(now) == len(then):
         for nth, (item, earlier) in enumerate(zip(now, then, strict=True)):
             yield from differences(item, earlier, f"{place}[{nth}]")
@@ -350,7 +358,8 @@ def test_an_appointment_goes_from_end_to_end(either, stage):
     for state in ["arrived", "completed"]:
         marked = either.ask("b0", f"POST /v1/facilities/ORD-17/appointments/{id}/state", {"state": state})
         assert marked["result"] == "done"
-    keeps(either.ask("b0", f"GET /v1/facilities/ORD-17/appointments/{id}"), {"load": stage, "state": "completed"})
+    visit = either.ask("b0", f"GET /v1/facilities/ORD-17/appointments/{id}")
+    assert (visit["load"], visit["state"]) == (stage, "completed")
     changes = follow(
         either, 1, feed, stream["events"][-1]["id"], lambda events: events[-1]["height"] >= marked["height"]
     )
