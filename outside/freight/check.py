@@ -21,6 +21,7 @@ from model import MARKS, NEVER, Model, Plan, Stamp, at, fold, instant
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
 POSTDATING = 10  # and by which seats let a lying leader put it ahead
+STOP = 10  # seconds with no confirmed write and no fault that count as a stop of the log, in an upgrade that needs none
 BLOCK_GAP_MS = 200  # the least by which a block's date follows its parent's
 TELLING = 15  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
 WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release", "trip", "confirm", "amend", "rule", "evict", "bar")
@@ -104,11 +105,6 @@ def postdated(dates, reads):
     return set().union(*(stretch for stretch in stretches if stretch & ahead))
 
 
-# Release 9647447a gives a lapse no revision, words a declined request as an eviction, and offers doors past a limit or a bar.
-BESIDE = "by release 9647447a: "
-BUGS_BESIDE = {"a facility's visitors are wrong", "a history is wrong", "a repeat's `current` is wrong", "an appointment is shown wrongly", "the free doors are wrong"}
-
-
 class Checker:
     def __init__(self, events):
         is_old = events[0].get("protocol", 1) == 1
@@ -142,11 +138,6 @@ class Checker:
         return [event for event in self.events if event["what"] == what]
 
     def expect(self, holds, kind, detail, call=None):
-        if call and call.get("is_beside") and kind in BUGS_BESIDE:
-            kind = BESIDE + kind
-        # It also refuses a change to a hold by an old read's deadline, and stores that refusal for every gateway to repeat.
-        elif kind.startswith("a refusal was never true") and ("has lapsed" in words(call) or "move to is in the past" in words(call)):
-            kind = BESIDE * any(each.get("is_beside", False) for each in self.requests[call["request"]]) + kind
         if not holds:
             where = f"request {call['request']} ({call['method']} {call['path']}, key {call['key']}) at {call['peer']}: " if call else ""
             self.violations.append((kind, where + str(detail)))
@@ -160,7 +151,31 @@ class Checker:
         if self.expect(self.all("end"), "the record has no end", "the log could not be read back"):
             self.floors(), self.doors(), self.changes(), self.pallets(), self.cells(), self.claims()
             self.writes(), self.answers(), self.dates(), self.secrecy(), self.receipts(), self.webhooks(), self.feeds()
+            if self.all("stage"):
+                self.stages()
         return self.violations
+
+    # ---- Two releases side by side
+
+    def stages(self):
+        """The log never stops but for a fault, every release that serves confirms writes, and request keys pass between them."""
+        stages, faults = self.all("stage"), self.all("fault")
+        saved = sorted((call for call in self.calls if call["kind"] in WRITES and verdict(call) == SAVED), key=lambda call: call["ended"])
+        firsts = [call for call in saved if call["answer"].get("repeat") is False]
+        times = [stages[0]["at"]] + [call["ended"] for call in firsts if stages[0]["at"] < call["ended"] < stages[-1]["at"]] + [stages[-1]["at"]]
+        for began, ended in itertools.pairwise(times):
+            is_struck = any(fault["began"] < ended and began < fault["ended"] for fault in faults)
+            self.expect(ended - began <= STOP or is_struck, "the upgrade stopped the log", f"for {ended - began:.1f} s from {began}")
+        for stage, following in itertools.pairwise(stages):
+            served = {call["is_beside"] for call in firsts if stage["at"] < call["began"] < following["at"]}
+            self.expect(served >= set(stage["is_beside"]), "a release confirmed no write while it served", stage["name"])
+
+        switch = next(stage["at"] for stage in stages if stage["protocol"] > stages[0]["protocol"])
+        era = lambda call: "old" if call["is_beside"] else "new" if call["began"] < switch else "switched"
+        eras = {call["request"]: era(call) for call in firsts}
+        passed = {(eras[call["request"]], era(call)) for call in saved if call["key"] and call["request"] in eras}
+        lacking = {("old", "new"), ("new", "old"), ("old", "switched"), ("new", "switched")} - passed
+        self.expect(not lacking, "the run proves nothing", f"no request key passed between these: {sorted(lacking)}")
 
     # ---- The log by itself
 
@@ -322,8 +337,6 @@ class Checker:
             # A plan's answer also says what is stranded now. The saved record is from before a run's answer was fixed.
             present = ("stranded", "block_time") if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
             passing = ("repeat", "message", "ticket", "current", "current_space", "current_appointments") if "result" in answer else present
-            if self.events[0].get("has_two_releases") and "remaining" in answer:
-                passing += ("result",)  # Release 9647447a calls a partial eviction done.
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
@@ -722,15 +735,9 @@ class Checker:
         is_news = is_stranded != (revision.shown["change"] == "stranded") or any(plan.strands(revision) != is_stranded for plan in since if plan.height <= height or plan in judges)
         return is_news and kind == ("stranded" if is_stranded else "restored") and any(plan.strands(revision) == is_stranded for plan in judges)
 
-    def as_both_tell(self, changes):
-        """Of these heights, kinds and appointments, what a feed must tell whichever release serves it."""
-        if not self.events[0].get("has_two_releases"):
-            return list(changes)
-        return [(height, kind, shown | {"stranded": bool(shown["stranded"])} if kind == "evicted" and "stranded" in shown else shown) for height, kind, shown in changes if kind != "lapsed"]
-
     def in_order(self, name, broker, changes):
         """Each of `changes` is a height, a kind, an appointment and whether it is unsaved. The saved ones must be all of the broker's, once each and in order."""
-        keyed = lambda changes: [((change[2]["id"], change[2]["sequence"]), change) for change in self.as_both_tell(changes)]
+        keyed = lambda changes: [((change[2]["id"], change[2]["sequence"]), change) for change in changes]
         wanted = dict(keyed((each.height, each.shown["change"], each.shown) for revisions in self.model.by_broker[broker] for each in revisions))
         found = keyed(change[:3] for change in changes if not change[3])
         what = name.split()[0]
@@ -743,13 +750,9 @@ class Checker:
         self.expect(not (wrong := [change for key, change in found if wanted.get(key) != change]), f"a {what} told of a change wrongly", f"{name}: {wrong[:2]}")
         # An unsaved post has the height of its plan, however late a poll found that. It shares its revision's sequence, and follows that revision.
         heights = [change[0] for change in changes if not (change[3] and what == "webhook")]
-        places, last = defaultdict(list), {}
-        for height, kind, shown, is_unsaved in changes:
-            # Release 9647447a posts the height at which it found the change, and its successor may then repeat that post with the plan's.
-            is_repeat = self.events[0].get("has_two_releases") and last.get(shown["id"]) == (shown["sequence"], kind, True)
-            last[shown["id"]] = shown["sequence"], kind, is_unsaved
-            if not is_repeat:
-                places[shown["id"]].append((shown["sequence"], height, bool(is_unsaved)))
+        places = defaultdict(list)
+        for height, _, shown, is_unsaved in changes:
+            places[shown["id"]].append((shown["sequence"], height, bool(is_unsaved)))
         self.expect(all(each == sorted(each) for each in [heights, *places.values()]), f"a {what} is out of order", name)
 
     def webhooks(self):
@@ -800,7 +803,7 @@ def main(path, kind=Checker):
         print(f"Across the upgrade, {repeats} request keys were repeated, and old appointments were next", ", ".join(f"{change} ({count})" for change, count in later.items()))
         if not (repeats and later["moved"] and later["cancelled"]):
             violations.append(("the run proves nothing", "no old appointment was moved, none was cancelled, or no old key was repeated"))
-    return known.report(violations, [BESIDE])
+    return known.report(violations)
 
 
 if __name__ == "__main__":

@@ -88,8 +88,8 @@ class Office:
         self.appointments = {broker: {} for broker in federation.brokers}  # id -> its site, and the starts that were asked for
         self.spaces = {broker: {} for broker in federation.brokers}  # id -> its run's path
         self.beside = None  # the last release's program, if some peers run that
-        self.protocol = 2  # 1 until every gateway has seen the switch
-        self.old_keys = 0  # how many of `keyed` were first sent to the old program
+        self.protocol = None  # the log's version at the start, until every gateway has seen the last switch
+        self.old_keys = 0  # how many of `keyed` were first sent before the upgrade
         self.forged = set()  # the keys that a cheat has tried to write
         self.keyed = []  # every request that has a key, and whether it has had a result
         self.followed_sites = []  # those whose owners follow their visitors

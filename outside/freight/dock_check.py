@@ -466,7 +466,6 @@ class DockChecker(Checker):
             wanted = [
                 (each.height, each.shown["change"], plain(each.shown) | {"holder": each.broker}) for each in revisions
             ]
-            found, wanted = self.as_both_tell(found), self.as_both_tell(wanted)
 
             def order(change: tuple) -> tuple:
                 return change[0], change[2]["id"], change[2]["sequence"]

@@ -207,11 +207,15 @@ class Federation:
         peer.kill()
         peer.program = os.path.abspath(program)
         peer.start()
-        peer.wait_until_well()
+        if peer not in self.liars:
+            peer.wait_until_well()
+
+    def tell_ready(self, peers):
+        for peer in peers:
+            self.command("upgrade", "ready", "--dir", peer.name)
 
     def switch(self):
-        for peer in self.everyone():
-            self.command("upgrade", "ready", "--dir", peer.name)
+        self.tell_ready(self.everyone())
         for peer in self.peers:
             until(180, f"{peer.name} to see the switch", lambda: (status := peer.status()).get("protocol") == status.get("newest_protocol", 0))
 

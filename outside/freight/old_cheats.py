@@ -58,9 +58,6 @@ with tempfile.TemporaryDirectory() as folder, Federation(sys.argv[1], f"{folder}
     assert forge(owner, RUN_KEY, lambda value: value.update(positions=list(range(21, 41)))) == "done"
 
     federation.replace_program(sys.argv[2])
-    federation.replace_program(sys.argv[1])
-    expect("the old program takes its folders back", book(other, "12:00", 60)["result"], "booked")
-    federation.replace_program(sys.argv[2])
     federation.switch()
 
     expect("both holders are told", [bool(look(holder, first)["stranded"]), bool(look(accomplice, second)["stranded"])], [True, True])

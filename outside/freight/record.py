@@ -2,6 +2,7 @@
 
 import base64
 import itertools
+import os
 import threading
 import time
 from collections import defaultdict
@@ -24,7 +25,7 @@ def record_run(how):
         office = (DockOffice if how.dock else Office)(federation, record)
         office.beside = how.beside and federation.peers[0].program
         office.protocol = until(30, "a status", federation.peers[0].status).get("protocol", 1)
-        record.write("run", seed=how.seed, protocol=office.protocol, has_two_releases=bool(how.beside), liars=len(federation.liars), peers={peer.name: peer.broker for peer in federation.peers})
+        record.write("run", seed=how.seed, protocol=office.protocol, liars=len(federation.liars), peers={peer.name: peer.broker for peer in federation.peers})
         federation.wait_until_all_have_seats()
         receive_webhooks(record, how.base_port, stop)
         for peer in federation.peers:
@@ -38,14 +39,15 @@ def record_run(how):
         workers = [office.dispatcher(federation.brokers[nth % len(federation.brokers)], f"{how.seed} {nth}").work for nth in range(how.clients)]
         workers += [office.dispatcher(broker, how.seed).pester for broker in federation.brokers]
         workers += office.further_workers(how.seed)
-        strike = Faults(office, how.seed, how.faults).run if how.faults != ["none"] else threading.Event.wait
+        faults = Faults(office, how.seed, how.faults) if how.faults != ["none"] else None
+        strike = faults.run if faults else threading.Event.wait
         with ThreadPoolExecutor(len(workers) + 1) as pool:
             running = [pool.submit(worker, stop) for worker in workers]
             try:
                 if how.old_program:
                     upgrade(office, how, strike)
                 if how.beside:
-                    side_by_side(office, how, strike)
+                    side_by_side(office, how, strike, faults.amid_one if faults else lambda step, peer: step())
                 running.append(pool.submit(strike, stop))
                 time.sleep(how.seconds)
                 until(60 * how.patient, "an appointment and some space to be booked", lambda: office.booked >= {"book", "trip" if how.dock else "space"})
@@ -85,18 +87,44 @@ def amid_faults(strike, step):
     striking.result()
 
 
-def side_by_side(office, how, strike):
-    """Half of each broker's gateways go to the new program. Then the halves trade places, and at last all are new, and the log switches."""
+def side_by_side(office, how, strike, amid_one_fault):
+    """Half of each broker's gateways go to the new program, and the halves then trade places. The new half is told to be ready while
+    the other still runs the last release. At last all are new and ready, and the log switches."""
     federation = office.federation
-    halves = [[peer for broker in federation.brokers for peer in federation.of(broker)[first::2]] for first in (0, 1)]
-    for new in [*halves, federation.peers]:
+    first, second = ([peer for broker in federation.brokers for peer in federation.of(broker)[nth::2]] for nth in (0, 1))
+
+    def note(name, is_beside):
+        """`is_beside` says which releases must confirm writes from now until the next stage."""
         note_exits(office)
-        for peer in federation.peers:
-            federation.swap_program(peer, how.program if peer in new else how.beside)
-        if new is not federation.peers:
-            amid_faults(strike, lambda: time.sleep(how.seconds))
-    federation.program = federation.peers[0].program
+        protocol = until(60, "a status", federation.peers[0].status)["protocol"]
+        office.record.write("stage", name=name, is_beside=is_beside, protocol=protocol, at=time.time())
+
+    def swap(peers, program):
+        for peer in peers:
+            amid_one_fault(lambda: federation.swap_program(peer, program), peer)
+
+    def dwell(name, is_beside):
+        note(name, is_beside)
+        amid_faults(strike, lambda: time.sleep(how.seconds))
+
+    federation.program = os.path.abspath(how.program)
+    note("the first half is upgraded", [True])
+    swap(first, how.program)
+    dwell("the halves serve side by side, and trade places", [True, False])
+    for going, coming in itertools.zip_longest(first, second):
+        swap(filter(None, [coming]), how.program)
+        swap(filter(None, [going]), how.beside)
+    dwell("the first half has gone back", [True, False])
+    federation.tell_ready(second)
+    dwell("the second half is ready, and the rest are upgraded", [True, False])
+    swap(first + federation.others + federation.liars, how.program)
+    note("all are told to be ready", [])
+    office.old_keys = len(office.keyed)
     amid_faults(strike, federation.switch)
+    if until(60, "a status", federation.peers[0].status)["protocol"] == office.protocol:
+        raise RuntimeError("--program has no newer protocol version than --beside")
+    dwell("the log has switched", [False])
+    note("the upgrade is over", [])
 
 
 def upgrade(office, how, strike):
@@ -106,7 +134,7 @@ def upgrade(office, how, strike):
         time.sleep(how.seconds / 6)
         office.federation.switch()
         office.record.write("switched", at=time.time())
-        office.protocol = 2
+        office.protocol = until(60, "a status", office.federation.peers[0].status)["protocol"]
 
     def note_the_replacement():
         time.sleep(1)  # for the last answers to be written down
@@ -165,7 +193,7 @@ def read_back(office, followers):
         record.write("history", broker=peer.broker, id=id, **found)
         changed[peer.broker].append(found["revisions"][-1]["height"])
         changed[found["revisions"][-1]["appointment"]["facility"]].append(found["revisions"][-1]["height"])
-        if id < "2" and "-" in found["revisions"][-1]["transaction"]:  # an eighth of those that were last changed under version 2
+        if id < "2" and "-" in found["revisions"][-1]["transaction"]:  # an eighth of those that were last changed by a claim
             saved = federation.attempt("appointment", "receipt", id, f"{id}.receipt", "--dir", peer.name)
             done = saved if saved.returncode else federation.attempt("verify", f"{id}.receipt", "--genesis", "p0/genesis")
             record.write("receipt", id=id, exit=done.returncode, text=done.stdout + done.stderr)
