@@ -216,6 +216,10 @@ def test_reads_lists_histories_and_proofs_are_as_they_were(either):
 
 def test_a_repeated_request_gets_its_first_answer_and_changes_nothing(either):
     repeats, firsts = either.made["repeats"], either.made["first"]
+    for repeat in repeats:
+        # Release 0.2.0 wrongly gave a repeated refusal `"repeat": false`, so that an old refusal passed for a new one.
+        if repeat["answer"].get("result") in ["taken", "denied"]:
+            repeat["answer"].pop("repeat", None)
     answers = either.check(repeats, but=["block_time"])
     for now, repeat in zip(answers, repeats, strict=True):
         if (
