@@ -42,7 +42,8 @@ impl Freight {
         is_barred: bool,
         request_key: Option<&str>,
     ) -> Result<Saved<()>, Error> {
-        let request = ("bar", broker.trim().to_lowercase(), is_barred);
+        let mut request = ("bar", broker.trim().to_lowercase(), is_barred);
+        request.1 = self.exact_name(broker, &Ask::of(request_key, &request)?).await?.unwrap_or(request.1);
         let ask = &Ask::of(request_key, &request)?;
         let intend = |tx: Tx| async move {
             let other = Box::pin(self.broker_named(broker)).await?;

@@ -26,6 +26,7 @@ pub mod long_notes;
 pub mod lookup;
 pub mod maker;
 pub mod moving;
+mod namesakes;
 pub mod naming;
 mod old_cancellations;
 pub mod old_days;

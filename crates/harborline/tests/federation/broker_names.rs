@@ -4,35 +4,48 @@ use std::fs;
 
 use proofs::codec::{self, List};
 use proofs::registry::{Approval, BROKERS_MAX, Resolution};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Federation, has};
 use crate::roll::forge;
 
 type Paper = (Resolution, List<Approval, BROKERS_MAX>);
 
+const NO_ID: &str = "0123456789abcdef0123";
+
+/// The code of a resolution that admits `name`. The root key goes in `FILE.root`.
+fn admission(federation: &Federation, file: &str, name: &str) -> String {
+    let card = federation.out(&format!("keygen {file}.root --name {name}"));
+    federation.out(&format!("resolution propose {file} --admit {card}=1"));
+    fs::read_to_string(federation.path(file)).unwrap()
+}
+
+/// The resolution `code`, with the admissions of `others` in place of its own.
+fn with_ops(code: &str, others: &[&str]) -> String {
+    let mut admissions = Vec::new();
+    for other in others {
+        forge(other, |bytes| admissions.push(codec::decode::<Paper>(bytes).unwrap().0.governance_ops[0].clone()));
+    }
+    forge(code, |bytes| {
+        let mut paper: Paper = codec::decode(bytes).unwrap();
+        paper.0.governance_ops = List::first_of(admissions.clone());
+        *bytes = codec::encode(&paper);
+    })
+}
+
+fn pass(federation: &Federation, code: &str) {
+    fs::write(federation.path("paper"), code).unwrap();
+    for peer in &federation.peers {
+        federation.out(&format!("resolution sign paper --broker {}", peer.broker));
+    }
+    federation.out("resolution submit paper");
+}
+
 /// Admits `Bolt` and then `bolt`, as an earlier release's tools would.
 fn with_twins() -> Federation {
     let federation = Federation::start("--shards 2");
-    let [first, second] = [("first", "Bolt"), ("second", "bolt")].map(|(file, name)| {
-        let card = federation.out(&format!("keygen {file}.root --name {name}"));
-        federation.out(&format!("resolution propose {file} --admit {card}=1"));
-        fs::read_to_string(federation.path(file)).unwrap()
-    });
-    let mut admissions = Vec::new();
-    let [_, both] = [first, second].map(|code| {
-        forge(&code, |bytes| {
-            let mut paper: Paper = codec::decode(bytes).unwrap();
-            admissions.push(paper.0.governance_ops[0].clone());
-            paper.0.governance_ops = List::first_of(admissions.clone());
-            *bytes = codec::encode(&paper);
-        })
-    });
-    fs::write(federation.path("both"), both).unwrap();
-    for peer in &federation.peers {
-        federation.out(&format!("resolution sign both --broker {}", peer.broker));
-    }
-    federation.out("resolution submit both");
+    let [first, second] = [("first", "Bolt"), ("second", "bolt")].map(|(file, name)| admission(&federation, file, name));
+    pass(&federation, &with_ops(&second, &[&first, &second]));
     federation
 }
 
@@ -47,6 +60,44 @@ fn a_bar_hits_the_broker_with_that_very_name_and_an_ambiguous_name_is_refused() 
     federation.out("facility bar Bolt");
     federation.out("facility unbar bolt");
     barred(json!(["Bolt", "b1"]));
+}
+
+#[test]
+fn a_request_key_that_was_used_for_one_broker_is_refused_for_its_namesake() {
+    let federation = with_twins();
+    let owner = &federation.peers[0];
+    federation.out("facility put F --time-zone UTC --doors A --hours mon-sun=06:00-18:00");
+    let requests: [&dyn Fn(&str) -> (String, Value); 3] = [
+        &|name| (format!("PUT /v1/barred/{name}"), Value::Null),
+        &|name| ("POST /v1/facilities/F/evictions".into(), json!({"broker": name})),
+        &|name| (format!("POST /v1/facilities/F/appointments/{NO_ID}/state"), json!({"state": "arrived", "holder": name})),
+    ];
+    for (nth, request) in requests.iter().enumerate() {
+        let is_reused = |key: &str, name| {
+            let (request, body) = request(name);
+            let (_, answer) = owner.ask(&request, &[("idempotency-key", &format!("{key}{nth}"))], &body.to_string());
+            assert_ne!(answer["kind"], "unknown", "{answer}");
+            answer["kind"] == "key_reused"
+        };
+        assert_eq!(["Bolt", "bolt", "Bolt"].map(|name| is_reused("twin", name)), [false, true, false], "{nth}");
+        assert_eq!(["b1", "B1"].map(|name| is_reused("alone", name)), [false; 2], "{nth}");
+    }
+    has(&owner.get("/v1/barred"), json!({"barred": ["Bolt", "b1"]}));
+}
+
+/// Before a broker has a namesake, its name is digested in lower case, as release 0.2.0 digested every name.
+#[test]
+fn a_request_key_that_knows_a_name_in_lower_case_still_serves_only_the_broker_that_it_barred() {
+    let federation = Federation::start("--shards 2");
+    let [first, second] = [("first", "Bolt"), ("second", "bolt")].map(|(file, name)| admission(&federation, file, name));
+    let bar = |name: &str| federation.peers[0].ask(&format!("PUT /v1/barred/{name}"), &[("idempotency-key", "k")], "").1;
+    pass(&federation, &first);
+    let height = bar("Bolt")["height"].take();
+    let next = admission(&federation, "third", "carrier");
+    pass(&federation, &with_ops(&next, &[&second]));
+    has(&bar("bolt"), json!({"kind": "key_reused"}));
+    has(&bar("Bolt"), json!({"result": "done", "repeat": true, "height": height}));
+    has(&federation.peers[0].get("/v1/barred"), json!({"barred": ["Bolt"]}));
 }
 
 #[test]

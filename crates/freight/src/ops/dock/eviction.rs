@@ -65,8 +65,9 @@ impl Dock {
         request_key: Option<&str>,
     ) -> Result<Saved<Evicted>, Error> {
         let reason = &Load::of_reason(reason.as_deref())?;
-        let request = ("evict all", self.id.folded(), Load::folded(broker), reason);
-        key_of_part(request_key, 0)?;
+        let mut request = ("evict all", self.id.folded(), Load::folded(broker), reason);
+        let lowered = &Ask::of(request_key, &request)?;
+        request.2 = self.freight.exact_name(broker, lowered).await?.unwrap_or(request.2);
         let hoard = &match Box::pin(self.hoard(broker)).await {
             Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(request_key)),
             found => found,

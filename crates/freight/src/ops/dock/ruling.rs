@@ -83,11 +83,18 @@ impl Dock {
         let (id, reason) = (self.parse_id(id)?, &Load::of_reason(reason.as_deref())?);
         let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref());
         let verb = replaces.map_or(Replaces::Any, Replaces::Version).qualify("rule");
-        let mut ask = Ask::of(
-            request_key,
-            &(verb, self.id.folded(), id.to_string(), state, reason, holder.map(Load::folded)),
-        )?;
-        ask.alias = alias.map(RequestKey::parse).transpose()?;
+        let ask_about = |holder: Option<String>| {
+            let mut ask =
+                Ask::of(request_key, &(&verb, self.id.folded(), id.to_string(), state, reason, holder))?;
+            ask.alias = alias.map(RequestKey::parse).transpose()?;
+            Ok::<_, Error>(ask)
+        };
+        let mut ask = ask_about(holder.map(Load::folded))?;
+        if let Some(holder) = holder
+            && let exact @ Some(_) = self.freight.exact_name(holder, &ask).await?
+        {
+            ask = ask_about(exact)?;
+        }
         let ask = &if reason.is_some() { ask.sealing() } else { ask };
 
         // A rival can fill more pages than a transaction has time to search.
