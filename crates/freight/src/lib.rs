@@ -69,6 +69,6 @@ pub use ops::trailer::{Capacity, SpaceRequest};
 pub use ops::trip::{Trip, TripRequest, TripSpace};
 pub use ops::version::Replaces;
 pub use ops::whole_plan::WholePlan;
-pub use ops::write::Saved;
+pub use ops::write::{Saved, is_written_under};
 pub use receipt::{ClaimReceipt, DoorHeld, Receipt, Subject};
 pub use state::keyring::{Keyring, Secret, parse_recipient};

@@ -24,11 +24,6 @@ pub enum Content {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Write(pub Option<Content>);
 
-/// During an upgrade this program's commands ask peers of release 882db9df, which name no version.
-fn first_protocol() -> u8 {
-    proofs::Protocol::V1.0
-}
-
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub name: String,
@@ -47,12 +42,8 @@ pub struct Status {
     pub epoch: u32,
     pub round: u32,
     /// The protocol version that the log runs at that height.
-    #[serde(default = "first_protocol")]
-    #[schema(required)]
     pub protocol: u8,
     /// The newest protocol version that this peer's program runs.
-    #[serde(default = "first_protocol")]
-    #[schema(required)]
     pub newest_protocol: u8,
     /// The newest protocol version that the log has this peer as ready for. Null until the peer has read its entry.
     pub ready_for_protocol: Option<u8>,

@@ -146,7 +146,7 @@ impl Subscription {
         self.first_digest.clone().unwrap_or_else(|| self.present_digest())
     }
 
-    /// Release 882db9df knows a webhook only by this.
+    /// Release 882db9df noted a removal under this.
     pub(crate) fn present_digest(&self) -> String {
         digest(&hex::encode(self.secret))
     }
@@ -498,7 +498,7 @@ impl Sender {
         let suffix = if *unsaved {
             format!("-{kind}-{since}")
         } else if appointment.holder.is_some() && protocol().await? >= Protocol::V3 {
-            // A visitor's own program can use an id again. Before version 3, release 9647447a may post the same change.
+            // A visitor's own program can use an id again. An earlier change keeps the id under which it may have been posted.
             format!("-at-{height}")
         } else {
             String::new()
@@ -558,13 +558,6 @@ pub async fn add_webhook(
     let (made_by, maker) = (by.token.name.clone(), Some(by.digest.clone()));
     if let Some(facility) = &facility {
         let client = gateway.client().await?;
-        // A release of version 1 could take the file back, and would post the broker's own loads to this receiver.
-        if client.tip().protocol < Protocol::V2 {
-            return Err(Refusal(
-                Kind::Refused,
-                "a facility's webhook needs protocol version 2: finish the upgrade".into(),
-            ));
-        }
         gateway.known_freight().await?.feed(Some(facility), client.vouched_place(latest.height)).await?;
     }
     let to =
@@ -595,7 +588,6 @@ pub async fn rotate_webhook(
     Path(name): Path<String>,
 ) -> Reply<Webhook> {
     let to = change(&gateway, &name, |to| to.rotate(home::now().0))?;
-    gateway.tokens.first_digests.record(&gateway.webhooks);
     tracing::info!(name, by = by.token.name, "replaced a webhook's secret");
     Ok(Json(to.show_with_secret(&name)))
 }

@@ -37,8 +37,6 @@ pub struct Store {
     copies: Vec<BlockStoreItem>,
     copies_bytes: usize,
     spares: Spares,
-    /// Whether this process has followed the ledger's state under protocol version 1.
-    has_followed_v1: bool,
     asked: Option<SyncId>,
     has_failed: bool,
 }
@@ -119,7 +117,6 @@ impl Store {
             copies: Vec::new(),
             copies_bytes: 0,
             spares: Spares::default(),
-            has_followed_v1: false,
             asked: None,
             has_failed: false,
         };
@@ -186,8 +183,6 @@ impl Store {
                     if matches!(record, Record::Vote(_) | Record::Doubted(_)) {
                         store.stamp = store.stamp.after(&record);
                     }
-                    store.has_followed_v1 |=
-                        matches!(&record, Record::StateDelta(step) if step.leaf.header.protocol == Protocol::V1);
                     store.wal.append(encode(record));
                 }
                 Disk::Persist(item) => {
@@ -246,15 +241,8 @@ impl Store {
 
     /// Makes a release that does not know `protocol` refuse the folder. A version's first roster is persisted before any
     /// record of that version is written.
-    ///
-    /// Release 9647447a runs version 2 under version 1's label, and refuses any other. So the label stays as it is on a
-    /// log that had reached version 2 before this program followed it, and its operator can still go back.
     fn label_for(&mut self, protocol: Protocol) -> io::Result<()> {
-        let protocol = protocol.min(Protocol::known());
-        if protocol == Protocol::V2 && !self.has_followed_v1 {
-            return Ok(());
-        }
-        self.wal.raise_version(version::wal(protocol))
+        self.wal.raise_version(version::wal(protocol.min(Protocol::known())))
     }
 
     fn copy_to_wal(&mut self) {

@@ -28,9 +28,10 @@ fn version_after(before: Protocol, after: Protocol) -> u8 {
 fn a_switch_of_protocol_version_raises_it_for_good() {
     assert_eq!(version_after(Protocol::V1, Protocol::V2), 4);
     assert_eq!(version_after(Protocol::V2, Protocol::V3), 5);
+    assert_eq!(version_after(Protocol::V3, Protocol::V4), 6);
 }
 
 #[test]
-fn a_log_that_had_switched_already_keeps_the_one_that_the_last_release_opens() {
-    assert_eq!(version_after(Protocol::V2, Protocol::V2), 3);
+fn a_log_of_version_3_keeps_the_one_that_release_0_2_0_opens() {
+    assert_eq!(version_after(Protocol::V3, Protocol::V3), 5);
 }

@@ -39,6 +39,8 @@ These were found by reading.
 
 ## What is left
 
+Nothing, after 0.2.0: [later releases do not serve beside 9647447a](../../decisions/dropping-old-programs.md), and have neither the refusals above nor their tests. This is what 0.2.0 has.
+
 A later step that goes to 9647447a is ordered by that release's `book_batch`, which sorts by the facilities that exist then, and reads nothing else that a new gateway could write.
 To count a missing facility's rows as usable in the first step would only move the fault to every run in which that facility stays missing. To refuse that step would break the promise that each row fails by itself.
 

@@ -1,6 +1,6 @@
 # Two releases give one revision two versions
 
-This is open.
+This can no longer arise between two running gateways, since no release after 0.2.0 [serves beside 9647447a](../../decisions/dropping-old-programs.md). The expected failure below went with that.
 
 **Found by** a separate test of views and feeds.
 

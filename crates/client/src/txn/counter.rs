@@ -17,7 +17,7 @@ use crate::flow::admission::OVERLOADED;
 use crate::rpc::meter::{note_refusal, note_sending};
 use crate::state::adds::{Counts, Reply, WaitingAdd};
 use crate::txn::booking::need;
-use crate::txn::idempotency::{marker_copy, marker_keys, store_result};
+use crate::txn::idempotency::{marker_keys, store_result};
 use crate::txn::marker::are_unused;
 use crate::txn::plain_markers::reserve;
 use crate::{Broker, Done, Ending, Error, Evidence, Request, RequestKey, Tx, leaves, with_has_sent};
@@ -64,7 +64,7 @@ impl Request<'_> {
 
 impl Broker {
     /// There is no result if the add is in no batch that can commit, and must go alone: to find what its request key has
-    /// stored, to store an error there, or to store a copy of its marker.
+    /// stored, or to store an error there.
     async fn add_in_batch(
         &self,
         keys: &[Key],
@@ -74,9 +74,6 @@ impl Broker {
         let markers = match &name {
             Some(name) => {
                 let broker = self.client.broker_name(self.id().await?).await?;
-                if marker_copy(&self.client, &broker, name)?.is_some() {
-                    return Ok(None);
-                }
                 marker_keys(&self.client, &broker, name)?
             }
             None => Vec::new(),

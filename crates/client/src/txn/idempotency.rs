@@ -182,8 +182,6 @@ impl Request<'_> {
                 tx.withdraw_writes();
                 return Ok(Some(ended));
             }
-            let copy = if namer.is_none() { marker_copy(&broker.client, broker_name, name)? } else { None };
-            copy.iter().for_each(|copy| tx.depend_on_key(copy));
             let decided = match &last {
                 Some(refusal) if is_abort_final || refusal.stands(&tx, broker).await? => Err(refusal.clone()),
                 _ => {
@@ -214,8 +212,8 @@ impl Request<'_> {
                 return Ok(None);
             }
             let ended = match decided {
-                Ok(results) => marker.store(&tx, copy, results),
-                Err(refusal) => marker.refuse(&tx, copy, refusal),
+                Ok(results) => marker.store(&tx, results),
+                Err(refusal) => marker.refuse(&tx, refusal),
             };
             reserve(&tx, &hidden);
             ended.map(Some)
@@ -412,13 +410,6 @@ pub(crate) fn marker_keys(client: &Client, broker: &str, name: &RequestKey) -> R
         .collect()
 }
 
-/// Where a new marker must be copied to. Under version 1 a peer can go back to the first release, which looks only for the
-/// key as it was typed.
-pub(crate) fn marker_copy(client: &Client, broker: &str, name: &RequestKey) -> Result<Option<Key>, Error> {
-    let is_needed = client.tip().protocol == proofs::Protocol::V1 && name.as_typed() != name.as_str();
-    is_needed.then(|| marker_key(broker, name.as_typed())).transpose()
-}
-
 /// The result in a marker's `value`, whichever request stored it.
 pub fn stored_result<T: BorshDeserialize>(value: &Value) -> Option<T> {
     codec::decode(value.as_bytes().get(DIGEST_BYTES..)?).ok()
@@ -499,7 +490,7 @@ impl Marker {
         for (place, marker) in markers.iter().enumerate() {
             if let Some(row) = marker_row(tx, place, &marker.key) {
                 let ending = Box::pin(marker.ending(broker, row.clone(), evidence)).await?;
-                // A marker and its copy are one record.
+                // Under protocol version 1, release 0.2.0 also stored a copy under the key as it was typed. The two are one record.
                 let record = (ending.as_ref().map(std::mem::discriminant), row.position.height, row.value);
                 endings.extend(ending.filter(|_| !seen.contains(&record)));
                 seen.push(record);
@@ -592,25 +583,18 @@ impl Marker {
         Ok(Value::new(codec::encode(&(self.digests[0].done, result)))?)
     }
 
-    fn store<T: BorshSerialize>(
-        &self,
-        tx: &Tx,
-        copy: Option<Key>,
-        results: Vec<T>,
-    ) -> Result<Ended<T>, Error> {
+    fn store<T: BorshSerialize>(&self, tx: &Tx, results: Vec<T>) -> Result<Ended<T>, Error> {
         for (choice, result) in results.iter().enumerate() {
-            for key in copy.iter().chain([&self.key]) {
-                tx.write_with(choice, key.clone(), Some(self.holding(result)?));
-            }
+            tx.write_with(choice, self.key.clone(), Some(self.holding(result)?));
         }
         Ok(Ended::New(results))
     }
 
     /// The transaction still depends on all that it has read, so the refusal is true where it commits.
-    fn refuse<T>(&self, tx: &Tx, copy: Option<Key>, refusal: Refusal) -> Result<Ended<T>, Error> {
+    fn refuse<T>(&self, tx: &Tx, refusal: Refusal) -> Result<Ended<T>, Error> {
         tx.withdraw_for_refusal();
         let value = Value::new(codec::encode(&(self.digests[0].refused, &refusal)))?;
-        copy.iter().chain([&self.key]).for_each(|key| tx.put(key.clone(), value.clone()));
+        tx.put(self.key.clone(), value);
         Ok(Ended::Refused(refusal.into()))
     }
 }

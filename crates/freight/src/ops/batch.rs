@@ -14,7 +14,7 @@ use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::tz::TimeZone;
 use proofs::claims::Label;
-use proofs::{Hash, Protocol};
+use proofs::Hash;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::ToSchema;
@@ -272,16 +272,14 @@ impl Freight {
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
         let (sheet, digest) = self.rows_of(batch, weeks, request_key).boxed().await?;
-        let mut steps = Steps::new(batch, weeks, &sheet);
+        let steps = Steps::new(batch, weeks, &sheet);
         let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
         let (facilities, sites) = read.map_err(|it| it.under_key(request_key))?;
         let key = request_key.map(|key| BatchKey { freight: self, key, weeks, gives_up_at: &gives_up_at });
         let begun = &self.known().batches;
         let mut usable = steps.usable(begun, digest, &facilities);
-        // Release 9647447a may have taken other steps. A step that has a key may be a repeat, and is owed its first answer.
-        let is_wary = self.client().tip().protocol < Protocol::V3 && key.is_none() && !batch.dry_run;
         if !batch.dry_run {
-            let shared = steps.share(self, digest, &facilities, usable, is_wary).boxed().await;
+            let shared = steps.share(self, digest, &facilities, usable).boxed().await;
             usable = shared.map_err(|it| it.of_one_part().under_key(request_key))?;
         }
         if let Some(key) = key {
@@ -297,10 +295,6 @@ impl Freight {
         orders.iter_mut().flat_map(|(_, order)| order).for_each(|order| order.source = source);
         introduce(orders.iter_mut().flat_map(|(_, order)| order));
 
-        if is_wary {
-            let earlier = orders.iter().take(batch.offset).flat_map(|(_, order)| order).collect();
-            steps.check_none_left_out(self, digest, &sites, earlier).boxed().await?;
-        }
         steps.note(begun, digest, usable);
 
         let (total, mut rows, mut valid) = (orders.len(), Vec::new(), Vec::new());
@@ -334,8 +328,6 @@ impl Freight {
         };
         let ended = valid.iter().zip(outcomes).filter(|((step, ..), _)| *step == Step::This);
         rows.extend(ended.map(|((_, origin, _), outcome)| BatchRow::new(*origin, outcome)));
-        // The rows have their results, whatever becomes of this write.
-        _ = steps.finish(self, total).boxed().await;
         rows.sort_by_key(|it| (it.row, it.week));
         Ok(Batch { total, rows })
     }

@@ -304,10 +304,6 @@ impl Freight {
         let is_racing = order.source == Source::Alone && !tx.has_lost();
         let may_have_twin = ask.looks_for_twins() && (is_racing || !tx.is_fresh());
         self.exclude_twins(tx, ask, &secret, order);
-        // Release 9647447a takes no lock, so with no guard this depends on the record that its twin would write.
-        if ask.looks_for_twins() && ask.naming_key().is_some() && !may_have_twin {
-            Box::pin(self.unused_id(tx, &survey, (ask, &secret), planned)).await?;
-        }
         let window = wanted.sized(survey.site.published.as_ref()).window();
         let guards = match may_have_twin {
             true => self.against_own_rows(survey.site.resource(), wanted.window()),

@@ -4,14 +4,13 @@
 //! `Bolt` and `bolt`. A request about one of those is digested with the name as it was typed, so that it is never taken for a
 //! request about the other. Release 0.2.0 digested namesakes in lower case too, so the block of such a marker says who was meant.
 
-use client::Tx;
 use proofs::claims::Entry;
 use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Position};
 
 use crate::model::keys;
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::Ask;
 use crate::{Error, Freight};
 
 const EITHER: &str = "release 0.2.0 used this request key for this broker, or for one whose name differs only in case, and the log \
@@ -36,10 +35,9 @@ impl Freight {
         if namesakes.len() < 2 {
             return Ok(false);
         }
-        let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
-        let position = match self.rehearse(lowered, body).await {
-            Ok(Written::Earlier(_, position)) => position,
-            Ok(Written::Now(..)) | Err(Error::Client(client::Error::KeyReused { .. })) => return Ok(true),
+        let position = match self.recall(lowered).await {
+            Ok(Some((_, position))) => position,
+            Ok(None) | Err(Error::Client(client::Error::KeyReused { .. })) => return Ok(true),
             Err(trouble) if trouble.kind() == client::Kind::Unknown => return Err(trouble),
             // A stored refusal is final, and has changed nothing for either broker.
             Err(_) => return Ok(false),

@@ -1,10 +1,8 @@
 //! Text that an earlier release took and that is now refused. Under a request key it may repeat a request that was saved,
 //! so it is refused only once the log has shown the key to be unused.
 
-use client::Tx;
-
 use crate::ops::load::Load;
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::Ask;
 use crate::{Details, Error, Freight};
 
 /// Parses the fields of one request.
@@ -52,10 +50,9 @@ impl Freight {
     /// Whether the log holds an ending for `request_key`. If so, a request under it can only be told that ending, or that
     /// the key was for another request.
     pub async fn has_used(&self, request_key: &str) -> Result<bool, Error> {
-        let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
-        match Box::pin(self.rehearse(&Ask::of(Some(request_key), &"no request")?, body)).await {
-            Ok(Written::Now(..)) => Ok(false),
-            Ok(Written::Earlier(..)) | Err(Error::Client(client::Error::KeyReused { .. })) => Ok(true),
+        match self.recall(&Ask::of(Some(request_key), &"no request")?).await {
+            Ok(stored) => Ok(stored.is_some()),
+            Err(Error::Client(client::Error::KeyReused { .. })) => Ok(true),
             Err(trouble) => Err(trouble.under_key(Some(request_key))),
         }
     }

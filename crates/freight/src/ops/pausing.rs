@@ -32,7 +32,7 @@ impl Freight {
         let (body, attempts, has_paused) = (&body, &AtomicUsize::new(0), &AtomicBool::new(false));
         let attempt = |tx: Tx| async move {
             let (nth, period) = (attempts.fetch_add(1, Relaxed), ATTEMPTS_UNAIDED + 1);
-            let is_due = nth % period == ATTEMPTS_UNAIDED && self.client().tip().protocol >= Protocol::V3;
+            let is_due = nth % period == ATTEMPTS_UNAIDED;
             let Some(length) = PAUSES.get(nth / period).filter(|_| is_due) else {
                 return body(tx).await;
             };

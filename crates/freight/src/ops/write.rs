@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::json::json;
 use crate::{Error, Freight};
 
-const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
+const NOT_UPGRADED: &str = "the federation still runs a protocol version below 3, under which this program only reads freight. \
     Finish the upgrade by running `harborline upgrade ready` for each peer, and then send the same request again";
 
 /// How a request key starts that no caller chose.
@@ -164,6 +164,19 @@ impl<'a> Ask<'a> {
     }
 }
 
+/// Whether this program writes freight to a log that runs `protocol`. It reads that of every version.
+pub fn is_written_under(protocol: Protocol) -> bool {
+    protocol >= Protocol::V3
+}
+
+impl Error {
+    /// Whether a request's key is unused, and the log's protocol version is too old for the request to be saved.
+    pub(crate) fn awaits_upgrade(&self) -> bool {
+        let refusal = client::Error::unsettled(Self::Conflict(NOT_UPGRADED.into()));
+        matches!(self, Self::Client(trouble) if *trouble == refusal)
+    }
+}
+
 /// The request key of transaction `nth` of a request that takes several.
 pub fn key_of_part(request_key: Option<&str>, nth: usize) -> Result<Option<String>, Error> {
     let Some(key) = request_key.map(RequestKey::parse).transpose()? else { return Ok(None) };
@@ -210,7 +223,7 @@ impl Freight {
             &ask.refusal.clone().or_else(|| (!is_upgraded).then(|| Error::Conflict(NOT_UPGRADED.into())));
         let (body, decided) = (&body, &Mutex::new(None));
         let attempt = |tx: Tx| async move {
-            // A request key that version 1 stored is still answered, and this refusal is never stored.
+            // A request key that is stored already is still answered, and this refusal is never stored.
             if let Some(refusal) = refusal {
                 return Err(client::Error::unsettled(refusal));
             }
@@ -260,7 +273,7 @@ impl Freight {
             }
             Err(trouble) => {
                 let refusal = refusal.clone().filter(|refusal| trouble == client::Error::unsettled(refusal));
-                // Another call under this key may yet be saved: by a program of version 1, or after the switch.
+                // Another call under this key may yet be saved, once the log has switched.
                 let may_be_overtaken = ask.key.is_some() && !is_upgraded;
                 Err(refusal.filter(|_| !may_be_overtaken).unwrap_or(trouble.into()))
             }
@@ -303,8 +316,20 @@ impl Freight {
         }
     }
 
+    /// The result that the marker of `ask` holds, and where it was stored. A stored refusal is the error. This sends nothing, so it
+    /// answers on a log that takes no freight too.
+    pub(crate) async fn recall(&self, ask: &Ask<'_>) -> Result<Option<(Vec<u8>, Position)>, Error> {
+        let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
+        match Box::pin(self.rehearse(ask, body)).await {
+            Ok(Written::Earlier(stored, position)) => Ok(Some((stored, position))),
+            Ok(Written::Now(..)) => Ok(None),
+            Err(trouble) if trouble.awaits_upgrade() => Ok(None),
+            Err(trouble) => Err(trouble),
+        }
+    }
+
     async fn is_upgraded(&self) -> Result<bool, Error> {
-        let is_upgraded = || self.client().tip().protocol >= Protocol::V2;
+        let is_upgraded = || is_written_under(self.client().tip().protocol);
         if !is_upgraded() {
             self.client().fresh_height().await?;
         }

@@ -76,7 +76,7 @@ pub struct Tokens {
     by_digest: Stored<Grant>,
     pub(super) revocations: Revocations,
     pub(super) sessions: Sessions,
-    pub(super) first_digests: FirstDigests,
+    first_digests: FirstDigests,
 }
 
 impl Tokens {
@@ -144,21 +144,9 @@ pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logge
     let is_revoked = |digest: &str| revocations.has(digest) || logged.iter().any(|it| it == digest);
     let gone = tokens.by_digest.change_in_memory(|all| take_with_successors(all, is_revoked));
     let mut digests = webhooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, is_revoked));
-    let has_dropped_webhooks = !digests.is_empty();
     digests.extend(gone.into_iter().map(|grant| grant.digest));
     digests.retain(|digest| !revocations.has(digest));
     revocations.note(&digests);
-    // Release 882db9df would not know a rotated webhook by that note.
-    if has_dropped_webhooks {
-        save(webhooks);
-    }
-}
-
-/// Saves a change that every start of this release would make again.
-fn save(webhooks: &webhooks::Webhooks) {
-    if let Err(Refusal(_, why)) = webhooks.change(|_| Ok(())) {
-        tracing::warn!("cannot save the webhooks ({why})");
-    }
 }
 
 /// Who is asking, and what they may do.

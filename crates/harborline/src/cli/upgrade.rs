@@ -78,3 +78,13 @@ pub fn in_words(protocol: Protocol, ready_for: Option<Protocol>) -> String {
     };
     format!("The log runs protocol version {protocol}.{next_step}")
 }
+
+/// What an operator must know before this program serves a log that runs `protocol`.
+pub fn warning(protocol: Protocol) -> Option<String> {
+    (!freight::is_written_under(protocol)).then(|| {
+        format!(
+            "it runs protocol version {protocol}, under which this program reads freight and refuses to write it. Install this \
+             program on all peers together, and then run `harborline upgrade ready` for each"
+        )
+    })
+}

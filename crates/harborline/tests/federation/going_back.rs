@@ -1,4 +1,4 @@
-//! Until the switch, a folder may go back to release 882db9df, and come forward again.
+//! A folder could once go back to release 882db9df and come forward again. What that left behind is still understood.
 
 use std::fs;
 
@@ -9,7 +9,7 @@ use crate::harness::{Federation, SLOT, has};
 use crate::upgrade::fixture::Version1;
 
 #[test]
-fn a_quoted_request_key_is_stored_where_the_first_release_looks_for_it() {
+fn a_quoted_request_key_that_is_stored_under_version_1_has_one_marker_which_both_spellings_find() {
     let old = Version1::open();
     let peer = &old.federation.peers[0];
     let requests = [
@@ -22,7 +22,7 @@ fn a_quoted_request_key_is_stored_where_the_first_release_looks_for_it() {
         let (status, first) = peer.ask(request, &[("idempotency-key", &quoted)], &body.to_string());
         assert_eq!(status, 200, "{first}");
         let marker = client::marker_key("b0", &quoted).unwrap();
-        has(&peer.read(marker.as_str(), &first), json!({"written_at": first["height"]}));
+        has(&peer.read(marker.as_str(), &first), json!({"value": null}));
     }
     let check_repeats = || {
         for (key, request, body) in &requests {
@@ -50,6 +50,10 @@ fn rotated() -> (Federation, [String; 2]) {
         federation.out(words);
         fs::read_to_string(federation.path(WEBHOOKS)).unwrap()
     });
+    // Release 0.2.0 kept this file.
+    let tms = &files[1].parse::<toml::Table>().unwrap()["tms"];
+    let present = proofs::Hash::of("token", tms["secret"].as_str().unwrap());
+    fs::write(federation.path("p0/rotated.toml"), format!("{present} = {}", tms["first_digest"])).unwrap();
     (federation, files)
 }
 
@@ -85,9 +89,9 @@ fn a_rotated_webhook_that_the_first_release_has_removed_stays_removed() {
 }
 
 #[test]
-fn a_removed_webhook_is_not_left_in_a_restored_file_for_the_first_release_to_find() {
+fn a_rotated_webhook_stays_removed_with_no_file_of_first_digests() {
     let (mut federation, backups) = rotated();
+    fs::remove_file(federation.path("p0/rotated.toml")).unwrap();
     federation.out("webhook remove tms");
     assert_revives_nothing(&mut federation, &backups);
-    assert_eq!(fs::read_to_string(federation.path(WEBHOOKS)).unwrap(), "");
 }

@@ -19,11 +19,10 @@ const SKEW_MAX: Duration = CLOCK_SKEW_MAX.saturating_sub(Duration::from_secs(2))
 const ASKING_GAP: Duration = Duration::from_millis(250);
 
 /// The word of a voter that has caught up.
-enum Reply {
-    /// Its `clock` is as it read when the calls began.
-    Said { clock: Time, may_vote: bool },
-    /// It is up, and its release cannot say more.
-    Up,
+struct Reply {
+    /// As it read when the calls began.
+    clock: Time,
+    may_vote: bool,
 }
 
 /// Whether each of `voters` would vote for the next block, by its own word. Only one that `is_enrolled` can have caught up.
@@ -42,10 +41,9 @@ pub async fn would_vote(
         tokio::join!(call(client.genesis().id(), &wanted, began), log_time(client, began));
     let timely = before(*log_time.start(), SKEW_MAX)..=*log_time.end() + SKEW_MAX;
     Vec::from_iter(voters.iter().map(|voter| match replies.get(&voter.key) {
-        Some(Reply::Said { clock, may_vote }) => {
+        Some(Reply { clock, may_vote }) => {
             timely.contains(clock) && (*may_vote || !is_enrolled(&voter.key))
         }
-        Some(Reply::Up) => true,
         None => false,
     }))
 }
@@ -71,7 +69,7 @@ async fn call(
 ) -> BTreeMap<PeerKey, Reply> {
     let (links, mut events) = as_stranger(federation, 8 * voters.len());
     let ask = |voter: &PeerKey| {
-        // Every release answers the second with its height, and none before the first.
+        // A voter answers the second with its height, and not before the first.
         for query in [Query::Fitness, Query::Header(Height(u64::MAX))] {
             let ask = Message::Ask { id: AskId(0), known: Height(0), query };
             links.send(voter, Lane::Urgent, codec::encode(&ask).into());
@@ -80,7 +78,7 @@ async fn call(
     let (mut awaited, mut behind) = (BTreeMap::new(), BTreeSet::new());
     for (voter, height) in voters {
         links.learn((*voter).clone());
-        awaited.insert(voter.key, (*height, Reply::Up));
+        awaited.insert(voter.key, (*height, None));
         ask(&voter.key);
     }
     let (mut replies, mut again) = (BTreeMap::new(), interval(ASKING_GAP));
@@ -108,10 +106,10 @@ async fn call(
             };
             match answer {
                 Answer::Fitness { clock, may_vote } => {
-                    *reply = Reply::Said { clock: before(clock, began.elapsed()), may_vote };
+                    *reply = Some(Reply { clock: before(clock, began.elapsed()), may_vote });
                 }
                 Answer::Cannot(Cannot::Behind(tip)) if tip < *wanted => _ = behind.insert(from),
-                _ => replies.extend(awaited.remove(&from).map(|(_, reply)| (from, reply))),
+                _ => replies.extend(awaited.remove(&from).and_then(|(_, reply)| Some((from, reply?)))),
             }
         }
     }
@@ -128,7 +126,7 @@ mod tests {
 
     const FEDERATION: FederationId = FederationId(Hash::ZERO);
 
-    /// A voter that starts at height 90, and gains `step` each time that it is asked. Release 9647447a is not `is_new`.
+    /// A voter that starts at height 90, and gains `step` each time that it is asked. Unless it `is_new`, it does not say whether it is fit.
     fn voter(seed: u8, step: u64, is_new: bool) -> Contact {
         let (listener, secret) = (Listener::bind("127.0.0.1:0").unwrap(), SecretKey::from_seed([seed; 32]));
         let contact =
@@ -159,10 +157,10 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn a_voter_of_either_release_counts_only_once_it_has_caught_up() {
+    async fn a_voter_counts_only_once_it_has_caught_up_and_said_that_it_is_fit() {
         let all = [voter(1, 0, true), voter(2, 0, false), voter(3, 5, true), voter(4, 5, false)];
         let replies = call(FEDERATION, &all.each_ref().map(|it| (it, Height(100))), Instant::now()).await;
         let replies = all.map(|voter| replies.get(&voter.key));
-        assert!(matches!(replies, [None, None, Some(Reply::Said { may_vote: true, .. }), Some(Reply::Up)]));
+        assert!(matches!(replies, [None, None, Some(Reply { may_vote: true, .. }), None]));
     }
 }

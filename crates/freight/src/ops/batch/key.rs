@@ -19,7 +19,7 @@ use crate::model::name::Name;
 use crate::model::zone;
 use crate::ops::batch_row::{AT_ONCE, Row, Typed, key_of_row, outwait_overload, weeks_later};
 use crate::ops::booking::{Order, ask_of_row};
-use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision};
 use crate::{Error, Freight};
 
 /// A facility's time zones by name, of which the last is the present one, or else why it has none.
@@ -136,11 +136,8 @@ impl BatchKey<'_> {
 
     /// The result or the refusal that the marker of `ask` holds, if there is one.
     async fn kept(self, ask: &Ask<'_>) -> Result<Option<Vec<u8>>, Error> {
-        let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
-        Ok(match outwait_overload(self.gives_up_at, || self.freight.rehearse(ask, body).boxed()).await? {
-            Written::Earlier(stored, _) => Some(stored),
-            Written::Now(..) => None,
-        })
+        let recalled = outwait_overload(self.gives_up_at, || self.freight.recall(ask).boxed()).await?;
+        Ok(recalled.map(|(stored, _)| stored))
     }
 
     /// Stores `ending` in the marker of `ask`, unless that has one, and gives what the marker then holds.
@@ -150,8 +147,9 @@ impl BatchKey<'_> {
     {
         let body = |_: Tx| std::future::ready(ending.clone().map(|it| Decision::storing(it.clone(), &it)));
         match outwait_overload(self.gives_up_at, || self.freight.write(ask, &BY_CLAIMS, body).boxed()).await {
-            // A closed log books nothing more, and each row's own marker still has its answer.
+            // Such a log books nothing, and each row's own marker still has its answer.
             Err(Error::Client(client::Error::Closed)) => ending.clone(),
+            Err(trouble) if trouble.awaits_upgrade() => ending.clone().map_err(|_| trouble),
             Err(Error::Client(client::Error::KeyReused { .. })) => Err(self.reused()),
             written => Ok(written?.stored(ask)?.0.value),
         }

@@ -1,22 +1,20 @@
 //! The order by which `offset` counts a batch's bookings.
 //!
-//! Steps of one batch may go to gateways of different releases, so the order is frozen as that of release 9647447a: first the
-//! bookings that it could not make at all, and then the rest by their freedom. That depends on which facilities have a usable
-//! plan, so later steps go by what the first one found. That release records none of this, so while it may serve, a step whose
-//! order is in doubt is refused.
+//! Steps of one batch may go to gateways of different releases, so the order is frozen: first the bookings that the
+//! [former reading](Reading::Former) could not make at all, and then the rest by their freedom. That depends on which facilities have
+//! a usable plan, so later steps go by what the first one found.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use jiff::tz::TimeZone;
-use proofs::{Hash, Key, Protocol, Time};
+use proofs::{Hash, Time};
 use tokio::time::Instant;
 
-use super::{Facilities, Origin, Sites, each_week, present_zone};
+use super::{Facilities, Origin, each_week, present_zone};
 use crate::freight::to_value;
 use crate::model::keys;
 use crate::ops::batch_row::{Row, Typed};
-use crate::ops::booking::{Order, Source};
 use crate::ops::site::no_facility;
 use crate::state::known::Batches;
 use crate::typed::Reading;
@@ -28,13 +26,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(300);
 /// How many of the broker's newest sealing keys a run's row is looked for under.
 const KEYS_MAX: usize = 16;
 
-fn in_doubt() -> Error {
-    let why = "a facility of this batch may have been made since its first step, and this step would then leave rows out. Run the \
-        batch again from its first row, through one gateway";
-    Error::Conflict(why.into())
-}
-
-/// What a run found usable and when it began, or nothing once it is over.
+/// What a run found usable and when it began. Under protocol version 2, release 0.2.0 left nothing there once the run was over.
 type Run = Option<(String, u64)>;
 
 fn usable_now(facilities: &Facilities) -> String {
@@ -46,15 +38,13 @@ pub struct Steps<'a> {
     weeks: u32,
     present: &'a [Row],
     former: Option<Vec<Row>>,
-    /// The run's row in the log, if it has missed a facility.
-    shared_at: Option<Key>,
 }
 
 impl<'a> Steps<'a> {
     pub fn new(batch: &'a BatchRequest, weeks: u32, present: &'a [Row]) -> Self {
         let is_step = batch.offset > 0 || batch.limit.is_some_and(|it| it < present.len() * weeks as usize);
         let former = is_step.then(|| batch.rows(weeks, Reading::Former).ok()).flatten();
-        Self { batch, weeks, present, former, shared_at: None }
+        Self { batch, weeks, present, former }
     }
 
     /// The reading that decides the order.
@@ -68,14 +58,13 @@ impl<'a> Steps<'a> {
     }
 
     /// What the run's first step found [usable](Self::usable), through whichever gateway. That step leaves a row in the log if it
-    /// misses a facility, or if an earlier run has left one. A step that `is_wary` is refused if that is no longer so.
+    /// misses a facility, or if an earlier run has left one.
     pub async fn share(
-        &mut self,
+        &self,
         freight: &Freight,
         digest: Hash,
         facilities: &Facilities,
         mut usable: String,
-        is_wary: bool,
     ) -> Result<String, Error> {
         if self.former.is_none() {
             return Ok(usable);
@@ -102,54 +91,15 @@ impl<'a> Steps<'a> {
             Some(Some((first, _))) => usable.contains('0') || first != usable,
             None => usable.contains('0') && *offset == 0,
         };
-        // This may as well be a step of a later run, which began at release 9647447a.
-        if is_wary && usable != usable_now(facilities) {
-            return Err(in_doubt());
-        }
         if must_write {
             let run: Run = Some((usable.clone(), now.0));
-            match freight.broker().request().put(&[(place.clone(), Some(to_value(&run)?))]).await {
+            match freight.broker().request().put(&[(place, Some(to_value(&run)?))]).await {
                 // A closed log gets no new facility.
                 Ok(_) | Err(client::Error::Closed) => {}
                 Err(trouble) => return Err(trouble.into()),
             }
         }
-        self.shared_at = usable.contains('0').then_some(place);
         Ok(usable)
-    }
-
-    /// Fails if the run may have begun at release 9647447a while a facility was missing: this gateway did not take the step before,
-    /// a plan is newer than the run may be, and one of the bookings that count as `earlier` has yet to be made.
-    pub async fn check_none_left_out(
-        &self,
-        freight: &Freight,
-        digest: Hash,
-        sites: &Sites,
-        earlier: Vec<&Order>,
-    ) -> Result<(), Error> {
-        let is_known =
-            self.shared_at.is_some() || self.remembered(&freight.known().batches, digest).is_some();
-        let saved = sites.values().filter_map(|site| Some(site.plan.as_ref()?.position.height)).max();
-        let Some(saved) = saved.filter(|height| height.0 > 0 && !is_known && !earlier.is_empty()) else {
-            return Ok(());
-        };
-        // The pool has recent headers, so one that cannot be fetched is most likely old.
-        let is_recent = |time| freight.client().tip().time.since(time) < self.age_max();
-        if !freight.client().header(saved).await.is_ok_and(|header| is_recent(header.time)) {
-            return Ok(());
-        }
-        let mut dry = Vec::from_iter(earlier.into_iter().cloned());
-        dry.iter_mut().for_each(|order| order.source = Source::DryRun);
-        for outcome in freight.dry_run(&Vec::from_iter(&dry), None).await? {
-            match outcome {
-                Ok(free) if !free.is_repeat => return Err(in_doubt()),
-                Err(Error::Client(trouble)) if trouble.ending() != client::Ending::Denied => {
-                    return Err(trouble.into());
-                }
-                _ => {}
-            }
-        }
-        Ok(())
     }
 
     /// How long ago the run may have begun.
@@ -161,18 +111,6 @@ impl<'a> Steps<'a> {
     fn remembered(&self, begun: &Batches, digest: Hash) -> Option<String> {
         let (usable, noted) = begun.get(&self.name(digest, self.batch.offset))?;
         (noted.elapsed() < PAUSE_MAX).then_some(usable)
-    }
-
-    /// Once the last of `total` bookings has been tried, says in the [shared](Self::share) row that the run is over. The next may begin
-    /// at release 9647447a, which would leave that row as it is. No such gateway serves under protocol version 3.
-    pub async fn finish(self, freight: &Freight, total: usize) -> Result<(), Error> {
-        if let Some(place) = self.shared_at
-            && self.batch.limit.is_none_or(|limit| self.batch.offset + limit >= total)
-            && freight.client().tip().protocol < Protocol::V3
-        {
-            freight.broker().request().put(&[(place, Some(to_value(&Run::None)?))]).await?;
-        }
-        Ok(())
     }
 
     /// Leaves `usable` for the next step.

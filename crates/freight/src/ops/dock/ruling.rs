@@ -208,9 +208,7 @@ impl Dock {
         if state.holds_door() && placed.state.is_mark() != state.is_mark() {
             tx.depend_on_key(&placed.site.resource().plan_key(None));
             let (ruled, now) = (Placed { state, ..placed.clone() }, self.freight.now());
-            // Release 9647447a would tell of that notice in place of the mark.
-            let is_ended = story.survey.header.protocol >= Protocol::V3
-                && placed.notice.is_some()
+            let is_ended = placed.notice.is_some()
                 && ruled.stranding(now).is_none();
             let due = match state.is_mark() {
                 true => is_ended.then(|| Edit::Note(Notice::Restored.encode())),

@@ -13,7 +13,7 @@ use links::Fault;
 use operator::dial::dial;
 use operator::remote::Remote;
 use proofs::registry::Topic;
-use proofs::{Contact, Time};
+use proofs::{Contact, Protocol, Time};
 use protocol::consensus::CLOCK_SKEW_MAX;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -34,15 +34,19 @@ struct Finding {
 pub async fn run(home: &Home, json: bool) -> ExitCode {
     let mut found = vec![("folder", folder(home)), ("disk", disk(home))];
     if found[0].1.is_ok() {
-        let (port, others, clock, relays, lacks_key) = tokio::join!(
+        let (port, others, clock, relays, protocol, lacks_key) = tokio::join!(
             port(home),
             others(home),
             clock(home),
             relays(home),
+            timeout(BLOCK_TIME_MAX, protocol(home)),
             timeout(BLOCK_TIME_MAX, lacks_sealing_key(home))
         );
         found.extend([("peer", peer(home).await), ("port", port), ("others", others), ("clock", clock)]);
         found.extend(relays.transpose().map(|relays| ("relays", relays)));
+        if let Ok(Ok(protocol)) = protocol {
+            found.extend(crate::cli::upgrade::warning(protocol).map(|why| ("log", Err(anyhow!(why)))));
+        }
         found.extend(stalled_webhooks(home).await.into_iter().map(|why| ("webhook", Err(anyhow!(why)))));
         if matches!(lacks_key, Ok(Ok(true))) {
             let advice =
@@ -114,6 +118,11 @@ async fn stalled_webhooks(home: &Home) -> Vec<String> {
     let listed = spawn_blocking(|| gateway?.get::<WebhookList>("/v1/webhooks", &[])).await;
     let all = listed.into_iter().flatten().flat_map(|list| list.webhooks);
     all.filter_map(|each| Some(format!("{} is not posting: {}", each.name, each.error?))).collect()
+}
+
+/// The version that the log runs. Any peer can say, so an operator learns it before replacing this one's program.
+async fn protocol(home: &Home) -> Result<Protocol> {
+    Ok(operator::connect(home.dir())?.0.latest().await?.protocol)
 }
 
 /// A kiosk needs none.

@@ -102,9 +102,3 @@ fn the_refusal_of_an_earlier_releases_version_names_its_cause() {
     let answer = cancel_by_an_earlier_releases_version().to_string();
     assert!(answer.contains("a gateway of an earlier release"), "{answer}");
 }
-
-#[test]
-#[should_panic(expected = "the releases' versions differ")]
-fn an_earlier_releases_version_names_an_appointment_that_was_edited_since_a_recovery() {
-    assert_eq!(cancel_by_an_earlier_releases_version()["result"], "done", "the releases' versions differ");
-}

@@ -49,20 +49,6 @@ fn a_mark_ends_a_stranding_in_the_same_revision() {
     has(last, json!({"state": "arrived", "change": "arrived", "stranded": null}));
 }
 
-/// Release 9647447a would take a revision with that notice for `restored`, and never tell of the mark.
-#[test]
-fn before_version_3_a_mark_comes_with_no_notice() {
-    let federation = Federation::start("--peers 2 --shards 2 --protocol 2");
-    let [owner, acme] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
-    let id = book(acme, 2, "08:00");
-    owner.expect(200, "PATCH /v1/facilities/F?strand=true", json!({"doors": ["B"]}));
-    owner.post(&format!("/v1/facilities/F/appointments/{id}/state"), json!({"state": "arrived"}));
-    let history = acme.get(&format!("/v1/appointments/{id}/history"));
-    let mark = &history["revisions"][2]["appointment"];
-    assert!(mark["change"] == "arrived" && mark["stranded"].is_string(), "{history}");
-}
-
 #[test]
 fn a_calendar_has_a_later_stamp_once_the_owner_has_left() {
     let federation = Federation::start("--peers 6 --shards 1");

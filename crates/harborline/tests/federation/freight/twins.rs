@@ -86,7 +86,7 @@ impl Peer {
 
 #[test]
 fn steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each() {
-    for (protocol, keys) in [(3, [None; 2]), (3, [Some("one"), Some("two")]), (2, [Some("one"), Some("two")])]
+    for (protocol, keys) in [(4, [None; 2]), (4, [Some("one"), Some("two")]), (3, [Some("one"), Some("two")])]
     {
         let federation = Federation::start(&format!("--protocol {protocol} --peers 2 --shards 2"));
         let [owner, acme] = &federation.peers[..] else { panic!() };
@@ -99,47 +99,6 @@ fn steps_leave_no_row_out_across_a_new_sealing_key_or_under_a_request_key_each()
         acme.wait_until_serving();
         assert_eq!(acme.step(1, keys[1]), 1);
     }
-}
-
-/// A batch of two rows takes `steps` while a facility is missing. Once that is made, this gives another run's second step. A
-/// single row stands in for that run's first step, which at release 9647447a would book row 1 and leave no other trace.
-fn second_step_of_a_rerun(steps: usize) -> Value {
-    let federation = Federation::start("--protocol 2 --peers 2 --shards 2");
-    let [owner, acme] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    assert_eq!(Vec::from_iter((0..steps).map(|offset| acme.step(offset, None))), [2, 1][..steps]);
-    owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
-    acme.row(wish("F", "08:00", 60, "L1"));
-    let second = acme.step(1, None);
-    // A step that is refused books nothing.
-    let booked = acme.lists(&format!("/v1/appointments?day={DAY}"), &["load"]);
-    assert_eq!(booked.as_array().unwrap().len(), if second == 2 { 2 } else { 1 }, "{second}: {booked}");
-    assert_eq!([0, 1].map(|offset| acme.step(offset, None)), [1, 2]);
-    second
-}
-
-#[test]
-fn a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_a_run_that_is_over() {
-    assert_eq!(second_step_of_a_rerun(2), 2);
-}
-
-#[test]
-fn a_rerun_that_began_at_release_9647447a_does_not_go_by_the_order_of_an_unfinished_run() {
-    assert_eq!(second_step_of_a_rerun(1), 409);
-}
-
-/// The first step is left out, since at release 9647447a it would refuse row 2 and leave no trace.
-#[test]
-fn a_run_that_began_at_release_9647447a_before_a_facility_was_made_is_refused() {
-    let federation = Federation::start("--protocol 2 --peers 2 --shards 2");
-    let [owner, acme] = &federation.peers[..] else { panic!() };
-    for facility in ["F", "G"] {
-        owner.expect(200, &format!("PUT /v1/facilities/{facility}"), plan(&["A"]));
-    }
-    assert_eq!([1, 1].map(|offset| acme.step(offset, None)), [409; 2]);
-    // Had G been there, that step would have booked row 1.
-    acme.row(wish("F", "08:00", 60, "L1"));
-    assert_eq!(acme.step(1, None), 2);
 }
 
 #[test]
@@ -390,19 +349,4 @@ fn two_keyless_bookings_of_one_load_that_race_and_differ_only_in_a_window_get_on
         });
         assert_eq!(one, other);
     }
-}
-
-/// At release 9647447a the second step would be row 2 if G had been made meanwhile, and row 1 if not. No first step suits both.
-#[test]
-#[should_panic(expected = "a row is left out")]
-fn a_run_that_goes_on_at_release_9647447a_after_a_facility_is_made_leaves_no_row_out() {
-    let federation = Federation::start("--protocol 2 --peers 2 --shards 2");
-    let [owner, acme] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    let first = acme.step(0, None);
-    owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
-    // A dry run stands in for that release, since it too counts by the facilities that there are now.
-    let rows = [wish("F", "08:00", 60, "L1"), wish("G", "08:00", 60, "L2")];
-    let second = acme.expect(200, BATCH, json!({"appointments": rows, "offset": 1, "dry_run": true}));
-    assert_ne!(first, second["rows"][0]["row"], "a row is left out");
 }

@@ -60,6 +60,9 @@ fn check_repeats(old: &Version2) {
             has(&again, json!({"repeat": true, "height": first["height"]}));
         }
     }
+}
+
+fn check_repeats_with_no_key(old: &Version2) {
     for (name, made) in old.made["unkeyed"].as_object().unwrap() {
         let (status, again) =
             peer_of(old, made).ask(made["request"].as_str().unwrap(), &[], &made["body"].to_string());
@@ -120,7 +123,11 @@ fn check_all(old: &Version2) {
     // The lists and histories show whatever a repeat has booked or changed.
     check_reads(old);
     old.federation.run("audit").says(0, "running them again gave the same outcomes");
+}
 
+fn check_writes(old: &Version2) {
+    check_repeats_with_no_key(old);
+    check_reads(old);
     let mut wish = old.made["requests"]["rival"]["body"].clone();
     has(&old.federation.peers[1].post("/v1/appointments", wish.clone()), json!({"result": "taken"}));
     wish["door"] = "2".into();
@@ -133,11 +140,36 @@ fn all_that_a_federation_of_protocol_version_2_gave_out_means_the_same_and_no_re
 }
 
 #[test]
+fn a_log_of_version_2_takes_no_freight_until_it_has_switched_and_doctor_says_so() {
+    let old = &Version2::open();
+    let (federation, peer) = (&old.federation, &old.federation.peers[1]);
+    federation.run("doctor --dir p1").says(1, "reads freight and refuses to write it");
+    let mut wish = old.made["requests"]["rival"]["body"].clone();
+    wish["door"] = "2".into();
+    peer.refuses(409, "POST /v1/appointments", wish.clone(), "harborline upgrade ready");
+    let mut row = wish.clone();
+    (row["load"], row["start"]) = ("row".into(), wish["start"].as_str().unwrap().replace("2100-01-04", "2100-01-11").into());
+    let requests = [("POST /v1/appointments", wish), ("POST /v1/appointment-batches", json!({"appointments": [row]}))];
+    let send = |(request, body): &(&str, Value)| peer.ask(request, &[("idempotency-key", request)], &body.to_string()).1;
+    for answer in requests.iter().map(send).map(|answer| answer.to_string()) {
+        assert!(answer.contains("unknown") && answer.contains("harborline upgrade ready"), "{answer}");
+    }
+    check_reads(old);
+    peer.put(json!({"@b1/plain": "keys work throughout"}));
+
+    federation.switch();
+    assert!(!federation.run("doctor --dir p1").out.contains("refuses to write"));
+    has(&send(&requests[0]), json!({"result": "booked", "repeat": false}));
+    has(&send(&requests[1])["rows"][0], json!({"result": "booked"}));
+}
+
+#[test]
 fn a_federation_of_protocol_version_2_switches_and_is_recovered_with_all_that_it_gave_out() {
     let mut old = Version2::open();
-    old.federation.run("status").says(0, "protocol version 2. To move to version 3");
+    old.federation.run("status").says(0, "protocol version 2. To move to version 4");
     old.federation.switch();
     check_all(&old);
+    check_writes(&old);
 
     let day = |old: &Version2| old.federation.peers[0].get("/v1/facilities/ORD-17/day?day=2100-01-04");
     let held = |old: &Version2| super::rows(&day(old)["holdings"], &["load", "holder", "door", "start"]);
@@ -145,7 +177,7 @@ fn a_federation_of_protocol_version_2_switches_and_is_recovered_with_all_that_it
     old.federation.stop(Signal::TERM);
     old.federation.run("dev recover").says(0, "4 peers are now in federation");
     old.federation.resume();
-    has(&old.federation.peers[0].get("/v1/status"), json!({"protocol": 3}));
+    has(&old.federation.peers[0].get("/v1/status"), json!({"protocol": 4}));
     assert_eq!(held(&old), before);
 }
 
@@ -171,6 +203,7 @@ fn a_backup_that_was_saved_under_protocol_version_2_restores_its_peer() {
 #[test]
 fn a_key_that_booked_a_batch_under_release_9647447a_takes_no_other_rows() {
     let old = Version2::open();
+    old.federation.switch();
     let made = &old.made["requests"]["paged"];
     let csv = made["body"]["csv"].as_str().unwrap();
     for (was, is) in [("20:00", "22:00"), ("paged-", "other-")] {
@@ -186,6 +219,7 @@ fn a_key_that_booked_a_batch_under_release_9647447a_takes_no_other_rows() {
 #[should_panic(expected = "the key has taken other rows")]
 fn a_key_that_booked_a_batch_under_release_9647447a_takes_no_rows_of_another_year() {
     let old = Version2::open();
+    old.federation.switch();
     let made = &old.made["requests"]["paged"];
     let body = json!({"csv": made["body"]["csv"].as_str().unwrap().replace("2100-", "2106-")}).to_string();
     let (_, answer) =

@@ -185,7 +185,7 @@ impl Search {
             ("state", self.state.map(|state| state.to_lowercase().replace('-', "_"))),
             ("cancelled", self.cancelled.then(|| "true".into())),
         ];
-        let all: Appointments = in_part(|partial| gateway.get(path, &[&query[..], &[partial]].concat()))?;
+        let all: Appointments = gateway.get(path, &[&query[..], &[("partial", Some("true".into()))]].concat())?;
         let lines = all.appointments.iter().map(in_words);
         if !all.unread.is_empty() {
             how.show(&all, Vec::from_iter(lines).join("\n"))?;
@@ -421,44 +421,4 @@ pub fn in_words(appointment: &Appointment) -> String {
     let more =
         String::from_iter(more.into_iter().filter_map(|(word, text)| Some(format!("  {word} {}", text?))));
     format!("{id}  {state}  {start}  {minutes} minutes  door {door} at {facility}{load}{stranded}{more}")
-}
-
-/// A list that may be partial, or else a whole one, which is all that a gateway of release 9647447a has.
-fn in_part<T>(get: impl Fn((&str, Option<String>)) -> Result<T>) -> Result<T> {
-    match get(("partial", Some("true".into()))) {
-        Err(why) if why.to_string().contains("there is no parameter partial") => get(("partial", None)),
-        answer => answer,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_list_is_asked_for_whole_only_if_the_gateway_has_no_partial_ones() {
-        let refusing = |why: &str| {
-            super::in_part(|(_, partial)| if partial.is_some() { anyhow::bail!("{why}") } else { Ok(()) })
-        };
-        refusing("there is no parameter partial: this request takes only day").unwrap();
-        refusing("the peer does not answer").unwrap_err();
-    }
-
-    #[test]
-    fn a_watch_names_what_cannot_be_read_once_and_says_when_that_is_over() {
-        let printed = |unread: &[String], before: &[String]| {
-            let step = AppointmentChanges { height: 7, unread: unread.into(), ..Default::default() };
-            let lines = lines_of(&step, before).into_iter();
-            Vec::from_iter(
-                lines.map(|(line, words)| format!("{} {words}", serde_json::json!(line)["unread"])),
-            )
-        };
-        let one = &["facility g".to_owned()];
-        assert_eq!(
-            printed(one, &[]),
-            [r#"["facility g"] height 7  CANNOT READ facility g, whose changes wait"#]
-        );
-        assert_eq!(printed(one, one), [""; 0]);
-        assert_eq!(printed(&[], one), ["[] height 7  everything can be read again"]);
-    }
 }
