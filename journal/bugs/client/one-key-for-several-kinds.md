@@ -41,10 +41,35 @@ Now only the first does. The test is `many_keyed_additions_are_all_made_by_a_pro
 The wrong guess was that the place and the marker must be written together. The place need only come first. So a request that cannot write both fills the place by another transaction, and then depends on no sealing key.
 That costs those requests one more trip through the log. If the caller stops between the two, freight is refused the key, and told that its request may have been saved.
 
+## A program that lacks the sealing key
+
+In 0.2.0 such a *keyless* program could not find freight's place, and wrote as if freight did not exist. So one key saved two requests, in either order.
+The journal said then that no fix was possible. That is true only of a fix that lets a keyless program tell one key from another: a keeper has the same rows, and could do the same.
+
+A fix must keep every stored marker's name and digest, add no row, read or trip to a keyed appointment, and show no keeper the plain hash of a key of freight's.
+
+| option | verdict |
+| --- | --- |
+| Name all markers by a new secret that every writer is granted | A request that was saved before the change and sent again after it finds no marker, and books twice. A booking's id is its marker's name, so ids change too |
+| Have freight read the plain place as well | A read more for each appointment, and the keeper can test guesses at its key |
+| Refuse every keyed request of a keyless program | The simplest. But it breaks each Rust program of a firm that books no freight, and that firm gains nothing |
+| Have a keyless request leave a second row, in a folder that freight lists | Freight's list is shorter. But each such request gains a row, all in one shard, and half as many additions share a transaction |
+| **Let keyless programs use keys until freight first does, and then refuse them** | Chosen. Only a firm that mixes the two has anything to change |
+
+**Fix.** `client/txn/keyless.rs`. Each side writes one row for the whole broker, before its first marker. A keyless request depends on the absence of freight's row, so the keyless markers are a closed set once that row exists.
+If the keyless row exists too, a program that books freight lists the broker's markers once, and asks a keeper for a plain marker only if it is in that list.
+
+**Wrong guesses.** Writing a side's row in the request's own transaction looked free. But a caller's `read_height` would make a final conflict of it, and a transaction of 1,023 writes has no room.
+Writing it from within the attempt would have had a request wait for a second permit while it held the first, which under a window of one never comes. So the attempt ends, the row is written, and the request runs again, as [filling the place ahead](#filling-the-place-ahead) does.
+
+**Cost.** A firm's first keyed request of each side takes one more trip through the log, once. Each program reads the two rows beside its first freight request's other reads, and never again. A keyless request reads them each time, in the trip that reads its marker.
+Only in a firm that has had both sides does a program list the markers when it starts to book, as it does after any change of the sealing key.
+
+**Tests.** `a_program_that_lacks_the_sealing_key_is_refused_a_request_key_of_freights`, which was an expected failure, `freight_is_refused_the_request_keys_of_a_program_that_lacks_the_sealing_key_which_still_gets_its_answers`,
+and `of_a_keyless_request_and_a_hidden_one_that_race_under_one_key_one_is_saved`.
+
 ## What is left
 
-A program that lacks the sealing key cannot find freight's place, and writes as before. If it could tell from a key alone whether freight had used it, so could a keeper, which has all the same rows.
-So no fix is possible that keeps freight's keys hidden and gives that program no secret. A new secret for all enrolled keys would not help either, since the markers of release 9647447a are named by the sealing key.
-To refuse its keyed writes would stop every peer that was enrolled only for plain keys. A Rust program has the key for this purpose only through `Secret::guard_request_keys`.
+What release 0.2.0 stored without the sealing key is not known to freight, unless a later keyless request has made freight list the markers. What it stored for freight is not known to a keyless program until the firm's next freight request with a key.
 
 A plain request that races with one of freight's under the same key shows that key's plain hash, as it always did. One through a gateway that has missed a `rekey` asks once for the place under the old sealing key.

@@ -21,6 +21,7 @@ use proofs::row::Row;
 use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
 use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
+use crate::txn::keyless::Side;
 use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
 use crate::txn::marker_index::marker_number;
 use crate::txn::move_note::is_move_note;
@@ -65,6 +66,14 @@ enum Ended<T> {
     Refused(Error),
     /// The key was used there for a different request.
     Another(Position),
+}
+
+/// A transaction that must commit before a request can store its ending.
+enum First {
+    /// The request's own transaction cannot also fill the hiding layer's place.
+    Reserve,
+    /// The request is its broker's first of that side.
+    Begin(Side),
 }
 
 impl Request<'_> {
@@ -125,9 +134,13 @@ impl Request<'_> {
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let earlier = async {
                 let keys = if last.is_none() { keys } else { &[] };
+                let mut has_begun = true;
                 let (markers, mut hidden): (Vec<_>, _) = match namer {
                     Some(namer) => {
-                        (namer(tx.clone()).await?.iter().map(MarkerPlace::marker).collect(), Vec::new())
+                        let places;
+                        (places, has_begun) =
+                            try_join(namer(tx.clone()), broker.has_begun_hidden(&tx, broker_name)).await?;
+                        (places.iter().map(MarkerPlace::marker).collect(), Vec::new())
                     }
                     None => {
                         let places = marker_keys(&broker.client, broker_name, name)?;
@@ -135,6 +148,8 @@ impl Request<'_> {
                         (markers, broker.hidden_places(&tx, name).await?)
                     }
                 };
+                let is_keyless = namer.is_none() && hidden.is_empty();
+                let side = if is_keyless { Some(Side::Keyless) } else { (!has_begun).then_some(Side::Hidden) };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
                 tx.prefetch(&hidden).await?;
                 let rows = hidden.iter().enumerate().filter_map(|(nth, key)| marker_row(&tx, nth, key));
@@ -151,16 +166,16 @@ impl Request<'_> {
                     let all = MarkerIndex::default();
                     all.fill(&broker.client, broker_name, tx.height().unwrap_or_default()).await?;
                     if !places.iter().any(|place| all.contains(place)) {
-                        return Ok((markers, hidden, Some(Ended::Another(row.position))));
+                        return Ok((markers, hidden, side, Some(Ended::Another(row.position))));
                     }
                 }
-                tx.fetch(keys.iter().chain(&places)).await?;
-                let ending = Marker::ending_among(&markers, &tx, broker, evidence).await?;
-                Ok::<_, Error>((
-                    markers,
-                    hidden,
-                    ending.or(used.first().map(|row| Ended::Another(row.position))),
-                ))
+                let sides = is_keyless.then(|| Side::rows(broker_name)).transpose()?;
+                tx.fetch(keys.iter().chain(&places).chain(sides.iter().flatten())).await?;
+                let ending = match Marker::ending_among(&markers, &tx, broker, evidence).await? {
+                    None if namer.is_some() => broker.keyless_use(&tx, broker_name, name).await?.map(Ended::Another),
+                    ending => ending.or(used.first().map(|row| Ended::Another(row.position))),
+                };
+                Ok::<_, Error>((markers, hidden, side, ending))
             };
             // A body may write before it first awaits, so it is not even called until it is wanted.
             let mut results = pin!(maybe_done(async {
@@ -174,13 +189,13 @@ impl Request<'_> {
                 }
                 pending::<std::convert::Infallible>().await
             };
-            let (markers, hidden, earlier) = match select(pin!(earlier), pin!(ahead)).await {
+            let (markers, hidden, side, earlier) = match select(pin!(earlier), pin!(ahead)).await {
                 Either::Left((earlier, _)) => earlier?,
             };
             let marker = &markers[0];
             if let Some(ended) = earlier {
                 tx.withdraw_writes();
-                return Ok(Some(ended));
+                return Ok(Ok(ended));
             }
             let decided = match &last {
                 Some(refusal) if is_abort_final || refusal.stands(&tx, broker).await? => Err(refusal.clone()),
@@ -203,31 +218,40 @@ impl Request<'_> {
                 let ending = Marker::ending_among(&padded, &tx, broker, evidence).await?;
                 if let Some(ended @ Ended::Earlier(..)) = ending {
                     tx.withdraw_offer();
-                    return Ok(Some(ended));
+                    return Ok(Ok(ended));
                 }
             }
             let lacks_room = matches!(last, Some(Refusal::BadTransaction(TooManyKeys | TooLarge)));
-            if !hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material()) {
+            let first = match side {
+                Some(Side::Keyless) if broker.has_begun_keyless(&tx, broker_name).await? => None,
+                Some(side) => Some(First::Begin(side)),
+                None => (!hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material())).then_some(First::Reserve),
+            };
+            if let Some(first) = first {
                 tx.withdraw_offer();
-                return Ok(None);
+                return Ok(Err(first));
             }
             let ended = match decided {
                 Ok(results) => marker.store(&tx, results),
                 Err(refusal) => marker.refuse(&tx, refusal),
             };
             reserve(&tx, &hidden);
-            ended.map(Some)
+            ended.map(Ok)
         };
-        // An attempt has no ending if its transaction cannot also fill the hiding layer's place. Another then does that first.
-        for is_reserved in [false, true] {
-            if is_reserved {
-                Box::pin(broker.reserve_ahead(name)).await?;
-                self.retries = !is_abort_final;
-            }
-            if let Done { value: Some(value), receipt, position, is_repeat } = self.run(attempt).await? {
-                return Ok(Done { value, receipt, position, is_repeat });
-            }
+        // A request needs at most one transaction ahead of its own, unless the sealing key changes meanwhile.
+        for may_go_first in [true, false] {
+            let Done { value, receipt, position, is_repeat } = self.run(attempt).await?;
+            let first = match value {
+                Ok(value) => return Ok(Done { value, receipt, position, is_repeat }),
+                Err(first) => first,
+            };
             self.attempts.iter_mut().for_each(|attempts| _ = attempts.pop());
+            match first {
+                _ if !may_go_first => break,
+                First::Reserve => Box::pin(broker.reserve_ahead(name)).await?,
+                First::Begin(side) => Box::pin(broker.begin_side(side)).await?,
+            }
+            self.retries = !is_abort_final;
         }
         Err(Error::unsettled("the sealing key changed while this request key was being reserved"))
     }

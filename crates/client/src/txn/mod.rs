@@ -8,6 +8,7 @@ pub mod condition;
 pub mod counter;
 pub mod fate;
 pub mod idempotency;
+pub mod keyless;
 pub mod listings;
 pub mod marker;
 pub mod marker_index;

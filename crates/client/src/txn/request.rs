@@ -16,6 +16,7 @@ use crate::flow::admission::OVERLOADED;
 use crate::rpc::meter::note_refusal;
 use crate::state::adds::AddQueues;
 use crate::ticket::PendingTransaction;
+use crate::txn::keyless::KeylessMarkers;
 use crate::txn::listings::Listings;
 use crate::txn::marker::{Namer, Refusal};
 use crate::txn::marker_index::OldMarkers;
@@ -45,6 +46,7 @@ pub struct Broker {
     pub(crate) key: PeerKey,
     pub(crate) adds: Arc<AddQueues>,
     pub(crate) hidden_markers: Option<Arc<dyn HiddenMarkers>>,
+    pub(crate) keyless_markers: Arc<KeylessMarkers>,
     /// Where protocol version 1's markers may lie.
     pub(crate) old_markers: Arc<Mutex<Option<Arc<OldMarkers>>>>,
 }
@@ -144,6 +146,7 @@ impl Client {
             pen: Arc::new(Pen::new(secret)),
             adds: Arc::default(),
             hidden_markers: None,
+            keyless_markers: Arc::default(),
             old_markers: Arc::default(),
         }
     }
@@ -185,7 +188,8 @@ impl Broker {
 impl<'a> Request<'a> {
     /// Names the request. Asking again under this name, from anywhere and at any time, returns the first result
     /// or refusal, and does nothing more. A call that can learn neither ends as [`Error::Unsettled`]. It costs a row
-    /// in the broker's own namespace, under `.requests/`.
+    /// in the broker's own namespace, under `.requests/`. Once the firm has booked freight under a request key, the broker must
+    /// be one that `freight::Secret::guard_request_keys` gave.
     pub fn key(self, key: &'a str) -> Self {
         Self { key: Some(key), ..self }
     }

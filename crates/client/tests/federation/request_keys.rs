@@ -4,7 +4,7 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use harborline_client::{
+use harborline_client::{Evidence, MarkerPlace, 
     Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, FirstUse, HiddenMarkers,
     RequestKey, Tx,
 };
@@ -439,4 +439,37 @@ async fn many_keyed_additions_are_all_made_by_a_program_that_lacks_the_sealing_k
     let ends = join_all(names.iter().map(|name| broker.request().key(name).add(&one))).await;
     assert_eq!(ends.into_iter().find_map(Result::err), None);
     assert_eq!(get(broker.client(), A).await.as_deref(), Some("500"));
+}
+
+/// Each is its broker's first of that side, so the rows that keep the two apart are written in the race too.
+#[tokio::test(start_paused = true)]
+async fn of_a_keyless_request_and_a_hidden_one_that_race_under_one_key_one_is_saved() {
+    let mut winners = std::collections::BTreeSet::new();
+    for head_start_ms in (-1500_i64..=1500).step_by(150) {
+        let federation = Federation::start().await;
+        let ((keyless, _), (hiding, _)) = (federation.broker(0), federation.broker(0));
+        let after = |ms: i64| sleep(Duration::from_millis(ms.max(0).unsigned_abs()));
+        let plain = async {
+            after(-head_start_ms).await;
+            keyless.request().key("k").put(&[(key(A), Some(value("L1")))]).await.is_ok()
+        };
+        let namer = |_: Tx| -> BoxFuture<Result<Vec<MarkerPlace>, Error>> {
+            let place = MarkerPlace { key: key("@b0/.requests/00/hidden"), forms: vec![proofs::Hash::ZERO] };
+            Box::pin(async { Ok(vec![place]) })
+        };
+        let hidden = async {
+            after(head_start_ms).await;
+            let body = |tx: Tx| async move {
+                tx.put(key(B), value("L1"));
+                Ok(vec![()])
+            };
+            let evidence = Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| None };
+            hiding.request().key("k").named_by(&namer).offer(&(), &[], &evidence, body).await.is_ok()
+        };
+        let told = <[bool; 2]>::from(tokio::join!(plain, hidden));
+        let saved = [get(keyless.client(), A).await, get(keyless.client(), B).await].map(|it| it.is_some());
+        assert!(told == saved && saved[0] != saved[1], "{head_start_ms} ms: told {told:?}, and saved {saved:?}");
+        winners.insert(saved);
+    }
+    assert_eq!(winners.len(), 2, "the two never met");
 }
