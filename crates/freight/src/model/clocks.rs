@@ -12,8 +12,8 @@ use crate::model::plan::Schedule;
 use crate::model::time::{DAY_MINUTES, Minute};
 use crate::model::zone::{self, ZoneRules};
 
-/// A plan must fit in a value.
-const EARLIER_MAX: usize = 8;
+/// A plan must fit in a value, so it keeps more earlier clocks than this only while an appointment rests on them.
+const EARLIER_KEPT: usize = 8;
 const DAYS_COMPARED: u32 = 6 * 366;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -76,8 +76,21 @@ impl EarlierClocks {
             time_zone: old.plan.time_zone.clone(),
             rules: old.zone_rules.clone(),
         });
-        let dropped = self.declared.drain(..self.declared.len().saturating_sub(EARLIER_MAX)).next_back();
-        self.declared[0].after = dropped.map(|clocks| clocks.until);
+    }
+
+    /// Drops the oldest clocks beyond [`EARLIER_KEPT`], but none that was in force at the time `needed_since` or later.
+    pub fn trim(&mut self, needed_since: Option<Time>) {
+        let spare = &self.declared[..self.declared.len().saturating_sub(EARLIER_KEPT)];
+        let count = spare.iter().take_while(|it| needed_since.is_none_or(|time| it.until < time.0)).count();
+        let dropped = self.declared.drain(..count).next_back();
+        if let Some(dropped) = dropped {
+            self.declared[0].after = Some(dropped.until);
+        }
+    }
+
+    /// Whether it has more than [`EARLIER_KEPT`].
+    pub fn is_long(&self) -> bool {
+        self.declared.len() > EARLIER_KEPT
     }
 
     pub fn prove(&mut self, plan: &Arc<Schedule>, changed: Time) {
@@ -104,7 +117,7 @@ impl EarlierClocks {
         if self.lacks(changed) {
             let id = &present.id;
             return Some(format!(
-                "the time zone of {id} has changed over {EARLIER_MAX} times since it was booked"
+                "the time zone of {id} has changed over {EARLIER_KEPT} times since it was booked"
             ));
         }
         let declared =

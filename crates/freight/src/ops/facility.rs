@@ -280,13 +280,16 @@ impl Freight {
         }
         let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| &old.schedule.plan));
         edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;
-        let (stored, new) = self.next_plan(edit, old, Time(dated.time))?;
+        let (mut stored, new) = self.next_plan(edit, old, Time(dated.time))?;
 
         let (mut claims, mut has_told_all) = (Claims::default(), true);
         if site.is_some() {
             let survey = self.survey_ahead(snapshot, edit.id, suspects, &new, dated.minute()).await?;
             let has_new_clocks =
                 old.is_some_and(|old| clocks::differ(&old.schedule, &new.schedule, dated.minute()));
+            if new.earlier_clocks.is_long() && suspects.are_all() {
+                stored.earlier_clocks.trim(new.clocks_needed_since(&survey.stretches(), dated.minute()));
+            }
             let may_strand = has_new_clocks || old.is_none_or(|old| new.schedule.may_narrow(&old.schedule));
             let must_not_strand = may_strand && edit.stranding == Stranding::Refuse;
             if must_not_strand {
@@ -321,6 +324,11 @@ impl Freight {
             ))
         })?;
         let (bytes, most) = (crate::json::json(&stored).len(), proofs::Value::BYTES_MAX);
+        require!(
+            bytes <= most || !stored.earlier_clocks.is_long(),
+            "a plan has up to {most} bytes, and this one has {bytes}, since it keeps each time zone that {what} has had since \
+             its earliest visit to come was booked. Have the oldest visits moved, or evict them, or shorten the plan"
+        );
         require!(
             bytes <= most,
             "a plan has up to {most} bytes, and this one has {bytes}. Shorten its doors' names, which each door type repeats, \

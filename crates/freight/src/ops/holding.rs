@@ -330,6 +330,12 @@ impl Terms {
         self.clocks_accepted_since(claims, last_changed(claims))
     }
 
+    /// The earliest time whose clocks they must keep, to say whether a later change has moved any of `stretches`.
+    pub fn clocks_needed_since(&self, stretches: &[Stretch], now: Minute) -> Option<Time> {
+        let visits = stretches.iter().filter(|it| it.holder != self.owner && it.span.start > now);
+        visits.map(|it| self.clocks_accepted(&it.claims)).filter(|time| !self.earlier_clocks.lacks(*time)).min()
+    }
+
     pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
         (state.holds_door() && !stretch.is_marked_by(self.owner))

@@ -39,6 +39,13 @@ const QUICK_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 8;
 /// could read them within the window.
 pub struct Suspects(Option<(Plan, tokio::sync::Mutex<Followed>)>);
 
+impl Suspects {
+    /// Whether the edit reads every page to come.
+    pub fn are_all(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
 /// The pages where a note was due at one height, and every page that has changed from then up to `height`.
 struct Followed {
     pages: BTreeSet<Page>,

@@ -287,7 +287,6 @@ async fn change_zones(dock: &Dock, zones: &[&str]) {
 
 /// New York and Panama have one clock in January.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the owner and the holder disagree")]
 async fn an_owner_agrees_with_the_holder_after_many_time_zones_that_moved_nothing() {
     let dock = Dock::open().await;
     dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
@@ -298,4 +297,44 @@ async fn an_owner_agrees_with_the_holder_after_many_time_zones_that_moved_nothin
     assert_eq!(dock.new_desk(1).await.appointment(&id).await.unwrap().stranded, None);
     let visit = dock.desks[0].dock("F").unwrap().visit(&id, &Default::default()).await.unwrap();
     assert_eq!(visit.stranded, None, "the owner and the holder disagree");
+}
+
+/// What the owner's look-up and the holder's say: whether `id` is stranded.
+async fn verdicts(dock: &Dock, id: &str) -> [bool; 2] {
+    let visit = dock.desks[0].dock("F").unwrap().visit(id, &Default::default()).await.unwrap();
+    [visit, dock.new_desk(1).await.appointment(id).await.unwrap()].map(|it| it.stranded.is_some())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_keeps_old_clocks_only_while_a_visit_rests_on_them_and_refuses_a_change_that_does_not_fit() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let change = async |zone: &str| {
+        let changes = PlanChanges { time_zone: Some(zone.into()), ..Default::default() };
+        dock.desks[0].change_facility("F", &changes, Default::default(), Stranding::Allow, None).await
+    };
+    let mut zones = ["America/New_York", "Europe/Berlin", "UTC"].into_iter().cycle().take(300);
+    let (zone, refusal) = loop {
+        let zone = zones.next().expect("the plan grows without a bound");
+        match change(zone).await {
+            Ok(_) => assert_eq!(verdicts(&dock, &id).await, [zone != "UTC"; 2], "in {zone}"),
+            Err(refusal) => break (zone, refusal),
+        }
+    };
+    assert!(refusal.to_string().contains("Have the oldest visits moved"), "{refusal}");
+    dock.desks[1].cancel(&id, None, None).await.unwrap();
+    assert_eq!(change(zone).await.unwrap().value.earlier_time_zones.len(), 8);
+}
+
+/// Release 0.2.0 kept only eight, whatever rested on the others.
+#[tokio::test(start_paused = true)]
+async fn a_note_that_restored_a_visit_stands_in_for_clocks_that_its_plan_has_dropped() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let booked = dock.brokers[1].client().latest().await.unwrap().time.0;
+    change_zones(&dock, &["Asia/Tokyo", "UTC"]).await;
+    let plan = r#"{"name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": ["A", "B"], "hours": {"mon": ["00:00", "24:00"]}}"#;
+    let clocks = format!(r#"[{{"after": {booked}, "until": {}, "time_zone": "Asia/Tokyo", "rules": null}}]"#, booked + 1);
+    dock.publish(&format!(r#"{{"id": "F", "plan": {plan}, "earlier_clocks": {clocks}}}"#)).await;
+    assert_eq!(verdicts(&dock, &id).await, [false; 2]);
+    change_zones(&dock, &["Asia/Tokyo"]).await;
+    assert_eq!(verdicts(&dock, &id).await, [true; 2]);
 }
