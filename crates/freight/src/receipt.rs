@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use async_recursion::async_recursion as boxed;
 use borsh::{BorshDeserialize, BorshSerialize};
 use client::{KeyRange, Snapshot};
 use futures::future::try_join_all;
@@ -17,7 +18,7 @@ use proofs::codec::{self, List};
 use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
 use proofs::read::{Scan, ScanProof, Sieve};
 use proofs::row::Row;
-use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key, Time};
+use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key, Rule, Time};
 
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
@@ -157,7 +158,7 @@ impl Evidence {
         }
         let [mut lane_names, plan] = Site::ranges(&title.resource);
         // A receipt names its ranges, and those of version 2 have always named this one.
-        if header.protocol < proofs::Protocol::V3 {
+        if !header.protocol.has(Rule::BoundedLaneNames) {
             lane_names = lane_names.sieved(Sieve::first(usize::MAX));
         }
         let head = self.ranges([lane_names, plan])?;
@@ -275,6 +276,7 @@ impl ClaimReceipt {
 impl Freight {
     /// Proves the door and the time of the appointment's newest revision, or of the one at `height`, to anyone who has the
     /// genesis file. For an appointment that has ended, it proves what that held until then. The load stays sealed.
+    #[boxed]
     pub async fn receipt(&self, id: &str, height: Option<Height>) -> Result<Receipt, Error> {
         let none =
             || Error::NotFound("the appointment has no such revision: its history shows those it has".into());

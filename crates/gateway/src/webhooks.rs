@@ -17,7 +17,7 @@ use client::Kind;
 use freight::{AppointmentChange, AppointmentChanges, StrandedSpace};
 use futures::future::Either;
 use jiff::Timestamp;
-use proofs::{BlockId, BrokerId, Height, Protocol, Time};
+use proofs::{BlockId, BrokerId, Height, Rule, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -497,7 +497,7 @@ impl Sender {
             async || Ok::<_, Refusal>(self.gateway.client().await?.header(Height(*height)).await?.protocol);
         let suffix = if *unsaved {
             format!("-{kind}-{since}")
-        } else if appointment.holder.is_some() && protocol().await? >= Protocol::V3 {
+        } else if appointment.holder.is_some() && protocol().await?.has(Rule::HeightsInWebhookIds) {
             // A visitor's own program can use an id again. An earlier change keeps the id under which it may have been posted.
             format!("-at-{height}")
         } else {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
 use proofs::row::Row;
 use proofs::transaction::{BadTransaction, Basis, CHOICES_MAX, Offer, Part, Read, WINDOW_BLOCKS, Write};
-use proofs::{CertifiedHeader, Folder, Height, Key, Position, Protocol, Value};
+use proofs::{CertifiedHeader, Folder, Height, Key, Position, Rule, Value};
 use tokio::time::Instant;
 
 use crate::client::Core;
@@ -99,17 +100,19 @@ struct Draft {
 
 impl Draft {
     /// Whether it has read a block of that `protocol`, or of a later one.
-    fn is_of(&self, protocol: Protocol) -> bool {
-        self.header.as_ref().is_some_and(|header| header.protocol >= protocol)
+    fn has(&self, rule: Rule) -> bool {
+        self.header.as_ref().is_some_and(|header| header.protocol.has(rule))
     }
 }
 
 impl Tx {
+    #[boxed]
     pub async fn get(&self, key: &Key) -> Result<Option<Value>, Error> {
         Ok(self.get_all(std::slice::from_ref(key)).await?.pop().flatten())
     }
 
     /// Reads all of `keys` in one round trip. A key that this transaction has written holds what it wrote.
+    #[boxed]
     pub async fn get_all(&self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
         self.fetch(keys.iter()).await?;
         let value = |key| {
@@ -120,6 +123,7 @@ impl Tx {
     }
 
     /// Every key directly in `folder`, in order. Any other write there before this commits is a conflict.
+    #[boxed]
     pub async fn list(&self, folder: &Folder) -> Result<Vec<(Key, Value)>, Error> {
         while !self.0.draft.lock().lists.contains_key(folder) {
             let _permit = self.admit_read(&folder.hash()).await?;
@@ -303,6 +307,7 @@ impl Tx {
     }
 
     /// Like [`Self::prefetch`], for a few keys that many transactions read. Transactions of one height share one proof.
+    #[boxed]
     pub async fn prefetch_shared(&self, keys: &[Key]) -> Result<(), Error> {
         if keys.iter().all(|key| self.has_or_recalls(key)) {
             return Ok(());
@@ -406,7 +411,7 @@ impl Tx {
         }
         restless.retain(|(key, _)| !draft.dropped.contains(key));
         restless.sort_by_key(|(_, at)| std::cmp::Reverse(*at));
-        let most = if draft.is_of(Protocol::V3) { usize::MAX } else { RESTLESS_MAX };
+        let most = if draft.has(Rule::Turns) { usize::MAX } else { RESTLESS_MAX };
         draft.restless = restless.into_iter().take(most).map(|(key, _)| key.clone()).collect();
         draft.choices.truncate(1);
         // One of those writes may be this very booking, made through another client.

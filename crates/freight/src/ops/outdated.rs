@@ -1,6 +1,8 @@
 //! Text that an earlier release took and that is now refused. Under a request key it may repeat a request that was saved,
 //! so it is refused only once the log has shown the key to be unused.
 
+use async_recursion::async_recursion as boxed;
+
 use crate::ops::load::Load;
 use crate::ops::write::Ask;
 use crate::{Details, Error, Freight};
@@ -49,6 +51,7 @@ impl Freight {
 
     /// Whether the log holds an ending for `request_key`. If so, a request under it can only be told that ending, or that
     /// the key was for another request.
+    #[boxed]
     pub async fn has_used(&self, request_key: &str) -> Result<bool, Error> {
         match self.recall(&Ask::of(Some(request_key), &"no request")?).await {
             Ok(stored) => Ok(stored.is_some()),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use client::{Evidence, Tx};
 use proofs::claims::{Claims, Resource};
-use proofs::{Protocol, Time};
+use proofs::{Time};
 
 use crate::ops::write::{Ask, Decision, Written};
 use crate::{Error, Freight};

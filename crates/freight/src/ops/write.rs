@@ -2,12 +2,13 @@
 
 use std::sync::OnceLock;
 
+use async_recursion::async_recursion as boxed;
 use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
 use futures::future::{BoxFuture, try_join};
 use parking_lot::Mutex;
 use proofs::claims::Refusal;
 use proofs::outcome::Receipt;
-use proofs::{Height, Position, Protocol, Time};
+use proofs::{Height, Position, Protocol, Rule, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -166,7 +167,7 @@ impl<'a> Ask<'a> {
 
 /// Whether this program writes freight to a log that runs `protocol`. It reads that of every version.
 pub fn is_written_under(protocol: Protocol) -> bool {
-    protocol >= Protocol::V3
+    protocol.has(Rule::FreightWrites)
 }
 
 impl Error {
@@ -318,6 +319,7 @@ impl Freight {
 
     /// The result that the marker of `ask` holds, and where it was stored. A stored refusal is the error. This sends nothing, so it
     /// answers on a log that takes no freight too.
+    #[boxed]
     pub(crate) async fn recall(&self, ask: &Ask<'_>) -> Result<Option<(Vec<u8>, Position)>, Error> {
         let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
         match Box::pin(self.rehearse(ask, body)).await {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use jiff::tz::TimeZone;
 use proofs::{Hash, Time};
 use tokio::time::Instant;
@@ -59,6 +60,7 @@ impl<'a> Steps<'a> {
 
     /// What the run's first step found [usable](Self::usable), through whichever gateway. That step leaves a row in the log if it
     /// misses a facility, or if an earlier run has left one.
+    #[boxed]
     pub async fn share(
         &self,
         freight: &Freight,
