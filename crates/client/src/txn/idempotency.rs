@@ -150,7 +150,8 @@ impl Request<'_> {
                     }
                 };
                 let is_keyless = namer.is_none() && hidden.is_empty();
-                let side = if is_keyless { Some(Side::Keyless) } else { (!has_begun).then_some(Side::Hidden) };
+                let side =
+                    if is_keyless { Some(Side::Keyless) } else { (!has_begun).then_some(Side::Hidden) };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
                 tx.prefetch(&hidden).await?;
                 let rows = hidden.iter().enumerate().filter_map(|(nth, key)| marker_row(&tx, nth, key));
@@ -173,7 +174,9 @@ impl Request<'_> {
                 let sides = is_keyless.then(|| Side::rows(broker_name)).transpose()?;
                 tx.fetch(keys.iter().chain(&places).chain(sides.iter().flatten())).await?;
                 let ending = match Marker::ending_among(&markers, &tx, broker, evidence).await? {
-                    None if namer.is_some() => broker.keyless_use(&tx, broker_name, name).await?.map(Ended::Another),
+                    None if namer.is_some() => {
+                        broker.keyless_use(&tx, broker_name, name).await?.map(Ended::Another)
+                    }
                     ending => ending.or(used.first().map(|row| Ended::Another(row.position))),
                 };
                 Ok::<_, Error>((markers, hidden, side, ending))
@@ -226,7 +229,8 @@ impl Request<'_> {
             let first = match side {
                 Some(Side::Keyless) if broker.has_begun_keyless(&tx, broker_name).await? => None,
                 Some(side) => Some(First::Begin(side)),
-                None => (!hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material())).then_some(First::Reserve),
+                None => (!hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material()))
+                    .then_some(First::Reserve),
             };
             if let Some(first) = first {
                 tx.withdraw_offer();

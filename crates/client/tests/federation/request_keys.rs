@@ -4,9 +4,9 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use harborline_client::{Evidence, MarkerPlace, 
-    Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, FirstUse, HiddenMarkers,
-    RequestKey, Tx,
+use harborline_client::{
+    Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, Evidence, FirstUse, HiddenMarkers,
+    MarkerPlace, RequestKey, Tx,
 };
 use proofs::codec::List;
 use proofs::registry::{BrokerOp, Card};
@@ -468,7 +468,10 @@ async fn of_a_keyless_request_and_a_hidden_one_that_race_under_one_key_one_is_sa
         };
         let told = <[bool; 2]>::from(tokio::join!(plain, hidden));
         let saved = [get(keyless.client(), A).await, get(keyless.client(), B).await].map(|it| it.is_some());
-        assert!(told == saved && saved[0] != saved[1], "{head_start_ms} ms: told {told:?}, and saved {saved:?}");
+        assert!(
+            told == saved && saved[0] != saved[1],
+            "{head_start_ms} ms: told {told:?}, and saved {saved:?}"
+        );
         winners.insert(saved);
     }
     assert_eq!(winners.len(), 2, "the two never met");

@@ -333,7 +333,10 @@ impl Terms {
     /// The earliest time whose clocks they must keep, to say whether a later change has moved any of `stretches`.
     pub fn clocks_needed_since(&self, stretches: &[Stretch], now: Minute) -> Option<Time> {
         let visits = stretches.iter().filter(|it| it.holder != self.owner && it.span.start > now);
-        visits.map(|it| self.clocks_accepted(&it.claims)).filter(|time| !self.earlier_clocks.lacks(*time)).min()
+        visits
+            .map(|it| self.clocks_accepted(&it.claims))
+            .filter(|time| !self.earlier_clocks.lacks(*time))
+            .min()
     }
 
     pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::{Evidence, Tx};
+use proofs::Time;
 use proofs::claims::{Claims, Resource};
-use proofs::{Time};
 
 use crate::ops::write::{Ask, Decision, Written};
 use crate::{Error, Freight};

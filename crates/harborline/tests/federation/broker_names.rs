@@ -24,7 +24,9 @@ fn admission(federation: &Federation, file: &str, name: &str) -> String {
 fn with_ops(code: &str, others: &[&str]) -> String {
     let mut admissions = Vec::new();
     for other in others {
-        forge(other, |bytes| admissions.push(codec::decode::<Paper>(bytes).unwrap().0.governance_ops[0].clone()));
+        forge(other, |bytes| {
+            admissions.push(codec::decode::<Paper>(bytes).unwrap().0.governance_ops[0].clone())
+        });
     }
     forge(code, |bytes| {
         let mut paper: Paper = codec::decode(bytes).unwrap();
@@ -44,7 +46,8 @@ fn pass(federation: &Federation, code: &str) {
 /// Admits `Bolt` and then `bolt`, as an earlier release's tools would.
 fn with_twins() -> Federation {
     let federation = Federation::start("--shards 2");
-    let [first, second] = [("first", "Bolt"), ("second", "bolt")].map(|(file, name)| admission(&federation, file, name));
+    let [first, second] =
+        [("first", "Bolt"), ("second", "bolt")].map(|(file, name)| admission(&federation, file, name));
     pass(&federation, &with_ops(&second, &[&first, &second]));
     federation
 }
@@ -70,16 +73,26 @@ fn a_request_key_that_was_used_for_one_broker_is_refused_for_its_namesake() {
     let requests: [&dyn Fn(&str) -> (String, Value); 3] = [
         &|name| (format!("PUT /v1/barred/{name}"), Value::Null),
         &|name| ("POST /v1/facilities/F/evictions".into(), json!({"broker": name})),
-        &|name| (format!("POST /v1/facilities/F/appointments/{NO_ID}/state"), json!({"state": "arrived", "holder": name})),
+        &|name| {
+            (
+                format!("POST /v1/facilities/F/appointments/{NO_ID}/state"),
+                json!({"state": "arrived", "holder": name}),
+            )
+        },
     ];
     for (nth, request) in requests.iter().enumerate() {
         let is_reused = |key: &str, name| {
             let (request, body) = request(name);
-            let (_, answer) = owner.ask(&request, &[("idempotency-key", &format!("{key}{nth}"))], &body.to_string());
+            let (_, answer) =
+                owner.ask(&request, &[("idempotency-key", &format!("{key}{nth}"))], &body.to_string());
             assert_ne!(answer["kind"], "unknown", "{answer}");
             answer["kind"] == "key_reused"
         };
-        assert_eq!(["Bolt", "bolt", "Bolt"].map(|name| is_reused("twin", name)), [false, true, false], "{nth}");
+        assert_eq!(
+            ["Bolt", "bolt", "Bolt"].map(|name| is_reused("twin", name)),
+            [false, true, false],
+            "{nth}"
+        );
         assert_eq!(["b1", "B1"].map(|name| is_reused("alone", name)), [false; 2], "{nth}");
     }
     has(&owner.get("/v1/barred"), json!({"barred": ["Bolt", "b1"]}));
@@ -89,8 +102,11 @@ fn a_request_key_that_was_used_for_one_broker_is_refused_for_its_namesake() {
 #[test]
 fn a_request_key_that_knows_a_name_in_lower_case_still_serves_only_the_broker_that_it_barred() {
     let federation = Federation::start("--shards 2");
-    let [first, second] = [("first", "Bolt"), ("second", "bolt")].map(|(file, name)| admission(&federation, file, name));
-    let bar = |name: &str| federation.peers[0].ask(&format!("PUT /v1/barred/{name}"), &[("idempotency-key", "k")], "").1;
+    let [first, second] =
+        [("first", "Bolt"), ("second", "bolt")].map(|(file, name)| admission(&federation, file, name));
+    let bar = |name: &str| {
+        federation.peers[0].ask(&format!("PUT /v1/barred/{name}"), &[("idempotency-key", "k")], "").1
+    };
     pass(&federation, &first);
     let height = bar("Bolt")["height"].take();
     let next = admission(&federation, "third", "carrier");

@@ -41,9 +41,7 @@ pub async fn would_vote(
         tokio::join!(call(client.genesis().id(), &wanted, began), log_time(client, began));
     let timely = before(*log_time.start(), SKEW_MAX)..=*log_time.end() + SKEW_MAX;
     Vec::from_iter(voters.iter().map(|voter| match replies.get(&voter.key) {
-        Some(Reply { clock, may_vote }) => {
-            timely.contains(clock) && (*may_vote || !is_enrolled(&voter.key))
-        }
+        Some(Reply { clock, may_vote }) => timely.contains(clock) && (*may_vote || !is_enrolled(&voter.key)),
         None => false,
     }))
 }

@@ -219,16 +219,16 @@ fn a_log_that_is_recovered_at_any_height_around_the_switch_ends_on_version_2_wit
 
 #[test]
 fn neither_a_second_switch_nor_a_recovery_moves_the_end_of_version_1() {
-    for (first, end) in [(Protocol::V1, Height(17)), (Protocol::V2, Height(0))] {
+    for (first, end) in [(Protocol::V1, Height(17)), (Protocol::V2, Height(0)), (Protocol::V3, Height(0))] {
         let mut log = Log::new(found_on(first, &[(1, 1); 4], settings()));
-        while log.tip.header().protocol < Protocol::V3 {
+        while log.tip.header().protocol < Protocol::NEWEST {
             ready(&mut log, 0..4);
             let later = log.tip.id.height.0 + 24;
             run_to(&mut log, later);
         }
         let check = |log: &Log| {
             let header = log.tip.header();
-            assert_eq!((header.protocol, header.v2_since), (Protocol::V3, end));
+            assert_eq!((header.protocol, header.v2_since), (Protocol::NEWEST, end));
             assert_eq!(log.genesis.may_have_old_rows(header), first == Protocol::V1);
         };
         check(&log);
@@ -305,6 +305,7 @@ fn assert_no_switch_without_a_quorum(protocol: Protocol) {
 #[test]
 fn a_switch_by_nine_tenths_never_leaves_the_log_without_a_quorum() {
     assert_no_switch_without_a_quorum(Protocol::V3);
+    assert_no_switch_without_a_quorum(Protocol::NEWEST);
 }
 
 #[test]

@@ -313,6 +313,12 @@ impl World {
         if hosts.iter().filter_map(|host| host.status()).any(|(node, _)| node.tip.v2_since > Height(0)) {
             outside.report.add("switches of protocol version", 1);
         }
+        let mut tips = hosts.iter().filter_map(|host| host.status()).map(|(node, _)| node.tip.protocol);
+        if tips.any(|protocol| {
+            protocol == proofs::Protocol::NEWEST && protocol != outside.genesis.registry().protocol()
+        }) {
+            outside.report.add("switches to the newest protocol version", 1);
+        }
         for host in hosts.iter_mut() {
             host.kill(outside, true);
             let files = Arc::new(host.disks.files.clone());

@@ -427,6 +427,16 @@ fn the_log_switches_versions_under_every_fault_and_a_liar() {
     }
 }
 
+#[test]
+fn a_log_of_version_2_or_3_reaches_the_newest_under_every_fault_and_a_liar() {
+    for (seed, protocol) in [(1, Protocol::V2), (2, Protocol::V3), (3, Protocol::V3), (4, Protocol::V3)] {
+        let plan =
+            Plan { faults: Fault::ALL.into(), blocks: 120, ..with_liar(seed, &Habits::default().lies) };
+        let report = pass(Plan { protocol, has_claims: true, ..plan.with_switch() });
+        assert_eq!(report.count("switches to the newest protocol version"), 1, "seed {seed}");
+    }
+}
+
 /// Seed 4874. Peers that restarted with a record from before a snapshot had its digest freed their pieces of it.
 #[test]
 fn a_snapshot_is_not_freed_on_the_word_of_an_older_record() {

@@ -332,7 +332,10 @@ async fn a_note_that_restored_a_visit_stands_in_for_clocks_that_its_plan_has_dro
     let booked = dock.brokers[1].client().latest().await.unwrap().time.0;
     change_zones(&dock, &["Asia/Tokyo", "UTC"]).await;
     let plan = r#"{"name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": ["A", "B"], "hours": {"mon": ["00:00", "24:00"]}}"#;
-    let clocks = format!(r#"[{{"after": {booked}, "until": {}, "time_zone": "Asia/Tokyo", "rules": null}}]"#, booked + 1);
+    let clocks = format!(
+        r#"[{{"after": {booked}, "until": {}, "time_zone": "Asia/Tokyo", "rules": null}}]"#,
+        booked + 1
+    );
     dock.publish(&format!(r#"{{"id": "F", "plan": {plan}, "earlier_clocks": {clocks}}}"#)).await;
     assert_eq!(verdicts(&dock, &id).await, [false; 2]);
     change_zones(&dock, &["Asia/Tokyo"]).await;

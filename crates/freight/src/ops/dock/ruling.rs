@@ -211,8 +211,7 @@ impl Dock {
         if state.holds_door() && placed.state.is_mark() != state.is_mark() {
             tx.depend_on_key(&placed.site.resource().plan_key(None));
             let (ruled, now) = (Placed { state, ..placed.clone() }, self.freight.now());
-            let is_ended = placed.notice.is_some()
-                && ruled.stranding(now).is_none();
+            let is_ended = placed.notice.is_some() && ruled.stranding(now).is_none();
             let due = match state.is_mark() {
                 true => is_ended.then(|| Edit::Note(Notice::Restored.encode())),
                 false => ruled.notice_due(now),

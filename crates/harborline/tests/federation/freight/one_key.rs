@@ -95,7 +95,10 @@ async fn no_keeper_sees_the_plain_name_of_freights_request_key_though_a_plain_re
 
 /// A program of `b1` that has not been given the sealing key.
 fn keyless(federation: &Federation) -> client::Broker {
-    federation.tapped_client(Duration::ZERO).0.broker(SecretKey::from_seed(federation.peers[1].secret("identity")))
+    federation
+        .tapped_client(Duration::ZERO)
+        .0
+        .broker(SecretKey::from_seed(federation.peers[1].secret("identity")))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,18 +106,28 @@ async fn a_program_that_lacks_the_sealing_key_is_refused_a_request_key_of_freigh
     let federation = federation();
     let (acme, broker) = (&federation.peers[1], keyless(&federation));
     acme.once("L1", "POST /v1/appointments", &wish("F", "08:00", 60, "L1"));
-    let put = broker.request().key("L1").put(&[(SLOT.parse().unwrap(), Some("L1".parse().unwrap()))]).await.map(drop);
+    let put = broker
+        .request()
+        .key("L1")
+        .put(&[(SLOT.parse().unwrap(), Some("L1".parse().unwrap()))])
+        .await
+        .map(drop);
     let add = broker.request().key("L1").add(&[(SLOT.parse().unwrap(), 1)]).await.map(drop);
     for done in [put, add] {
         let why = done.expect_err("the key has saved two requests");
         assert!(why.kind() == Kind::Unknown && why.to_string().contains("harborline grant"), "{why}");
     }
     assert_eq!(acme.get(&format!("/v1/keys/{SLOT}"))["value"], Value::Null);
-    broker.request().put(&[(SLOT.parse().unwrap(), None)]).await.expect("a write with no key needs no secret");
+    broker
+        .request()
+        .put(&[(SLOT.parse().unwrap(), None)])
+        .await
+        .expect("a write with no key needs no secret");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn freight_is_refused_the_request_keys_of_a_program_that_lacks_the_sealing_key_which_still_gets_its_answers() {
+async fn freight_is_refused_the_request_keys_of_a_program_that_lacks_the_sealing_key_which_still_gets_its_answers()
+ {
     let federation = federation();
     let (acme, broker) = (&federation.peers[1], keyless(&federation));
     let are_repeats = async || {
@@ -124,7 +137,8 @@ async fn freight_is_refused_the_request_keys_of_a_program_that_lacks_the_sealing
     };
     assert_eq!(are_repeats().await, [false; 2]);
     let statuses = |key: &str| {
-        one_of_each_kind(key).map(|(request, body)| acme.ask(request, &[("idempotency-key", key)], &body.to_string()).0)
+        one_of_each_kind(key)
+            .map(|(request, body)| acme.ask(request, &[("idempotency-key", key)], &body.to_string()).0)
     };
     assert_eq!(["put", "add"].map(statuses), [[409; 4]; 2]);
     assert_eq!(acme.once("L1", "POST /v1/appointments", &wish("F", "08:00", 60, "L1"))["result"], "booked");

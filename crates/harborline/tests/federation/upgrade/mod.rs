@@ -153,7 +153,7 @@ fn a_federation_of_the_last_release_opens_and_switches_with_all_that_it_stored()
     let federation = &old.federation;
     federation
         .run("status")
-        .says(0, "protocol version 1. To move to version 3, run `harborline upgrade ready`");
+        .says(0, "protocol version 1. To move to version 4, run `harborline upgrade ready`");
 
     // Three of four are too few, however long they wait.
     for peer in &federation.peers[..3] {
@@ -175,43 +175,48 @@ fn a_federation_of_the_last_release_opens_and_switches_with_all_that_it_stored()
     federation.run("resolution propose force --force-switch").says(1, "pass `--stake BROKER=0`");
 
     federation.switch();
-    federation.run("status").says(0, "The log runs protocol version 3.");
-    last.put(json!({"@b3/across": "under version 3"}));
+    federation.run("status").says(0, "The log runs protocol version 4.");
+    last.put(json!({"@b3/across": "under version 4"}));
     let freight = ["before-recovery", "after-rekey", "move", "cancel", "pallets-kept", "release"];
     check_request_keys(&old, &freight);
     has(&old.repeat("refused").1, json!({"result": "taken", "holders": ["b1"]}));
     check_all(&old);
     let history = federation.run("history @b3/across");
-    ["under version 1", "under version 3"].iter().for_each(|value| history.says(0, value));
+    ["under version 1", "under version 4"].iter().for_each(|value| history.says(0, value));
     federation.run("receipt @b3/across across.receipt").says(0, "Saved");
-    federation.run("verify across.receipt --genesis genesis --trust-witnesses").says(0, "under version 3");
+    federation.run("verify across.receipt --genesis genesis --trust-witnesses").says(0, "under version 4");
     federation.run("invite --root b1.root --dir p1").says(0, "");
 
     old.federation.stop(Signal::TERM);
     old.federation.run("dev recover").says(0, "4 peers are now in federation");
     old.federation.resume();
-    has(&old.federation.peers[0].get("/v1/status"), json!({"protocol": 3}));
+    has(&old.federation.peers[0].get("/v1/status"), json!({"protocol": 4}));
     check_freight(&old);
 }
 
 #[test]
-fn a_feed_tells_of_what_each_version_booked_after_two_switches() {
+fn a_feed_tells_of_what_each_version_booked_after_three_switches() {
     let old = Version1::open();
     let (federation, peer) = (&old.federation, &old.federation.peers[1]);
-    let book = |load: &str, hour: u8| {
-        let start = format!("{DAY}T{hour}:00:00-06:00");
-        let wish = json!({"facility": "ORD-17", "start": start, "minutes": 30, "load": load});
-        has(&peer.post("/v1/appointments", wish), json!({"result": "booked"}));
+    let wish = |load: &str, hour: u8| json!({"facility": "ORD-17", "start": format!("{DAY}T{hour}:00:00-06:00"), "minutes": 30, "load": load});
+    let book =
+        |load, hour| has(&peer.post("/v1/appointments", wish(load, hour)), json!({"result": "booked"}));
+    // This is the consent that an earlier release leaves, which reaches no further than its own version.
+    let switch_to = |version: u8| {
+        for peer in &federation.peers {
+            std::fs::write(federation.path(&format!("{}/ready-for-protocol-{version}", peer.name)), "")
+                .unwrap();
+        }
+        eventually("the log switches", || (peer.get("/v1/status")["protocol"] == version).then_some(()));
     };
-    // This is the consent that release 9647447a leaves, which reaches no further than its own version.
-    for peer in &federation.peers {
-        std::fs::write(federation.path(&format!("{}/ready-for-protocol-2", peer.name)), "").unwrap();
-    }
-    eventually("the log switches", || (peer.get("/v1/status")["protocol"] == 2).then_some(()));
-    book("second", 16);
+    switch_to(2);
+    peer.refuses(409, "POST /v1/appointments", wish("second", 16), "harborline upgrade ready");
     has(&peer.get("/v1/status"), json!({"protocol": 2, "ready_for_protocol": 2}));
+    switch_to(3);
+    book("third", 16);
+    has(&peer.get("/v1/status"), json!({"protocol": 3, "ready_for_protocol": 3}));
     federation.switch();
-    book("third", 17);
+    book("fourth", 17);
 
     let from = old.answer("undelivered")["height"].as_u64().unwrap() - 1;
     let stream = peer.send(&format!("GET /v1/appointment-changes?from={from}"), &[], "");
@@ -219,7 +224,36 @@ fn a_feed_tells_of_what_each_version_booked_after_two_switches() {
     let steps = lines.filter_map(|line| serde_json::from_str::<Value>(line.strip_prefix("data:")?).ok());
     let changes = steps.flat_map(|step| step["changes"].as_array().cloned().unwrap_or_default());
     let loads = changes.map(|change| change["appointment"]["load"].clone());
-    assert_eq!(Vec::from_iter(loads.take_while(|load| load != "third")), ["undelivered", "second"]);
+    assert_eq!(Vec::from_iter(loads.take_while(|load| load != "fourth")), ["undelivered", "third"]);
+}
+
+#[test]
+fn a_log_of_version_3_books_freight_before_its_switch_and_keeps_it_through_that_and_a_recovery() {
+    let mut federation = Federation::start("--protocol 3 --peers 2 --shards 2 --epoch-blocks 8");
+    let peer = federation.peers[1].clone();
+    federation.out("facility put F --time-zone UTC --doors A --hours mon-sun=06:00-18:00");
+    let book = |load: &str| {
+        let wish = json!({"facility": "F", "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": load});
+        peer.ask("POST /v1/appointments", &[("idempotency-key", load)], &wish.to_string()).1
+    };
+    let first = book("L1");
+    has(&first, json!({"result": "booked"}));
+    federation.run("status").says(0, "protocol version 3. To move to version 4");
+    assert!(!federation.run("doctor --dir p1").out.contains("refuses to write"));
+    let check = |rival| {
+        has(&peer.get("/v1/status"), json!({"protocol": 4}));
+        let again = book("L1");
+        has(&again, json!({"repeat": true, "height": first["height"]}));
+        assert_eq!(again["appointment"]["id"], first["appointment"]["id"]);
+        has(&book(rival), json!({"result": "taken"}));
+    };
+    federation.switch();
+    check("L2");
+    federation.run("audit").says(0, "running them again gave the same outcomes");
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "2 peers are now in federation");
+    federation.resume();
+    check("L3");
 }
 
 #[test]
@@ -237,7 +271,7 @@ fn a_recovery_under_version_1_stays_on_it_and_can_switch_later() {
 #[test]
 fn a_new_federation_starts_on_the_newest_version_and_only_a_peers_folder_can_be_made_ready() {
     let federation = Federation::start("--peers 1");
-    has(&federation.peers[0].get("/v1/status"), json!({"protocol": 3, "ready_for_protocol": 3}));
+    has(&federation.peers[0].get("/v1/status"), json!({"protocol": 4, "ready_for_protocol": 4}));
     federation.run("upgrade ready --dir p0/data").says(1, "holds no peer and no federation");
     federation.run("upgrade ready --dir nowhere").says(1, "holds no peer and no federation");
 }
@@ -259,7 +293,7 @@ fn peers_stop_voting_and_clients_refuse_once_a_certified_roster_names_an_unknown
         let status = eventually("the peer says why", || status().filter(|it| it["trouble"].is_string()));
         let first = status["height"].as_u64().unwrap() + 1;
         assert!(
-            status["trouble"].to_string().contains(&format!("version 4 from height {first}")),
+            status["trouble"].to_string().contains(&format!("version 5 from height {first}")),
             "{status}"
         );
         for command in ["get dock/a", "put dock/a 1", "export snapshot"] {

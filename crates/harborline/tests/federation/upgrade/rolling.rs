@@ -33,13 +33,13 @@ fn install(federation: &Federation, peer: &Peer) -> Running {
         let status = peer.is_up().then(|| peer.get("/v1/status"))?;
         (peer.liar || status["serving"] == true && status["mending"] == false).then_some(())
     });
-    has(&peer.get("/v1/status"), json!({"newest_protocol": 4}));
+    has(&peer.get("/v1/status"), json!({"newest_protocol": 5}));
     running
 }
 
 fn say_ready(federation: &Federation, peer: &Peer) {
-    run_next_release(federation, &format!("upgrade ready --dir {}", peer.name)).says(0, "protocol version 4");
-    wait_for(peer, "ready_for_protocol", 4);
+    run_next_release(federation, &format!("upgrade ready --dir {}", peer.name)).says(0, "protocol version 5");
+    wait_for(peer, "ready_for_protocol", 5);
 }
 
 fn wait_for(peer: &Peer, field: &str, version: u8) {
@@ -162,19 +162,19 @@ fn peers_are_replaced_in_turn_under_load_with_a_liar_a_sleeper_and_one_that_neve
 
         upgraded.iter().for_each(|peer| say_ready(&federation, peer));
         let asleep = &running.iter().find(|(name, _)| **name == sleeper.name).unwrap().1;
-        has(&sleeper.get("/v1/status"), json!({"protocol": 3}));
+        has(&sleeper.get("/v1/status"), json!({"protocol": 4}));
         asleep.signal(Signal::STOP);
         let warning = federation.run(&format!("status --dir {}", old.name));
         warning.says(0, "This program cannot run it: install a newer release");
         // The runbook promises the switch within eight epochs, and the first may have only just begun.
         let latest = owner.height() + 9 * 12;
-        while owner.get("/v1/status")["protocol"] != 4 {
+        while owner.get("/v1/status")["protocol"] != 5 {
             assert!(owner.height() <= latest, "the switch is late");
             race.wait_for_more_bookings();
         }
         race.wait_for_more_bookings();
         asleep.signal(Signal::CONT);
-        wait_for(sleeper, "protocol", 4);
+        wait_for(sleeper, "protocol", 5);
         race.wait_for_more_bookings();
     });
     race.check(owner);
@@ -183,12 +183,12 @@ fn peers_are_replaced_in_turn_under_load_with_a_liar_a_sleeper_and_one_that_neve
     sleeper.put(json!({"dock/awake": "yes"}));
     eventually("the old peer says why", || old.get("/v1/status")["trouble"].is_string().then_some(()));
     let status = federation.run(&format!("status --dir {}", old.name));
-    status.says(0, "This peer no longer votes or answers, since the log runs protocol version 4");
+    status.says(0, "This peer no longer votes or answers, since the log runs protocol version 5");
     run_next_release(&federation, &format!("audit --dir {}", owner.name)).says(0, "gave the same outcomes");
 
     // Installing the release is all that it takes to come back.
     let _late = install(&federation, old);
-    wait_for(old, "ready_for_protocol", 4);
+    wait_for(old, "ready_for_protocol", 5);
     has(&old.get("/v1/keys/dock/awake"), json!({"value": "yes"}));
 }
 
@@ -224,18 +224,18 @@ fn everyone_sees_who_is_not_ready_and_a_resolution_postpones_the_switch_and_then
             "upgrade_ready_percent",
             "upgrade_not_ready_brokers",
         ];
-        assert_eq!(gauges.map(|name| peer.metric(name)), [3.0, 4.0, 4.0, 75.0, 1.0]);
+        assert_eq!(gauges.map(|name| peer.metric(name)), [4.0, 5.0, 5.0, 75.0, 1.0]);
     }
-    federation.run("peers --broker b3 --json").says(0, r#""ready_for_protocol":3"#);
+    federation.run("peers --broker b3 --json").says(0, r#""ready_for_protocol":4"#);
     let all = federation.run("peers --all --dir p4");
-    all.says(0, "For version 4, 75% of the present stake is ready");
-    assert_eq!(["\tversion 3\t", "\tversion 4\t"].map(|words| all.out.matches(words).count()), [1, 4]);
+    all.says(0, "For version 5, 75% of the present stake is ready");
+    assert_eq!(["\tversion 4\t", "\tversion 5\t"].map(|words| all.out.matches(words).count()), [1, 4]);
 
     federation.resolve("--postpone-switch 7");
     write_until("it is postponed", &|| upgrade(outsider)["postponed_until"].is_u64());
-    federation.run("status").says(0, "The log switches to version 4 no sooner than");
+    federation.run("status").says(0, "The log switches to version 5 no sooner than");
     federation.resolve("--force-switch");
-    write_until("the log switches", &|| outsider.get("/v1/status")["protocol"] == 4);
+    write_until("the log switches", &|| outsider.get("/v1/status")["protocol"] == 5);
     write_until("the upgrade is over", &|| upgrade(member).is_null());
 }
 

@@ -148,9 +148,13 @@ fn a_log_of_version_2_takes_no_freight_until_it_has_switched_and_doctor_says_so(
     wish["door"] = "2".into();
     peer.refuses(409, "POST /v1/appointments", wish.clone(), "harborline upgrade ready");
     let mut row = wish.clone();
-    (row["load"], row["start"]) = ("row".into(), wish["start"].as_str().unwrap().replace("2100-01-04", "2100-01-11").into());
-    let requests = [("POST /v1/appointments", wish), ("POST /v1/appointment-batches", json!({"appointments": [row]}))];
-    let send = |(request, body): &(&str, Value)| peer.ask(request, &[("idempotency-key", request)], &body.to_string()).1;
+    (row["load"], row["start"]) =
+        ("row".into(), wish["start"].as_str().unwrap().replace("2100-01-04", "2100-01-11").into());
+    let requests =
+        [("POST /v1/appointments", wish), ("POST /v1/appointment-batches", json!({"appointments": [row]}))];
+    let send = |(request, body): &(&str, Value)| {
+        peer.ask(request, &[("idempotency-key", request)], &body.to_string()).1
+    };
     for answer in requests.iter().map(send).map(|answer| answer.to_string()) {
         assert!(answer.contains("unknown") && answer.contains("harborline upgrade ready"), "{answer}");
     }

@@ -185,7 +185,8 @@ impl Search {
             ("state", self.state.map(|state| state.to_lowercase().replace('-', "_"))),
             ("cancelled", self.cancelled.then(|| "true".into())),
         ];
-        let all: Appointments = gateway.get(path, &[&query[..], &[("partial", Some("true".into()))]].concat())?;
+        let all: Appointments =
+            gateway.get(path, &[&query[..], &[("partial", Some("true".into()))]].concat())?;
         let lines = all.appointments.iter().map(in_words);
         if !all.unread.is_empty() {
             how.show(&all, Vec::from_iter(lines).join("\n"))?;
