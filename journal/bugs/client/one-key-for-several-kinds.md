@@ -56,13 +56,13 @@ A fix must keep every stored marker's name and digest, add no row, read or trip 
 | Have a keyless request leave a second row, in a folder that freight lists | Freight's list is shorter. But each such request gains a row, all in one shard, and half as many additions share a transaction |
 | **Let keyless programs use keys until freight first does, and then refuse them** | Chosen. Only a firm that mixes the two has anything to change |
 
-**Fix.** `client/txn/keyless.rs`. Each side writes one row for the whole broker, before its first marker. A keyless request depends on the absence of freight's row, so the keyless markers are a closed set once that row exists.
-If the keyless row exists too, a program that books freight lists the broker's markers once, and asks a keeper for a plain marker only if it is in that list.
+**Fix.** `client/txn/keyless.rs`. Each side writes one row for the whole broker, in the transaction of its first marker, which depends on the absence of the other side's row. Every later keyless request depends on that too, so the keyless markers are a closed set once freight's row exists.
+If the keyless row is there first, freight's row goes ahead by a transaction of its own. A program that books freight then lists the broker's markers once, and asks a keeper for a plain marker only if it is in that list.
 
-**Wrong guesses.** Writing a side's row in the request's own transaction looked free. But a caller's `read_height` would make a final conflict of it, and a transaction of 1,023 writes has no room.
-Writing it from within the attempt would have had a request wait for a second permit while it held the first, which under a window of one never comes. So the attempt ends, the row is written, and the request runs again, as [filling the place ahead](#filling-the-place-ahead) does.
+**A wrong guess.** The first build always wrote a side's row by a transaction ahead, for fear that first requests would conflict on it. That cost a firm's first booking a trip and ran its body twice, and three existing tests noticed.
+But a write to a broker's own key conflicts only if the key was read. So the row goes ahead only if the request has no room for it, or if there are keyless markers to list.
 
-**Cost.** A firm's first keyed request of each side takes one more trip through the log, once. Each program reads the two rows beside its first freight request's other reads, and never again. A keyless request reads them each time, in the trip that reads its marker.
+**Cost.** A firm's first keyed request of each side has one more row. A program reads the two rows beside its freight requests' other reads until it has seen freight's, and never again. A keyless request reads them each time, in the trip that reads its marker, and so needs one more shard to answer.
 Only in a firm that has had both sides does a program list the markers when it starts to book, as it does after any change of the sealing key.
 
 **Tests.** `a_program_that_lacks_the_sealing_key_is_refused_a_request_key_of_freights`, which was an expected failure, `freight_is_refused_the_request_keys_of_a_program_that_lacks_the_sealing_key_which_still_gets_its_answers`,

@@ -18,7 +18,7 @@ use crate::rpc::meter::{note_refusal, note_sending};
 use crate::state::adds::{Counts, Reply, WaitingAdd};
 use crate::txn::booking::need;
 use crate::txn::idempotency::{marker_keys, store_result};
-use crate::txn::keyless::Side;
+use crate::txn::keyless::{Due, Side};
 use crate::txn::marker::are_unused;
 use crate::txn::plain_markers::reserve;
 use crate::{Broker, Done, Ending, Error, Evidence, Request, RequestKey, Tx, leaves, with_has_sent};
@@ -33,8 +33,6 @@ struct Batch {
     adds: BTreeMap<u64, WaitingAdd>,
     /// The adds that the latest attempt ends, with their results.
     results: BTreeMap<u64, Counts>,
-    /// Whether the latest attempt has found that its keyed adds are the broker's first by a [keyless](Side::Keyless) program.
-    must_begin_keyless: bool,
 }
 
 impl Request<'_> {
@@ -122,16 +120,7 @@ impl Broker {
             };
             let Some(adds) = self.adds.next_batch(&keys, left, fits) else { return };
             let batch = Mutex::new(Batch { adds, ..Batch::default() });
-            let run = || self.transact(|tx| attempt(&self, tx, &keys, &batch));
-            let (ran, has_sent) = with_has_sent(async {
-                let ran = run().await;
-                if !batch.lock().must_begin_keyless {
-                    return ran;
-                }
-                Box::pin(self.begin_side(Side::Keyless)).await?;
-                run().await
-            })
-            .await;
+            let (ran, has_sent) = with_has_sent(self.transact(|tx| attempt(&self, tx, &keys, &batch))).await;
             left = batch.into_inner().answer(ran, has_sent);
         }
     }
@@ -174,13 +163,10 @@ async fn drop_used_elsewhere(
     tx.prefetch(&places).await?;
     let mut is_refused = false;
     if !has_secret {
-        match broker.has_begun_keyless(tx, &broker.client.broker_name(broker.id().await?).await?).await {
-            Ok(true) => {}
-            Ok(false) => {
-                let batch = &mut *batch.lock();
-                (batch.must_begin_keyless, batch.results) = (true, BTreeMap::new());
-                return Err(Error::unsettled("the broker's first keyless request key has yet to be noted"));
-            }
+        let name = &broker.client.broker_name(broker.id().await?).await?;
+        match Side::Keyless.due(tx, broker, name).await {
+            Ok(Due::Nothing) => {}
+            Ok(Due::Beside | Due::Ahead) => Side::Keyless.write(tx, name)?,
             Err(Error::Unsettled { .. } | Error::SignerDenied) => is_refused = true,
             Err(trouble) => return Err(trouble),
         }

@@ -22,7 +22,7 @@ use proofs::row::Row;
 use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
 use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
-use crate::txn::keyless::Side;
+use crate::txn::keyless::{Due, Side};
 use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
 use crate::txn::marker_index::marker_number;
 use crate::txn::move_note::is_move_note;
@@ -73,7 +73,7 @@ enum Ended<T> {
 enum First {
     /// The request's own transaction cannot also fill the hiding layer's place.
     Reserve,
-    /// The request is its broker's first of that side.
+    /// The request is its broker's first of that side, and cannot also write that side's row.
     Begin(Side),
 }
 
@@ -226,10 +226,14 @@ impl Request<'_> {
                 }
             }
             let lacks_room = matches!(last, Some(Refusal::BadTransaction(TooManyKeys | TooLarge)));
-            let first = match side {
-                Some(Side::Keyless) if broker.has_begun_keyless(&tx, broker_name).await? => None,
-                Some(side) => Some(First::Begin(side)),
-                None => (!hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material()))
+            let due = match side {
+                Some(side) => Box::pin(side.due(&tx, broker, broker_name)).await?,
+                None => Due::Nothing,
+            };
+            let first = match due {
+                Due::Ahead => side.map(First::Begin),
+                Due::Beside => side.filter(|_| lacks_room).map(First::Begin),
+                Due::Nothing => (!hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material()))
                     .then_some(First::Reserve),
             };
             if let Some(first) = first {
@@ -241,6 +245,9 @@ impl Request<'_> {
                 Err(refusal) => marker.refuse(&tx, refusal),
             };
             reserve(&tx, &hidden);
+            if let (Some(side), Due::Beside) = (side, due) {
+                side.write(&tx, broker_name)?;
+            }
             ended.map(Ok)
         };
         // A request needs at most one transaction ahead of its own, unless the sealing key changes meanwhile.
@@ -254,7 +261,7 @@ impl Request<'_> {
             match first {
                 _ if !may_go_first => break,
                 First::Reserve => Box::pin(broker.reserve_ahead(name)).await?,
-                First::Begin(side) => Box::pin(broker.begin_side(side)).await?,
+                First::Begin(side) => Box::pin(broker.begin_side(side, broker_name)).await?,
             }
             self.retries = !is_abort_final;
         }

@@ -4,11 +4,11 @@
 //! [fills freight's place](crate::txn::plain_markers) with each plain request. A keyless program cannot find that place, and
 //! freight cannot ask for a plain marker by name, since a keeper could then test guesses at the request key.
 //!
-//! So the two take turns, and each side writes one row, once for the whole broker, before it stores its first marker:
+//! So the two take turns, and each side writes one row, once for the whole broker, with its first marker:
 //!
 //! - A keyless request commits only while the hidden side's row is absent, and is refused from then on.
-//! - The keyless markers are then a closed set. If there are any, a hiding program lists the broker's markers once, and looks for
-//!   each request key in that list.
+//! - If there are keyless markers, the hidden side's row goes ahead alone, which makes them a closed set. A hiding program then lists
+//!   the broker's markers once, and looks for each request key in that list.
 //!
 //! A row counts once it has been written, whatever it holds, so a thief gains nothing by deleting one.
 
@@ -29,6 +29,15 @@ pub(crate) enum Side {
     Keyless,
 }
 
+/// What must be done about a side's row before a transaction stores a marker.
+pub(crate) enum Due {
+    Nothing,
+    /// The transaction [writes it too](Side::write).
+    Beside,
+    /// [Another transaction](Broker::begin_side) writes it first.
+    Ahead,
+}
+
 /// What a program knows once it has seen the hidden side's row: the keyless markers, if there may be any.
 pub(crate) type KeylessMarkers = OnceLock<Option<(Height, MarkerIndex)>>;
 
@@ -38,33 +47,38 @@ impl Side {
         let row = |name| Key::new(&format!("@{broker}{}sides/{name}", Key::MARKERS));
         Ok([row("hidden")?, row("keyless")?])
     }
+
+    /// The row is not read, so requests that write it together do not conflict.
+    pub fn write(self, tx: &Tx, broker: &str) -> Result<(), Error> {
+        tx.put(Self::rows(broker)?[self as usize].clone(), Value::new("in use")?);
+        Ok(())
+    }
+
+    /// What is due in `tx`, which then conflicts with the other side's beginning. Fails for a keyless request once the hidden side
+    /// has begun.
+    pub async fn due(self, tx: &Tx, broker: &Broker, name: &str) -> Result<Due, Error> {
+        let [hidden, keyless] = &Self::rows(name)?;
+        tx.fetch([hidden, keyless].into_iter()).await?;
+        Ok(match self {
+            Self::Hidden if tx.row(keyless).is_some() => Due::Ahead,
+            Self::Hidden => Due::Beside,
+            Self::Keyless if tx.row(hidden).is_some() => {
+                let may_write = broker.may_write().await?;
+                return Err(if may_write { Error::unsettled(LACKS_KEY) } else { Error::SignerDenied });
+            }
+            Self::Keyless if tx.peek(keyless).row().is_some() => Due::Nothing,
+            Self::Keyless => Due::Beside,
+        })
+    }
 }
 
 impl Broker {
     /// Writes the row of `side`, by a transaction that does nothing else.
-    pub(crate) async fn begin_side(&self, side: Side) -> Result<(), Error> {
-        let row = &Side::rows(&self.client.broker_name(self.id().await?).await?)?[side as usize];
-        let write = |tx: Tx| async move {
-            tx.put(row.clone(), Value::new("has used request keys")?);
-            tx.overwrite();
-            Ok(())
-        };
-        self.transact(write).await.map(drop)
+    pub(crate) async fn begin_side(&self, side: Side, name: &str) -> Result<(), Error> {
+        self.transact(|tx: Tx| std::future::ready(side.write(&tx, name))).await.map(drop)
     }
 
-    /// Whether the keyless side has its row, so that `tx` may store a keyless marker. Fails once the hidden side has begun, and
-    /// `tx` conflicts with that beginning.
-    pub(crate) async fn has_begun_keyless(&self, tx: &Tx, name: &str) -> Result<bool, Error> {
-        let rows = Side::rows(name)?;
-        tx.fetch(rows.iter()).await?;
-        match tx.row(&rows[Side::Hidden as usize]) {
-            None => Ok(tx.peek(&rows[Side::Keyless as usize]).row().is_some()),
-            Some(_) if Box::pin(self.may_write()).await? => Err(Error::unsettled(LACKS_KEY)),
-            Some(_) => Err(Error::SignerDenied),
-        }
-    }
-
-    /// Whether the hidden side has its row, so that `tx` may store a hidden marker. Once that is so, this reads nothing.
+    /// Whether the hidden side has its row. Once that is so, this reads nothing.
     pub(crate) async fn has_begun_hidden(&self, tx: &Tx, name: &str) -> Result<bool, Error> {
         if self.keyless_markers.get().is_none() {
             let rows = Side::rows(name)?;

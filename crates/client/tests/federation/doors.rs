@@ -709,7 +709,7 @@ async fn a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_th
 async fn a_request_that_needs_a_long_search_for_old_runs_is_soon_told_so_and_succeeds_after_it() {
     let dock = Dock::of(Federation::on_version_1_with_epochs_of(20).await).await;
     dock.federation.is_ready.store(true, Relaxed);
-    while dock.brokers[0].client().tip().protocol == proofs::Protocol::V1 {
+    while !freight::is_written_under(dock.brokers[0].client().tip().protocol) {
         put(&dock.brokers[0], "dock/tick", "tock").await;
     }
     let (client, wire) = dock.federation.client();

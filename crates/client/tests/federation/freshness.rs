@@ -314,8 +314,8 @@ async fn proofs_are_fresh_and_prompt_while_the_log_switches_versions() {
         let header = client.header(proved).await.unwrap();
         (header.protocol, header.nonces.is_some())
     };
-    let kinds = join_all((1..150).map(|nth| prove(&client, nth))).await;
-    assert_eq!((kinds[0], kinds[148]), ((Protocol::V1, false), (Protocol::NEWEST, true)));
+    let kinds = join_all((1..250).map(|nth| prove(&client, nth))).await;
+    assert_eq!((kinds[0], kinds[248]), ((Protocol::V1, false), (Protocol::NEWEST, true)));
     assert!(!kinds.contains(&(Protocol::V1, true)));
     assert_eq!(prove(&away, 0).await, (Protocol::NEWEST, true));
 }

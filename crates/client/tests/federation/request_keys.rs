@@ -445,7 +445,7 @@ async fn many_keyed_additions_are_all_made_by_a_program_that_lacks_the_sealing_k
 #[tokio::test(start_paused = true)]
 async fn of_a_keyless_request_and_a_hidden_one_that_race_under_one_key_one_is_saved() {
     let mut winners = std::collections::BTreeSet::new();
-    for head_start_ms in (-1500_i64..=1500).step_by(150) {
+    for head_start_ms in (-1000_i64..=1000).step_by(50) {
         let federation = Federation::start().await;
         let ((keyless, _), (hiding, _)) = (federation.broker(0), federation.broker(0));
         let after = |ms: i64| sleep(Duration::from_millis(ms.max(0).unsigned_abs()));

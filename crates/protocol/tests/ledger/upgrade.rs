@@ -163,7 +163,9 @@ fn a_recovery_keeps_the_version_and_forgets_a_switch_that_was_to_come() {
 
 #[test]
 fn a_genesis_file_has_the_version_of_the_protocol_that_it_starts_on() {
-    for (protocol, version, other) in [(Protocol::V1, 9, 10), (Protocol::V2, 10, 9), (Protocol::V3, 11, 10)] {
+    for (protocol, version, other) in
+        [(Protocol::V1, 9, 10), (Protocol::V2, 10, 9), (Protocol::V3, 11, 10), (Protocol::V4, 12, 11)]
+    {
         let genesis = found_on(protocol, &[(1, 1); 4], settings());
         let mut file = genesis.to_file();
         assert_eq!(Genesis::from_file(&file).unwrap().header().protocol, protocol);
@@ -364,16 +366,21 @@ fn each_closing_block_records_who_is_not_ready_for_peers_that_hold_no_registry()
 
 #[test]
 fn a_recovery_keeps_a_switch_that_was_forced_and_fixed() {
-    let mut log = Log::new(found_on(Protocol::V2, &[(1, 1); 4], settings()));
-    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(Protocol::V3)])), COMMITTED);
-    ready(&mut log, 0..3);
-    run_to(&mut log, 10);
-    assert!(matches!(log.tip.registry.switch(), Switch::Fixed { .. }));
-    let kept = log.tip.clone();
-    let mut log = log.recovered(&kept);
-    log.idle(1);
-    ready(&mut log, 0..3);
-    run_to(&mut log, 50);
-    assert_eq!(log.tip.header().protocol, Protocol::V3);
-    assert!(!log.tip.registry.is_upgrading(), "the resolution forces no later switch");
+    for protocol in [Protocol::V2, Protocol::V3] {
+        let mut log = Log::new(found_on(protocol, &[(1, 1); 4], settings()));
+        assert_eq!(
+            log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(protocol.next())])),
+            COMMITTED
+        );
+        ready(&mut log, 0..3);
+        run_to(&mut log, 10);
+        assert!(matches!(log.tip.registry.switch(), Switch::Fixed { .. }));
+        let kept = log.tip.clone();
+        let mut log = log.recovered(&kept);
+        log.idle(1);
+        ready(&mut log, 0..3);
+        run_to(&mut log, 50);
+        assert_eq!(log.tip.header().protocol, protocol.next());
+        assert!(!log.tip.registry.is_upgrading(), "the resolution forces no later switch");
+    }
 }
