@@ -136,12 +136,17 @@ fn the_delay_starts_again_if_too_little_stake_is_ready_at_an_epochs_end() {
 
 #[test]
 fn only_an_enrolled_peer_is_ready_and_only_once_for_the_next_version() {
-    let mut log = Log::default();
-    let mut say = |signer, version| log.submit(log.act(signer, Action::Ready(Protocol(version))));
-    assert_eq!(say("stranger", 4), refused(Refusal::NotEnrolled));
-    assert_eq!([say("b0.0", 5), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
-    assert_eq!(say("b0.0", 4), COMMITTED);
-    assert_eq!([0, 3, 4].map(|version| say("b0.0", version)), [refused(Refusal::Needless); 3]);
+    for protocol in [Protocol::V3, Protocol::NEWEST] {
+        let (mut log, next) = (Log::new(found_on(protocol, &[(1, 1); 4], settings())), protocol.next().0);
+        let mut say = |signer, version| log.submit(log.act(signer, Action::Ready(Protocol(version))));
+        assert_eq!(say("stranger", next), refused(Refusal::NotEnrolled));
+        assert_eq!([say("b0.0", next + 1), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
+        assert_eq!(say("b0.0", next), COMMITTED);
+        assert_eq!(
+            [0, protocol.0, next].map(|version| say("b0.0", version)),
+            [refused(Refusal::Needless); 3]
+        );
+    }
 }
 
 #[test]
