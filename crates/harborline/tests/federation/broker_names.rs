@@ -11,6 +11,9 @@ use crate::roll::forge;
 
 type Paper = (Resolution, List<Approval, BROKERS_MAX>);
 
+/// A request about the named broker, and its body.
+type About = fn(&str) -> (String, Value);
+
 const NO_ID: &str = "0123456789abcdef0123";
 
 /// The code of a resolution that admits `name`. The root key goes in `FILE.root`.
@@ -70,10 +73,10 @@ fn a_request_key_that_was_used_for_one_broker_is_refused_for_its_namesake() {
     let federation = with_twins();
     let owner = &federation.peers[0];
     federation.out("facility put F --time-zone UTC --doors A --hours mon-sun=06:00-18:00");
-    let requests: [&dyn Fn(&str) -> (String, Value); 3] = [
-        &|name| (format!("PUT /v1/barred/{name}"), Value::Null),
-        &|name| ("POST /v1/facilities/F/evictions".into(), json!({"broker": name})),
-        &|name| {
+    let requests: [About; 3] = [
+        |name| (format!("PUT /v1/barred/{name}"), Value::Null),
+        |name| ("POST /v1/facilities/F/evictions".into(), json!({"broker": name})),
+        |name| {
             (
                 format!("POST /v1/facilities/F/appointments/{NO_ID}/state"),
                 json!({"state": "arrived", "holder": name}),
