@@ -17,7 +17,8 @@ use crate::flow::admission::OVERLOADED;
 use crate::rpc::meter::{note_refusal, note_sending};
 use crate::state::adds::{Counts, Reply, WaitingAdd};
 use crate::txn::booking::need;
-use crate::txn::idempotency::{marker_copy, marker_keys, store_result};
+use crate::txn::idempotency::{marker_keys, store_result};
+use crate::txn::keyless::{Due, Side};
 use crate::txn::marker::are_unused;
 use crate::txn::plain_markers::reserve;
 use crate::{Broker, Done, Ending, Error, Evidence, Request, RequestKey, Tx, leaves, with_has_sent};
@@ -64,7 +65,7 @@ impl Request<'_> {
 
 impl Broker {
     /// There is no result if the add is in no batch that can commit, and must go alone: to find what its request key has
-    /// stored, to store an error there, or to store a copy of its marker.
+    /// stored, or to store an error there.
     async fn add_in_batch(
         &self,
         keys: &[Key],
@@ -74,9 +75,6 @@ impl Broker {
         let markers = match &name {
             Some(name) => {
                 let broker = self.client.broker_name(self.id().await?).await?;
-                if marker_copy(&self.client, &broker, name)?.is_some() {
-                    return Ok(None);
-                }
                 marker_keys(&self.client, &broker, name)?
             }
             None => Vec::new(),
@@ -137,7 +135,7 @@ async fn attempt(broker: &Broker, tx: Tx, keys: &[Key], batch: &Mutex<Batch>) ->
     batch.lock().write(&tx, keys, counts)
 }
 
-/// Has each add go alone whose request key has a marker in some other place than its own.
+/// Has each add go alone whose request key has a marker in some other place than its own, or may have one.
 async fn drop_used_elsewhere(
     broker: &Broker,
     tx: &Tx,
@@ -163,10 +161,20 @@ async fn drop_used_elsewhere(
     }
     let places = Vec::from_iter(found.iter().flat_map(|(.., hidden)| hidden.clone()));
     tx.prefetch(&places).await?;
+    let mut is_refused = false;
+    if !has_secret {
+        let name = &broker.client.broker_name(broker.id().await?).await?;
+        match Side::Keyless.due(tx, broker, name).await {
+            Ok(Due::Nothing) => {}
+            Ok(Due::Beside | Due::Ahead) => Side::Keyless.write(tx, name)?,
+            Err(Error::Unsettled { .. } | Error::SignerDenied) => is_refused = true,
+            Err(trouble) => return Err(trouble),
+        }
+    }
     let adds = &mut batch.lock().adds;
     for (number, is_padded, hidden) in found {
         let add = adds.remove(number).expect("only its attempt changes a batch");
-        if is_padded || !are_unused(tx, &hidden) {
+        if is_refused || is_padded || !are_unused(tx, &hidden) {
             _ = add.reply.send(Reply::GoAlone);
         } else {
             adds.insert(*number, WaitingAdd { hidden, ..add });

@@ -20,8 +20,9 @@ use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
-use proofs::{Hash, Height, Key, PeerKey, Position, Rule, Value, Writer, codec};
+use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
+use crate::txn::keyless::{Due, Side};
 use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
 use crate::txn::marker_index::marker_number;
 use crate::txn::move_note::is_move_note;
@@ -66,6 +67,14 @@ enum Ended<T> {
     Refused(Error),
     /// The key was used there for a different request.
     Another(Position),
+}
+
+/// A transaction that must commit before a request can store its ending.
+enum First {
+    /// The request's own transaction cannot also fill the hiding layer's place.
+    Reserve,
+    /// The request is its broker's first of that side, and cannot also write that side's row.
+    Begin(Side),
 }
 
 impl Request<'_> {
@@ -126,9 +135,13 @@ impl Request<'_> {
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let earlier = async {
                 let keys = if last.is_none() { keys } else { &[] };
+                let mut has_begun = true;
                 let (markers, mut hidden): (Vec<_>, _) = match namer {
                     Some(namer) => {
-                        (namer(tx.clone()).await?.iter().map(MarkerPlace::marker).collect(), Vec::new())
+                        let places;
+                        (places, has_begun) =
+                            try_join(namer(tx.clone()), broker.has_begun_hidden(&tx, broker_name)).await?;
+                        (places.iter().map(MarkerPlace::marker).collect(), Vec::new())
                     }
                     None => {
                         let places = marker_keys(&broker.client, broker_name, name)?;
@@ -136,6 +149,9 @@ impl Request<'_> {
                         (markers, broker.hidden_places(&tx, name).await?)
                     }
                 };
+                let is_keyless = namer.is_none() && hidden.is_empty();
+                let side =
+                    if is_keyless { Some(Side::Keyless) } else { (!has_begun).then_some(Side::Hidden) };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
                 tx.prefetch(&hidden).await?;
                 let rows = hidden.iter().enumerate().filter_map(|(nth, key)| marker_row(&tx, nth, key));
@@ -152,16 +168,18 @@ impl Request<'_> {
                     let all = MarkerIndex::default();
                     all.fill(&broker.client, broker_name, tx.height().unwrap_or_default()).await?;
                     if !places.iter().any(|place| all.contains(place)) {
-                        return Ok((markers, hidden, Some(Ended::Another(row.position))));
+                        return Ok((markers, hidden, side, Some(Ended::Another(row.position))));
                     }
                 }
-                tx.fetch(keys.iter().chain(&places)).await?;
-                let ending = Marker::ending_among(&markers, &tx, broker, evidence).await?;
-                Ok::<_, Error>((
-                    markers,
-                    hidden,
-                    ending.or(used.first().map(|row| Ended::Another(row.position))),
-                ))
+                let sides = is_keyless.then(|| Side::rows(broker_name)).transpose()?;
+                tx.fetch(keys.iter().chain(&places).chain(sides.iter().flatten())).await?;
+                let ending = match Marker::ending_among(&markers, &tx, broker, evidence).await? {
+                    None if namer.is_some() => {
+                        broker.keyless_use(&tx, broker_name, name).await?.map(Ended::Another)
+                    }
+                    ending => ending.or(used.first().map(|row| Ended::Another(row.position))),
+                };
+                Ok::<_, Error>((markers, hidden, side, ending))
             };
             // A body may write before it first awaits, so it is not even called until it is wanted.
             let mut results = pin!(maybe_done(async {
@@ -175,16 +193,14 @@ impl Request<'_> {
                 }
                 pending::<std::convert::Infallible>().await
             };
-            let (markers, hidden, earlier) = match select(pin!(earlier), pin!(ahead)).await {
+            let (markers, hidden, side, earlier) = match select(pin!(earlier), pin!(ahead)).await {
                 Either::Left((earlier, _)) => earlier?,
             };
             let marker = &markers[0];
             if let Some(ended) = earlier {
                 tx.withdraw_writes();
-                return Ok(Some(ended));
+                return Ok(Ok(ended));
             }
-            let copy = if namer.is_none() { marker_copy(&broker.client, broker_name, name)? } else { None };
-            copy.iter().for_each(|copy| tx.depend_on_key(copy));
             let decided = match &last {
                 Some(refusal) if is_abort_final || refusal.stands(&tx, broker).await? => Err(refusal.clone()),
                 _ => {
@@ -206,31 +222,48 @@ impl Request<'_> {
                 let ending = Marker::ending_among(&padded, &tx, broker, evidence).await?;
                 if let Some(ended @ Ended::Earlier(..)) = ending {
                     tx.withdraw_offer();
-                    return Ok(Some(ended));
+                    return Ok(Ok(ended));
                 }
             }
             let lacks_room = matches!(last, Some(Refusal::BadTransaction(TooManyKeys | TooLarge)));
-            if !hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material()) {
+            let due = match side {
+                Some(side) => Box::pin(side.due(&tx, broker, broker_name)).await?,
+                None => Due::Nothing,
+            };
+            let first = match due {
+                Due::Ahead => side.map(First::Begin),
+                Due::Beside => side.filter(|_| lacks_room).map(First::Begin),
+                Due::Nothing => (!hidden.is_empty() && (lacks_room || tx.has_read_newer_key_material()))
+                    .then_some(First::Reserve),
+            };
+            if let Some(first) = first {
                 tx.withdraw_offer();
-                return Ok(None);
+                return Ok(Err(first));
             }
             let ended = match decided {
-                Ok(results) => marker.store(&tx, copy, results),
-                Err(refusal) => marker.refuse(&tx, copy, refusal),
+                Ok(results) => marker.store(&tx, results),
+                Err(refusal) => marker.refuse(&tx, refusal),
             };
             reserve(&tx, &hidden);
-            ended.map(Some)
+            if let (Some(side), Due::Beside) = (side, due) {
+                side.write(&tx, broker_name)?;
+            }
+            ended.map(Ok)
         };
-        // An attempt has no ending if its transaction cannot also fill the hiding layer's place. Another then does that first.
-        for is_reserved in [false, true] {
-            if is_reserved {
-                Box::pin(broker.reserve_ahead(name)).await?;
-                self.retries = !is_abort_final;
-            }
-            if let Done { value: Some(value), receipt, position, is_repeat } = self.run(attempt).await? {
-                return Ok(Done { value, receipt, position, is_repeat });
-            }
+        // A request needs at most one transaction ahead of its own, unless the sealing key changes meanwhile.
+        for may_go_first in [true, false] {
+            let Done { value, receipt, position, is_repeat } = self.run(attempt).await?;
+            let first = match value {
+                Ok(value) => return Ok(Done { value, receipt, position, is_repeat }),
+                Err(first) => first,
+            };
             self.attempts.iter_mut().for_each(|attempts| _ = attempts.pop());
+            match first {
+                _ if !may_go_first => break,
+                First::Reserve => Box::pin(broker.reserve_ahead(name)).await?,
+                First::Begin(side) => Box::pin(broker.begin_side(side, broker_name)).await?,
+            }
+            self.retries = !is_abort_final;
         }
         Err(Error::unsettled("the sealing key changed while this request key was being reserved"))
     }
@@ -416,13 +449,6 @@ pub(crate) fn marker_keys(client: &Client, broker: &str, name: &RequestKey) -> R
         .collect()
 }
 
-/// Where a new marker must be copied to. Under version 1 a peer can go back to the first release, which looks only for the
-/// key as it was typed.
-pub(crate) fn marker_copy(client: &Client, broker: &str, name: &RequestKey) -> Result<Option<Key>, Error> {
-    let is_needed = !client.tip().protocol.has(Rule::TrimmedRequestKeys) && name.as_typed() != name.as_str();
-    is_needed.then(|| marker_key(broker, name.as_typed())).transpose()
-}
-
 /// The result in a marker's `value`, whichever request stored it.
 pub fn stored_result<T: BorshDeserialize>(value: &Value) -> Option<T> {
     codec::decode(value.as_bytes().get(DIGEST_BYTES..)?).ok()
@@ -505,7 +531,7 @@ impl Marker {
         for (place, marker) in markers.iter().enumerate() {
             if let Some(row) = marker_row(tx, place, &marker.key) {
                 let ending = Box::pin(marker.ending(broker, row.clone(), evidence)).await?;
-                // A marker and its copy are one record.
+                // Under protocol version 1, release 0.2.0 also stored a copy under the key as it was typed. The two are one record.
                 let record = (ending.as_ref().map(std::mem::discriminant), row.position.height, row.value);
                 endings.extend(ending.filter(|_| !seen.contains(&record)));
                 seen.push(record);
@@ -598,25 +624,18 @@ impl Marker {
         Ok(Value::new(codec::encode(&(self.digests[0].done, result)))?)
     }
 
-    fn store<T: BorshSerialize>(
-        &self,
-        tx: &Tx,
-        copy: Option<Key>,
-        results: Vec<T>,
-    ) -> Result<Ended<T>, Error> {
+    fn store<T: BorshSerialize>(&self, tx: &Tx, results: Vec<T>) -> Result<Ended<T>, Error> {
         for (choice, result) in results.iter().enumerate() {
-            for key in copy.iter().chain([&self.key]) {
-                tx.write_with(choice, key.clone(), Some(self.holding(result)?));
-            }
+            tx.write_with(choice, self.key.clone(), Some(self.holding(result)?));
         }
         Ok(Ended::New(results))
     }
 
     /// The transaction still depends on all that it has read, so the refusal is true where it commits.
-    fn refuse<T>(&self, tx: &Tx, copy: Option<Key>, refusal: Refusal) -> Result<Ended<T>, Error> {
+    fn refuse<T>(&self, tx: &Tx, refusal: Refusal) -> Result<Ended<T>, Error> {
         tx.withdraw_for_refusal();
         let value = Value::new(codec::encode(&(self.digests[0].refused, &refusal)))?;
-        copy.iter().chain([&self.key]).for_each(|key| tx.put(key.clone(), value.clone()));
+        tx.put(self.key.clone(), value);
         Ok(Ended::Refused(refusal.into()))
     }
 }

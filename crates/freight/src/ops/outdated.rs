@@ -2,10 +2,9 @@
 //! so it is refused only once the log has shown the key to be unused.
 
 use async_recursion::async_recursion as boxed;
-use client::Tx;
 
 use crate::ops::load::Load;
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::Ask;
 use crate::{Details, Error, Freight};
 
 /// Parses the fields of one request.
@@ -54,10 +53,9 @@ impl Freight {
     /// the key was for another request.
     #[boxed]
     pub async fn has_used(&self, request_key: &str) -> Result<bool, Error> {
-        let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
-        match Box::pin(self.rehearse(&Ask::of(Some(request_key), &"no request")?, body)).await {
-            Ok(Written::Now(..)) => Ok(false),
-            Ok(Written::Earlier(..)) | Err(Error::Client(client::Error::KeyReused { .. })) => Ok(true),
+        match self.recall(&Ask::of(Some(request_key), &"no request")?).await {
+            Ok(stored) => Ok(stored.is_some()),
+            Err(Error::Client(client::Error::KeyReused { .. })) => Ok(true),
             Err(trouble) => Err(trouble.under_key(Some(request_key))),
         }
     }

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::{Evidence, Tx};
+use proofs::Time;
 use proofs::claims::{Claims, Resource};
-use proofs::{Rule, Time};
 
 use crate::ops::write::{Ask, Decision, Written};
 use crate::{Error, Freight};
@@ -32,7 +32,7 @@ impl Freight {
         let (body, attempts, has_paused) = (&body, &AtomicUsize::new(0), &AtomicBool::new(false));
         let attempt = |tx: Tx| async move {
             let (nth, period) = (attempts.fetch_add(1, Relaxed), ATTEMPTS_UNAIDED + 1);
-            let is_due = nth % period == ATTEMPTS_UNAIDED && self.client().tip().protocol.has(Rule::Pauses);
+            let is_due = nth % period == ATTEMPTS_UNAIDED;
             let Some(length) = PAUSES.get(nth / period).filter(|_| is_due) else {
                 return body(tx).await;
             };

@@ -136,12 +136,17 @@ fn the_delay_starts_again_if_too_little_stake_is_ready_at_an_epochs_end() {
 
 #[test]
 fn only_an_enrolled_peer_is_ready_and_only_once_for_the_next_version() {
-    let mut log = Log::default();
-    let mut say = |signer, version| log.submit(log.act(signer, Action::Ready(Protocol(version))));
-    assert_eq!(say("stranger", 4), refused(Refusal::NotEnrolled));
-    assert_eq!([say("b0.0", 5), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
-    assert_eq!(say("b0.0", 4), COMMITTED);
-    assert_eq!([0, 3, 4].map(|version| say("b0.0", version)), [refused(Refusal::Needless); 3]);
+    for protocol in [Protocol::V3, Protocol::NEWEST] {
+        let (mut log, next) = (Log::new(found_on(protocol, &[(1, 1); 4], settings())), protocol.next().0);
+        let mut say = |signer, version| log.submit(log.act(signer, Action::Ready(Protocol(version))));
+        assert_eq!(say("stranger", next), refused(Refusal::NotEnrolled));
+        assert_eq!([say("b0.0", next + 1), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
+        assert_eq!(say("b0.0", next), COMMITTED);
+        assert_eq!(
+            [0, protocol.0, next].map(|version| say("b0.0", version)),
+            [refused(Refusal::Needless); 3]
+        );
+    }
 }
 
 #[test]
@@ -163,7 +168,9 @@ fn a_recovery_keeps_the_version_and_forgets_a_switch_that_was_to_come() {
 
 #[test]
 fn a_genesis_file_has_the_version_of_the_protocol_that_it_starts_on() {
-    for (protocol, version, other) in [(Protocol::V1, 9, 10), (Protocol::V2, 10, 9), (Protocol::V3, 11, 10)] {
+    for (protocol, version, other) in
+        [(Protocol::V1, 9, 10), (Protocol::V2, 10, 9), (Protocol::V3, 11, 10), (Protocol::V4, 12, 11)]
+    {
         let genesis = found_on(protocol, &[(1, 1); 4], settings());
         let mut file = genesis.to_file();
         assert_eq!(Genesis::from_file(&file).unwrap().header().protocol, protocol);
@@ -219,16 +226,16 @@ fn a_log_that_is_recovered_at_any_height_around_the_switch_ends_on_version_2_wit
 
 #[test]
 fn neither_a_second_switch_nor_a_recovery_moves_the_end_of_version_1() {
-    for (first, end) in [(Protocol::V1, Height(17)), (Protocol::V2, Height(0))] {
+    for (first, end) in [(Protocol::V1, Height(17)), (Protocol::V2, Height(0)), (Protocol::V3, Height(0))] {
         let mut log = Log::new(found_on(first, &[(1, 1); 4], settings()));
-        while log.tip.header().protocol < Protocol::V3 {
+        while log.tip.header().protocol < Protocol::NEWEST {
             ready(&mut log, 0..4);
             let later = log.tip.id.height.0 + 24;
             run_to(&mut log, later);
         }
         let check = |log: &Log| {
             let header = log.tip.header();
-            assert_eq!((header.protocol, header.v2_since), (Protocol::V3, end));
+            assert_eq!((header.protocol, header.v2_since), (Protocol::NEWEST, end));
             assert_eq!(log.genesis.may_have_old_rows(header), first == Protocol::V1);
         };
         check(&log);
@@ -305,6 +312,7 @@ fn assert_no_switch_without_a_quorum(protocol: Protocol) {
 #[test]
 fn a_switch_by_nine_tenths_never_leaves_the_log_without_a_quorum() {
     assert_no_switch_without_a_quorum(Protocol::V3);
+    assert_no_switch_without_a_quorum(Protocol::NEWEST);
 }
 
 #[test]
@@ -363,16 +371,21 @@ fn each_closing_block_records_who_is_not_ready_for_peers_that_hold_no_registry()
 
 #[test]
 fn a_recovery_keeps_a_switch_that_was_forced_and_fixed() {
-    let mut log = Log::new(found_on(Protocol::V2, &[(1, 1); 4], settings()));
-    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(Protocol::V3)])), COMMITTED);
-    ready(&mut log, 0..3);
-    run_to(&mut log, 10);
-    assert!(matches!(log.tip.registry.switch(), Switch::Fixed { .. }));
-    let kept = log.tip.clone();
-    let mut log = log.recovered(&kept);
-    log.idle(1);
-    ready(&mut log, 0..3);
-    run_to(&mut log, 50);
-    assert_eq!(log.tip.header().protocol, Protocol::V3);
-    assert!(!log.tip.registry.is_upgrading(), "the resolution forces no later switch");
+    for protocol in [Protocol::V2, Protocol::V3] {
+        let mut log = Log::new(found_on(protocol, &[(1, 1); 4], settings()));
+        assert_eq!(
+            log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(protocol.next())])),
+            COMMITTED
+        );
+        ready(&mut log, 0..3);
+        run_to(&mut log, 10);
+        assert!(matches!(log.tip.registry.switch(), Switch::Fixed { .. }));
+        let kept = log.tip.clone();
+        let mut log = log.recovered(&kept);
+        log.idle(1);
+        ready(&mut log, 0..3);
+        run_to(&mut log, 50);
+        assert_eq!(log.tip.header().protocol, protocol.next());
+        assert!(!log.tip.registry.is_upgrading(), "the resolution forces no later switch");
+    }
 }

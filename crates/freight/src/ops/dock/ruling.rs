@@ -6,7 +6,7 @@ use async_recursion::async_recursion as boxed;
 use client::{RequestKey, Snapshot, Tx};
 use jiff::civil::Date;
 use proofs::claims::{Claims, Edit, Kind, Target};
-use proofs::{BrokerId, Rule, Value};
+use proofs::{BrokerId, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -86,11 +86,18 @@ impl Dock {
         let (id, reason) = (self.parse_id(id)?, &Load::of_reason(reason.as_deref())?);
         let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref());
         let verb = replaces.map_or(Replaces::Any, Replaces::Version).qualify("rule");
-        let mut ask = Ask::of(
-            request_key,
-            &(verb, self.id.folded(), id.to_string(), state, reason, holder.map(Load::folded)),
-        )?;
-        ask.alias = alias.map(RequestKey::parse).transpose()?;
+        let ask_about = |holder: Option<String>| {
+            let mut ask =
+                Ask::of(request_key, &(&verb, self.id.folded(), id.to_string(), state, reason, holder))?;
+            ask.alias = alias.map(RequestKey::parse).transpose()?;
+            Ok::<_, Error>(ask)
+        };
+        let mut ask = ask_about(holder.map(Load::folded))?;
+        if let Some(holder) = holder
+            && let exact @ Some(_) = self.freight.exact_name(holder, &ask).await?
+        {
+            ask = ask_about(exact)?;
+        }
         let ask = &if reason.is_some() { ask.sealing() } else { ask };
 
         // A rival can fill more pages than a transaction has time to search.
@@ -204,10 +211,7 @@ impl Dock {
         if state.holds_door() && placed.state.is_mark() != state.is_mark() {
             tx.depend_on_key(&placed.site.resource().plan_key(None));
             let (ruled, now) = (Placed { state, ..placed.clone() }, self.freight.now());
-            // Release 9647447a would tell of that notice in place of the mark.
-            let is_ended = story.survey.header.protocol.has(Rule::MarksEndStrandings)
-                && placed.notice.is_some()
-                && ruled.stranding(now).is_none();
+            let is_ended = placed.notice.is_some() && ruled.stranding(now).is_none();
             let due = match state.is_mark() {
                 true => is_ended.then(|| Edit::Note(Notice::Restored.encode())),
                 false => ruled.notice_due(now),
