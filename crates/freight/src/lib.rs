@@ -50,6 +50,7 @@ pub use ops::bars::Barred;
 pub use ops::batch::{Batch, BatchRequest, BatchRow, RowResult};
 pub use ops::board::{DoorSlot, FacilityDay, FreeDoors};
 pub use ops::booking::AppointmentRequest;
+pub use ops::booking::twin::other_appointment;
 pub use ops::changes::{AppointmentChange, AppointmentChanges, ChangeFeed};
 pub use ops::dock::{
     BrokerReport, Dock, Evicted, EvictionRequest, Feed, Report, Ruling, VisitFeed, Whereabouts,

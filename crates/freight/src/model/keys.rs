@@ -42,7 +42,7 @@ pub fn batch(broker: &str, digest: proofs::Hash) -> Key {
     key(format!("@{broker}/.freight/batches/{digest}"))
 }
 
-/// An empty row, on which the bookings of one load in one page conflict.
+/// A row on which requests for one load conflict.
 pub fn lock(broker: &str, digest: proofs::Hash) -> Key {
     let id = Id::of(digest).to_string();
     key(format!("@{broker}/.freight/locks/{}/{}", &id[..2], &id[2..]))

@@ -9,7 +9,6 @@ use crate::error::require;
 use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
-use crate::ops::booking::first::is_same;
 use crate::ops::load::Load;
 use crate::ops::story::{LEAP, Placed};
 use crate::ops::taking::list;
@@ -125,10 +124,9 @@ impl Freight {
             tx.require_fresh()?;
             return Ok(Decision::storing((), &()));
         }
-        let guards = match old.is_some_and(|old| is_same(&old, &new)) {
-            true => Vec::new(),
-            false => Box::pin(self.check_first_door(tx, ask, &story.survey, (&new, placed.span))).await?,
-        };
+        if old.is_none_or(|old| !old.is_same(&new)) {
+            Box::pin(self.check_first_load(tx, ask, placed.site.resource(), (&new, placed.span.start))).await?;
+        }
         let place = keys::edited_load(self.broker_name(), id);
         let sealed = self.seal_to_owner(tx, ask, (&new, &place), (&placed.site.title, None)).await?;
         // A booking that a recovery lost, and that was sent again, goes through the same sequences once more.
@@ -139,7 +137,6 @@ impl Freight {
                     .chain(may_recur.then(Remark::in_version))
                     .map(|piece| placed.note(piece)),
             )?,
-            guards: list(guards)?,
             deadline: placed.hold.map(|hold| hold.lapse),
             ..Claims::default()
         };

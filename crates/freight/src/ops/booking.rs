@@ -1,7 +1,9 @@
 //! Booking an appointment. It is one take, and one record with the sealed load.
 
 pub mod first;
+pub mod lock;
 pub mod twin;
+mod upcoming;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -10,22 +12,24 @@ use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
 use parking_lot::Mutex;
-use proofs::claims::{Claim, Guard, Hold, Kind, Party};
+use proofs::claims::{Against, Claim, Guard, Hold, Kind, Party};
 use proofs::{Hash, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::first::guarded;
-use self::twin::{OtherDoors, Siblings, Twin};
+use self::lock::Lock;
+use self::twin::{OtherDoors, Siblings, Wish};
 use crate::error::require;
 use crate::model::booked::Booked;
 use crate::model::keys;
 use crate::model::name::{Id, Name};
+use crate::model::time::Minute;
 use crate::ops::doors::{Placing, Wanted};
 use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
 use crate::ops::repeat::{self, PLACED};
 use crate::ops::survey::{Doors, Survey};
+use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision, Written};
 use crate::{Appointment, Details, Error, Freight, Saved, SealingKey};
 
@@ -82,10 +86,25 @@ pub struct Order {
     pub hold_seconds: Option<u32>,
     pub source: Source,
     pub siblings: Option<Siblings>,
-    /// The canonical form of what release 9647447a makes of the same row, if that differs.
+    /// The canonical form of what an earlier release makes of the same row, if that differs.
     pub misread: Option<Arc<serde_json::Value>>,
+    /// The folded names of the columns that its sheet leaves out. A twin may have these details, or not.
+    pub withheld: Arc<BTreeSet<String>>,
+    /// A row's search for its load's other doors, unless the batch may take second ones.
+    pub other_doors: Option<Arc<OtherDoors>>,
+    pub doubt: Option<Doubt>,
     pub forecast: Option<Forecast>,
     likeness: OnceLock<Hash>,
+}
+
+/// Why a row is refused. That is said only once the log has been read, since the row's request key may have an earlier answer.
+/// The key stores the words in the clear, so they quote no cell.
+#[derive(Clone, Debug)]
+pub enum Doubt {
+    /// It does not ask for this booking, so no appointment is its twin.
+    Wrong(String),
+    /// It may not ask for this booking. If it has a twin, that does no harm.
+    Unsure(String),
 }
 
 /// What a dry run has just said of a row that competes with others of its batch.
@@ -147,6 +166,9 @@ impl Order {
             source: Source::Alone,
             siblings: None,
             misread: None,
+            withheld: Arc::default(),
+            other_doors: None,
+            doubt: None,
             forecast: None,
             likeness: OnceLock::new(),
         }
@@ -154,6 +176,15 @@ impl Order {
 
     pub fn likeness(&self) -> Hash {
         *self.likeness.get_or_init(|| self.load.likeness())
+    }
+
+    pub fn is_wrong(&self) -> bool {
+        matches!(self.doubt, Some(Doubt::Wrong(_)))
+    }
+
+    /// Its first and its last start.
+    pub fn starts(&self) -> [Minute; 2] {
+        [self.wanted.span().start, self.wanted.latest]
     }
 
     /// The same for every spelling. Markers keep its digest, so what a request leaves out adds nothing.
@@ -168,8 +199,7 @@ impl Order {
 }
 
 pub enum Booking {
-    /// With the times that the load could not have had instead.
-    New(Box<Placing>, OtherDoors),
+    New(Box<Placing>),
     /// The request has found its twin.
     Found(Box<Saved<Appointment>>),
 }
@@ -225,7 +255,7 @@ impl Freight {
         let body =
             |tx: Tx| async move { self.decide_booking(&tx, ask, order, &[]).await.inspect(note) }.boxed();
         match self.write(ask, &PLACED, body).await? {
-            Written::Now(Booking::New(placing, _), receipt) => {
+            Written::Now(Booking::New(placing), receipt) => {
                 if let Some((receipt, booked)) = receipt.as_ref().zip(record.lock().take()) {
                     self.known().keep_record(receipt.position(), booked);
                 }
@@ -256,6 +286,9 @@ impl Freight {
         order @ Order { facility, wanted, load, .. }: &Order,
         planned: &[Placing],
     ) -> Result<Decision<Booking>, Error> {
+        if let Some(Doubt::Wrong(why)) = &order.doubt {
+            return Err(Error::Invalid(why.clone()));
+        }
         let snapshot = &tx.snapshot();
         let title = self.title_to_survey(snapshot, facility, wanted.span()).await?;
         self.check_clock(tx, order)?;
@@ -267,24 +300,33 @@ impl Freight {
         let (secret, mut survey) =
             try_join(secret, self.survey(snapshot, facility, wanted.span(), Doors::Named)).await?;
 
-        let mut other_doors = OtherDoors::default();
-        if ask.looks_for_twins() || !order.source.is_alone() {
+        let looks_for_twin = ask.looks_for_twins() || !order.source.is_alone();
+        if looks_for_twin {
             survey = self.widened(tx, survey, wanted.window()).await?;
-            other_doors = match Box::pin(self.twin(tx, &survey, order, None)).await? {
-                Twin::Found(found) => {
-                    if !order.source.is_dry_run() {
-                        tx.require_fresh()?;
-                    }
-                    return Ok(Booking::found(order, found));
+            if let Some(found) = Box::pin(self.twin(tx, &survey, order, None)).await? {
+                if !order.source.is_dry_run() {
+                    tx.require_fresh()?;
                 }
-                Twin::Absent(other_doors) => other_doors,
-            };
+                return Ok(Booking::found(order, found.into()));
+            }
+        }
+        if let Some(Doubt::Unsure(why)) = &order.doubt {
+            return Err(Error::Invalid(why.clone()));
+        }
+        // A row has its batch's search, and a form has one of its own.
+        let search = order.other_doors.clone().or_else(|| ask.must_be_first().then(Arc::default));
+        let (site, search) = (survey.site.clone(), search.as_deref());
+        let lock = &Lock { freight: self, secret: &secret, resource: site.resource(), load };
+        if let Some(search) = search {
+            if !order.source.is_dry_run() {
+                tx.require_fresh()?;
+            }
+            let wish = if order.source.is_alone() { Wish::Door } else { Wish::Row(order) };
+            Box::pin(self.check_no_second_door(tx, lock, search, wish)).await?;
         }
         if order.source.is_dry_run() {
-            let placing =
-                Box::pin(self.place(tx, survey, (Id::random(), order), planned, Vec::new())).await?;
-            // Earlier rows may give it another start, so it is held to `other_doors` once it is placed after those.
-            return Ok(Decision::storing(Booking::New(placing.into(), other_doors), &()));
+            let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, Vec::new())).await?;
+            return Ok(Decision::storing(Booking::New(placing.into()), &()));
         }
         let id = match ask.naming_key() {
             Some(request_key) => secret.id_for(request_key),
@@ -299,33 +341,21 @@ impl Freight {
             };
             Box::pin(self.check_not_booked_by_version_1(ask, &survey.views, &is_alike, load)).await?;
         }
-        // An identical appointment may have been booked, or moved here, since the read. The guard against that goes once a
-        // fresh read has followed a loss, or the broker's other bookings could starve this one.
-        let is_racing = order.source == Source::Alone && !tx.has_lost();
-        let may_have_twin = ask.looks_for_twins() && (is_racing || !tx.is_fresh());
-        self.exclude_twins(tx, ask, &secret, order);
-        // Release 9647447a takes no lock, so with no guard this depends on the record that its twin would write.
-        if ask.looks_for_twins() && ask.naming_key().is_some() && !may_have_twin {
-            Box::pin(self.unused_id(tx, &survey, (ask, &secret), planned)).await?;
-        }
-        let window = wanted.sized(survey.site.published.as_ref()).window();
-        let guards = match may_have_twin {
-            true => self.against_own_rows(survey.site.resource(), wanted.window()),
-            false if ask.must_be_first() => {
-                Box::pin(self.check_first_door(tx, ask, &survey, (load, window))).await?
-            }
-            false => Vec::new(),
-        };
         let placing = if order.source == Source::Batch {
-            Box::pin(self.lock_load(tx, ask, survey.site.resource(), (load, window))).await?;
             Box::pin(self.place_as_forecast(tx, survey, (id, order), planned)).await?
         } else {
+            // A read under a lease may lack a twin that was confirmed before this request began, and that took no lock.
+            let ([first, last], against) = (wanted.window().pages(), Against::RowsOf(self.broker_id()));
+            let pages = first.through(last).filter(|_| looks_for_twin && !tx.is_fresh());
+            let guards = pages.map(|page| Guard { resource: site.resource().clone(), page, against }).collect();
             self.place(tx, survey, (id, order), planned, guards).await?
         };
-        other_doors.check(&placing)?;
+        if looks_for_twin || search.is_some() {
+            lock.take(tx, order.starts(), search.map(OtherDoors::name));
+        }
         tx.claim(placing.claims.clone());
         let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;
-        let value = Booking::New(placing.into(), other_doors);
+        let value = Booking::New(placing.into());
         Ok(if order.source == Source::Alone {
             Decision { value, stored }
         } else {
@@ -387,7 +417,8 @@ impl Freight {
             survey.site.id()
         );
         let space = self.space_at(&survey, &candidates, &[]).await?;
-        let claims = guarded(self.take_door(tx, &survey, space, &candidates, id).await?, guards)?;
+        let mut claims = self.take_door(tx, &survey, space, &candidates, id).await?;
+        claims.guards = list(claims.guards.into_iter().chain(guards))?;
         let lapse = |seconds| Time((survey.header.time.0.div_ceil(1000) + u64::from(seconds)) * 1000);
         let hold = order.hold_seconds.map(|seconds| Hold { lapse: lapse(seconds), confirmer: Party::Holder });
         Placing::new(id, candidates, claims, hold, 0)

@@ -1,7 +1,7 @@
 //! The rows of a batch that conflict with each other: at a facility that has a daily limit, or for one load.
 //!
-//! Such a booking conflicts with any other of its broker's, or of its load's, in the same pages, so only one commits in each
-//! block. Rows for neighbouring days therefore share transactions, and those go in turn. Each row still has its own id,
+//! Such a booking conflicts with any other of its broker's in the same pages, or of its load's at that facility, so only one commits in
+//! each block. Such rows therefore share transactions, and those go in turn. Each row still has its own id,
 //! record and marker, exactly as if it had been booked by itself.
 
 use std::collections::BTreeMap;
@@ -133,7 +133,7 @@ impl<'a> Limited<'a> {
             }
         }
         match self.freight.decide_booking(tx, ask, order, planned).boxed().await {
-            Ok(Decision { value: Booking::New(placing, _), stored }) => {
+            Ok(Decision { value: Booking::New(placing), stored }) => {
                 marker.map(|marker| marker.store(tx, &stored)).transpose()?;
                 Ok(Some(*placing))
             }

@@ -1,14 +1,12 @@
 //! A booking's load and details, which are sealed to its broker and to the owner of the facility or the trailer.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::row::Row;
-use proofs::{BrokerId, Hash, Height, Key, PeerKey, Value};
+use proofs::{BrokerId, Height, Key, PeerKey, Value};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
-use unicode_normalization::UnicodeNormalization;
 
 use crate::error::require;
 use crate::holding::{Details, DetailsText};
@@ -54,22 +52,7 @@ fn may_be_rounded(value: &serde_json::Value) -> bool {
     }
 }
 
-/// Case does not count in the name of a column, and a space may stand for `_`.
-pub fn folded_column(name: &str) -> String {
-    name.trim().replace(' ', "_").to_lowercase()
-}
-
 impl Load {
-    /// The same for loads that differ only in the spelling of their names, or of the names of their details.
-    pub fn likeness(&self) -> Hash {
-        let mut details = serde_json::json!(self.details);
-        details.sort_all_objects();
-        let details = details.as_object().into_iter().flatten();
-        let details =
-            BTreeSet::from_iter(details.map(|(name, value)| (folded_column(name), value.to_string())));
-        Hash::of("likeness", &(Self::folded(&self.load), Vec::from_iter(details), &self.load_type))
-    }
-
     pub fn new(load: &str, details: Option<&Details>) -> Result<Self, Error> {
         let load = Self::within_limits(load, details)?;
         require!(
@@ -120,11 +103,6 @@ impl Load {
         let Some(reason) = reason.map(str::trim).filter(|reason| !reason.is_empty()) else { return Ok(None) };
         require!(reason.len() <= LOAD_BYTES_MAX, "a reason has at most {LOAD_BYTES_MAX} bytes");
         Self::new(reason, None).map(Some)
-    }
-
-    /// What a search compares of a load's `name`. Case, the spaces around it and how an accent is encoded do not count.
-    pub fn folded(name: &str) -> String {
-        name.trim().to_lowercase().nfc().collect()
     }
 
     pub fn seal(&self, place: &Key, pairs: &PairKeys, own: &SealingKey, owner: PeerKey) -> Value {

@@ -41,6 +41,7 @@ pub mod recipient;
 pub mod repeat;
 pub mod room;
 pub mod run;
+pub mod same;
 pub mod search;
 pub mod sheet;
 pub mod site;

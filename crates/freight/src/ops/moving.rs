@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use crate::model::booked::MovedTo;
 use crate::model::name::Id;
-use crate::model::{keys, old_keys};
+use crate::model::{keys, old_keys, time};
 use crate::ops::doors::{Placing, Wanted};
 use crate::ops::holding::page_of;
 use crate::ops::load::Load;
@@ -135,7 +135,7 @@ impl Freight {
             &("move", old_keys::record_key(self.broker_name(), id).as_str(), to),
         )?
         .after(parsing);
-        let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to).await });
+        let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, ask, id, wanted, to).await });
         match self.write(ask, &PLACED, body).await? {
             Written::Now((placing, load), receipt) => placing.saved(receipt.as_deref(), 0, load),
             Written::Earlier(stored, marker) => {
@@ -151,6 +151,7 @@ impl Freight {
     async fn decide_move(
         &self,
         tx: &Tx,
+        ask: &Ask<'_>,
         id: Id,
         wanted: &Wanted,
         to: &MoveRequest,
@@ -175,6 +176,10 @@ impl Freight {
             )));
         }
         let (span, lane) = candidates.best();
+        if let Some(load) = &load {
+            let then = (id, load, time::Span::of_claim(span));
+            Box::pin(self.check_first_move(tx, ask, old.site.resource(), then)).await?;
+        }
         // All of an appointment's claims lapse together, so a request takes all of its time anew.
         let hold = old.hold.filter(|hold| hold.confirmer == Party::Holder);
         let keeps_claims =

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use client::At;
 use futures::FutureExt;
-use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Target};
+use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Position, Target};
 use proofs::{Hash, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -76,8 +76,10 @@ impl Search {
 }
 
 /// An appointment that a search may find.
-struct Candidate {
-    facility: Label,
+pub(crate) struct Candidate {
+    pub facility: Label,
+    /// The position of its last claim or edit of its load. Version 1's bookings have none.
+    pub changed: Option<Position>,
     may_be_edited: bool,
 }
 
@@ -191,8 +193,20 @@ impl Freight {
             .await
     }
 
-    /// Each appointment that had had a claim in those pages by `height`.
-    async fn ids_in(
+    /// Each appointment that had had a claim in those `pages` by `height`.
+    async fn ids_in(&self, pages: [Page; 2], height: Height) -> Result<BTreeMap<Id, Candidate>, Error> {
+        let mut ids = self.claimed_in(pages, height).await?;
+        if pages != [Page::FIRST, Page::LAST] {
+            // One that has been moved may have been edited in another page.
+            let moves = Vec::from_iter(ids.keys().map(|id| keys::pages(self.broker_name(), *id)));
+            let moves = self.at_least(height).snapshot().await?.rows(&moves).await?;
+            ids.values_mut().zip(moves).for_each(|(it, moved)| it.may_be_edited |= moved.is_some());
+        }
+        Ok(ids)
+    }
+
+    /// The same, with only the edits that were made in those pages.
+    pub(crate) async fn claimed_in(
         &self,
         [first, last]: [Page; 2],
         height: Height,
@@ -201,11 +215,12 @@ impl Freight {
         let keep = |row| {
             let (resource, entry) =
                 Entry::parse_copy(&row).filter(|(resource, _)| resource.name.kind == Kind::Facility)?;
+            let position = Some(entry.position);
             match (&entry.fact, Remark::in_entry(&entry)) {
                 (Fact::Claim { tag, .. }, _) => {
-                    Some((Target::Claim(entry.position), Some((*tag, resource.name.label))))
+                    Some((Target::Claim(entry.position), position, Some((*tag, resource.name.label))))
                 }
-                (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, None)),
+                (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, position, None)),
                 _ => None,
             }
         };
@@ -214,28 +229,25 @@ impl Freight {
         if self.client().may_have_old_rows() {
             let is_within = |old: &Recorded| first <= old.span.pages()[1] && old.span.pages()[0] <= last;
             let keep = |row| {
-                Recorded::parse(&row)
-                    .filter(is_within)
-                    .map(|old| (Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label()))))
+                let old = Recorded::parse(&row).filter(is_within)?;
+                Some((Target::Old(old.id.tag()), None, Some((old.id.tag(), old.facility.label()))))
             };
             rows.extend(self.client().sift(&old_keys::records(self.broker_name()), None, at, keep).await?.0);
         }
-        let edited =
-            BTreeSet::from_iter(rows.iter().filter(|(_, tag)| tag.is_none()).map(|(target, _)| *target));
+        let mut edits = BTreeMap::new();
+        for (target, position, _) in rows.iter().filter(|(.., claim)| claim.is_none()) {
+            let last: &mut Option<Position> = edits.entry(*target).or_default();
+            *last = (*last).max(*position);
+        }
         let mut ids = BTreeMap::new();
-        for (target, claim) in rows {
+        for (target, position, claim) in rows {
             if let Some((tag, facility)) = claim
                 && let Some(id) = Id::in_tag(tag)
             {
-                ids.entry(id).or_insert(Candidate { facility, may_be_edited: false }).may_be_edited |=
-                    edited.contains(&target);
+                let it = ids.entry(id).or_insert(Candidate { facility, changed: None, may_be_edited: false });
+                it.changed = it.changed.max(position).max(edits.get(&target).copied().flatten());
+                it.may_be_edited |= edits.contains_key(&target);
             }
-        }
-        if [first, last] != [Page::FIRST, Page::LAST] {
-            // One that has been moved may have been edited in another page.
-            let moves = Vec::from_iter(ids.keys().map(|id| keys::pages(self.broker_name(), *id)));
-            let moves = self.at_least(height).snapshot().await?.rows(&moves).await?;
-            ids.values_mut().zip(moves).for_each(|(it, moved)| it.may_be_edited |= moved.is_some());
         }
         Ok(ids)
     }

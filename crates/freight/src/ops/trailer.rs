@@ -22,7 +22,6 @@ use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::abandoned::why_evicted;
-use crate::ops::booking::first::guarded;
 use crate::ops::load::Load;
 use crate::ops::pallets::{Lot, lanes_of_run, sold, sold_on, unsold};
 use crate::ops::repeat::Dated;
@@ -319,7 +318,7 @@ impl Freight {
         }
         self.check_to_come(which)?;
         tx.depend_on_key(&resource.plan_key(Some(which.page)));
-        let guards = Box::pin(self.check_first_pallets(tx, ask, (which, resource), load)).await?;
+        Box::pin(self.check_first_pallets(tx, ask, (which, resource), load)).await?;
 
         // All clients wish for the same lanes, so those that race cannot together take more than is left.
         let page = (std::slice::from_ref(&survey.sheet), std::slice::from_ref(&survey.view));
@@ -336,7 +335,7 @@ impl Freight {
         if !title.is_old {
             Box::pin(self.check_deed_against_old_runs(tx, ask, which, resource.owner)).await?;
         }
-        let claims = Arc::new(guarded(claims, guards)?);
+        let claims = Arc::new(claims);
         tx.claim(claims.clone());
         let stored = self.record(tx, ask, id, load, (&survey.title, &claims)).await?;
         Ok((Decision { value: id, stored }, claims))

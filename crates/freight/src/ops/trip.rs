@@ -12,7 +12,8 @@ use utoipa::ToSchema;
 use crate::error::require;
 use crate::model::name::Id;
 use crate::ops::booking::Order;
-use crate::ops::booking::twin::{Twin, introduce};
+use crate::ops::booking::lock::Lock;
+use crate::ops::booking::twin::{OtherDoors, Wish, introduce};
 use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::repeat::Placement;
@@ -134,7 +135,7 @@ impl Freight {
     }
 
     async fn decide_trip(&self, tx: &Tx, ask: &Ask<'_>, legs: &Legs) -> Result<Decision<Decided>, Error> {
-        if ask.looks_for_twins() {
+        if ask.looks_for_twins() || ask.must_be_first() {
             tx.require_fresh()?;
         }
         let drawn = Vec::from_iter(legs.orders.iter().map(|_| Id::random()));
@@ -152,11 +153,15 @@ impl Freight {
             );
             return Ok(Decision::storing(Decided::Found(trip.into()), &stored));
         }
-        let mut guards = Vec::new();
-        for (index, (order, (_, survey))) in legs.orders.iter().zip(&read).enumerate() {
-            let window = order.wanted.sized(survey.site.published.as_ref()).window();
-            let check = Box::pin(self.check_first_door(tx, ask, survey, (&order.load, window)));
-            guards.push(check.await.map_err(about(index))?);
+        let search = ask.must_be_first().then(OtherDoors::default);
+        for (index, (order, (secret, survey))) in legs.orders.iter().zip(&read).enumerate() {
+            let lock = &Lock { freight: self, secret, resource: survey.site.resource(), load: &order.load };
+            if let Some(search) = &search {
+                Box::pin(self.check_no_second_door(tx, lock, search, Wish::Door)).await.map_err(about(index))?;
+            }
+            if ask.looks_for_twins() || search.is_some() {
+                lock.take(tx, order.starts(), search.as_ref().map(OtherDoors::name));
+            }
         }
         let stops = Vec::from_iter(legs.orders.iter().zip(read.iter().map(|(_, survey)| survey)));
         let turns = Box::pin(self.turns(tx, &stops)).await?;
@@ -165,7 +170,6 @@ impl Freight {
         let (mut indexes, mut planned) = (Vec::new(), Vec::new());
         for ((index, (secret, survey)), (_, narrowed)) in read.into_iter().zip(&turns) {
             let (order, title) = (&legs.orders[index], survey.site.title.clone());
-            self.exclude_twins(tx, ask, &secret, order);
             let id = match ask.looks_for_twins() {
                 true => {
                     self.unused_id(tx, &survey, (&Ask::of(None, &order.canonical())?, &secret), &planned)
@@ -174,7 +178,7 @@ impl Freight {
                 false => drawn[index],
             };
             let placing = self
-                .place(tx, survey, (id, narrowed), &planned, guards[index].clone())
+                .place(tx, survey, (id, narrowed), &planned, Vec::new())
                 .await
                 .map_err(about(index))?;
             self.record(tx, ask, id, &order.load, (&title, &placing.claims)).await?;
@@ -232,10 +236,7 @@ impl Freight {
     ) -> Result<Vec<Option<Saved<Appointment>>>, Error> {
         let mut twins = Vec::new();
         for (index, (order, (_, survey))) in legs.orders.iter().zip(read).enumerate() {
-            twins.push(match self.twin(tx, survey, order, made_by).await.map_err(about(index))? {
-                Twin::Found(twin) => Some(*twin),
-                Twin::Absent(_) => None,
-            });
+            twins.push(self.twin(tx, survey, order, made_by).await.map_err(about(index))?);
         }
         Ok(twins)
     }

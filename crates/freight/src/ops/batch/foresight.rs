@@ -11,7 +11,6 @@ use proofs::registry::Topic;
 use crate::model::name::{Id, Name};
 use crate::model::time::Minute;
 use crate::ops::batch_row::{AT_ONCE, Outcome, outwait_overload};
-use crate::ops::booking::twin::OtherDoors;
 use crate::ops::booking::{Booking, Forecast, Order, Source};
 use crate::ops::doors::Placing;
 use crate::ops::survey::Doors;
@@ -34,7 +33,7 @@ impl Freight {
     ) -> Result<Vec<Outcome>, Error> {
         let show = |(foreseen, order): (Result<_, Error>, &&Order)| match foreseen? {
             Booking::Found(found) => Ok(*found),
-            Booking::New(placing, _) => Ok(Saved::now(
+            Booking::New(placing) => Ok(Saved::now(
                 Appointment { id: String::new(), ..placing.foreseen(order.load.clone()) },
                 None,
             )),
@@ -54,12 +53,12 @@ impl Freight {
         let (mut reserved, mut refused) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for ((step, order), foreseen) in contested.iter_mut().zip(foreseen) {
             match (*step, foreseen) {
-                (Step::This, Ok(Booking::New(placing, _))) => {
+                (Step::This, Ok(Booking::New(placing))) => {
                     let Appointment { start, door, .. } = placing.foreseen(order.load.clone());
                     let (start, door) = (Minute::parse(&start)?, Name::new("door", &door)?);
                     order.forecast = Some(Forecast::Gets(order.wanted.exactly(start, Some(door)).into()));
                 }
-                (Step::Other, Ok(Booking::New(placing, _))) => {
+                (Step::Other, Ok(Booking::New(placing))) => {
                     reserved.entry(order.facility.label()).or_default().push(*placing);
                 }
                 (Step::This, Err(_)) => refused.push(order),
@@ -91,9 +90,9 @@ impl Freight {
         // What is free by itself may be wanted by an earlier row.
         let (mut planned, mut trouble) = (BTreeMap::<_, Vec<_>>::new(), None);
         for (order, foreseen) in orders.iter().zip(&mut all).filter(|(it, _)| it.source == Source::DryRun) {
-            let Ok(Booking::New(placing, other_doors)) = foreseen else { continue };
+            let Ok(Booking::New(placing)) = foreseen else { continue };
             let planned = planned.entry(order.facility.label()).or_default();
-            let look = || recent.place_after(order, other_doors, planned).boxed();
+            let look = || recent.place_after(order, planned).boxed();
             let placed = match trouble.clone() {
                 Some(trouble) => Err(trouble),
                 None => outwait_overload(gives_up_at, look).await,
@@ -153,14 +152,12 @@ impl Freight {
     async fn place_after(
         &self,
         order: &Order,
-        other_doors: &OtherDoors,
         planned: &[Placing],
     ) -> Result<Result<Placing, Error>, Error> {
         let place = |tx: Tx| async move {
             let survey =
                 self.survey(&tx.snapshot(), &order.facility, order.wanted.span(), Doors::Named).await?;
-            let placing = self.place(&tx, survey, (Id::random(), order), planned, Vec::new()).await?;
-            other_doors.check(&placing).map(|()| placing)
+            self.place(&tx, survey, (Id::random(), order), planned, Vec::new()).await
         };
         let ask = &Ask::of(None, &())?.sealing();
         match self.rehearse(ask, |tx| place(tx).map(unstored).boxed()).boxed().await? {

@@ -1,26 +1,31 @@
-//! Knowing a request again when no request key does: which standing appointment, if any, it has booked already.
+//! What a load has already: whether a request that no request key names is a repeat, and whether it would take a second door.
 //!
 //! A single booking, a row of a batch and a stop of a trip all follow one rule. An appointment is a request's *twin* if it has a
 //! door, and is or was first booked as the request describes. Only the claims and the loads say so, so the answer outlasts edits,
 //! new sealing keys, changes of the facility's clocks and, for a row, moves. The parts of one request are matched to twins one to one.
+//!
+//! A row or a form that has no twin would take a *second door* if its load has any appointment at the facility that is still to
+//! be kept, and that is no other row's twin. It is then refused, unless its sender has asked for that.
+//!
+//! [`same`](crate::ops::same) compares the loads, and [`lock`](super::lock) keeps both answers true until the request is saved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::Tx;
-use proofs::Hash;
 use proofs::claims::{Copies, Entry, Fact, Position, Target};
+use proofs::{Hash, Height};
 
 use crate::model::name::Id;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
-use crate::ops::booking::first::{bare, is_same};
+use crate::ops::booking::lock::Lock;
+use crate::ops::booking::upcoming::Upcoming;
 use crate::ops::booking::{Order, Source, ask_of_row, unnamed_ids};
-use crate::ops::doors::Placing;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
-use crate::ops::story::Placed;
+use crate::ops::story::{Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::{Appointment, Error, Freight, Saved, State};
 
@@ -30,6 +35,9 @@ const IDS_COMPARED_MAX: usize = 64;
 /// Among more parts than this, a twin goes only to those whose start is nearest. Overlapping windows would otherwise chain all of a
 /// sheet's rows together, and each row would read them all.
 const FREELY_MATCHED_MAX: usize = 32;
+
+/// How every refusal that names another appointment of the load begins. A request key keeps only the words.
+const ALREADY_HAS: &str = "this load already has appointment ";
 
 /// The parts of one request that name the same facility and load, and which of them one order is.
 pub type Siblings = (Arc<[Order]>, usize);
@@ -41,25 +49,23 @@ pub struct Trace {
     pub span: Span,
 }
 
-/// What the search for an order's twin came to.
-pub enum Twin {
-    Found(Box<Saved<Appointment>>),
-    Absent(OtherDoors),
+/// One request's search for its loads' other doors, with the first that it has found for each load.
+pub type OtherDoors = Upcoming<Option<Arc<Standing>>>;
+
+/// What a request that must take no second door wants for its load.
+#[derive(Clone, Copy)]
+pub enum Wish<'a> {
+    Door,
+    /// A door for this row. Its load may keep the doors that the batch's other rows describe.
+    Row(&'a Order),
+    /// This time for this appointment. A move adds no door, so only another one at that time is in its way.
+    Move(Id, Span),
 }
 
-/// The times at which a row's load has a door that is no row's twin, each with the refusal of a second door then.
-#[derive(Default)]
-pub struct OtherDoors(Vec<(Span, Error)>);
-
-impl OtherDoors {
-    /// A window may span the load's other visits, so only the start that it would get is held to those.
-    pub fn check(&self, placing: &Placing) -> Result<(), Error> {
-        let best = Span::of_claim(placing.claims.takes[0].wishes[0].span());
-        self.0
-            .iter()
-            .find(|(span, _)| span.overlaps(best))
-            .map_or(Ok(()), |(_, refusal)| Err(refusal.clone()))
-    }
+/// The id of the other appointment of its load, if that is what a refusal with these `words` is about.
+pub fn other_appointment(words: &str) -> Option<String> {
+    let (_, rest) = words.split_once(ALREADY_HAS)?;
+    Id::parse(rest.split([' ', ',']).next()?).map(|id| id.to_string())
 }
 
 /// An appointment at one revision.
@@ -72,7 +78,7 @@ struct Revision {
 }
 
 /// An appointment that has a door.
-struct Standing {
+pub struct Standing {
     first: Revision,
     newest: Revision,
 }
@@ -81,7 +87,7 @@ struct Standing {
 pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for order in orders {
-        groups.entry((order.facility.label(), bare(&order.load))).or_default().push(order);
+        groups.entry((order.facility.label(), order.load.identity())).or_default().push(order);
     }
     for group in groups.into_values().filter(|group| group.len() > 1) {
         let all = Arc::<[Order]>::from_iter(group.iter().map(|order| Order::clone(order)));
@@ -89,9 +95,11 @@ pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
     }
 }
 
-/// Whether `load` may be that of `order`, as another dispatcher typed it. That can bar a row, and makes no twin.
-fn may_be_load_of(order: &Order, load: Option<&Load>) -> bool {
-    load.is_some_and(|load| is_same(load, &order.load))
+impl Order {
+    /// The parts of its request that could have the same twin, and which of them it is.
+    fn parts(&self) -> (&[Self], usize) {
+        self.siblings.as_ref().map_or((std::slice::from_ref(self), 0), |(all, own)| (all, *own))
+    }
 }
 
 /// How many minutes later `at` is by a facility's present time zone than by each of its earlier ones.
@@ -107,7 +115,8 @@ fn shifted(Span { start, end }: Span, minutes: i64) -> Span {
 }
 
 impl Revision {
-    fn new((placed, load): (Placed, Option<Load>)) -> Self {
+    /// The details that are `withheld` take no part in its likeness.
+    fn new((placed, load): (Placed, Option<Load>), withheld: &BTreeSet<String>) -> Self {
         let Placed { site, span, changed, .. } = &placed;
         let moved = site
             .published
@@ -118,7 +127,7 @@ impl Revision {
             .chain([0])
             .map(|later| shifted(*span, -later))
             .collect();
-        Self { likeness: load.as_ref().map(Load::likeness), spans, placed, load }
+        Self { likeness: load.as_ref().map(|load| load.likeness_without(withheld)), spans, placed, load }
     }
 
     /// The order in which first revisions were booked. Of a trip's identical stops, an earlier one got the better start and door.
@@ -140,6 +149,11 @@ impl Revision {
 
     fn carries(&self, order: &Order) -> bool {
         self.likeness == Some(order.likeness())
+    }
+
+    /// Whether its load may be `load` as another dispatcher typed that. This can bar a request, and makes no twin.
+    fn has_same(&self, load: &Load) -> bool {
+        self.load.as_ref().is_some_and(|its| its.is_same(load))
     }
 
     fn names_load_of(&self, order: &Order) -> bool {
@@ -172,14 +186,15 @@ impl Standing {
             && !(order.source.is_alone() && is_spent())
     }
 
-    /// Whether the load of `order` has or first had this door at the one time that it asks for, or has handed it to another load.
-    fn is_in_way_of(&self, order: &Order, plan: Option<&Published>) -> bool {
-        let is_then =
-            |it: &Revision| it.spans.iter().any(|span| span.overlaps(order.wanted.sized(plan).span()));
-        self.first.carries(order) && self.first.is_placed_for(order)
-            || may_be_load_of(order, self.newest.load.as_ref())
-                && !order.wanted.is_window()
-                && (is_then(&self.newest) || is_then(&self.first))
+    /// Whether a truck may yet come to it with `load`. One that is stranded counts, since a later plan may restore it.
+    fn awaits(&self, load: &Load, now: Minute) -> bool {
+        let Placed { state, span, .. } = self.newest.placed;
+        self.newest.has_same(load) && state != State::NoShow && now < span.end
+    }
+
+    /// Whether the row `order` may have booked it, though it is over or has gone to another load.
+    fn may_be_of(&self, order: &Order) -> bool {
+        self.newest.has_same(&order.load) || self.first.carries(order) && self.first.is_placed_for(order)
     }
 
     fn as_now(&self, now: Minute) -> Appointment {
@@ -197,22 +212,37 @@ impl Standing {
     fn difference(&self, order: &Order) -> &'static str {
         match (self.newest.carries(order), self.newest.is_placed_for(order)) {
             _ if !self.newest.names_load_of(order) && !self.first.names_load_of(order) => {
-                "is of a load with the same letters and digits"
+                "is of a load that is spelled almost alike, or with other leading zeros"
             }
             _ if !self.newest.names_load_of(order) => "has since been given to another load",
             (false, true) => "has other details, or another type of load",
             (false, false) => "has other details, and another start, length or door",
             (true, false) => "has another start, length or door",
-            (true, true) => "is only held",
+            (true, true) if self.is_too_weak_for(order) => "is only held",
+            (true, true) => "is just as this describes",
         }
     }
 
-    fn refusal(&self, why: &str, now: Minute) -> Error {
+    fn refusal(&self, rest: &str, now: Minute) -> Error {
         let Appointment { id, door, start, minutes, .. } = self.as_now(now);
-        Error::Conflict(format!(
-            "this load already has appointment {id} at door {door}, {start} for {minutes} minutes, which {why}. Change or \
-             cancel that one, or book this by itself under a request key"
-        ))
+        Error::Conflict(format!("{ALREADY_HAS}{id} at door {door}, {start} for {minutes} minutes, {rest}"))
+    }
+
+    /// The refusal of a request whose twin this would be, but for `why`.
+    fn is_no_use(&self, why: &str, now: Minute) -> Error {
+        self.refusal(&format!("which {why}. Change or cancel that one, or book this by itself under a request key"), now)
+    }
+
+    fn bars(&self, wish: Wish, now: Minute) -> Error {
+        let rest = match wish {
+            Wish::Row(order) => format!(
+                "which {}. Move, change or cancel that one. To keep both, give each a row, or ask for a second door \
+                 (`second_door`, `--second-door`)",
+                self.difference(order)
+            ),
+            Wish::Door | Wish::Move(..) => format!("at {}", self.as_now(now).facility),
+        };
+        self.refusal(&rest, now)
     }
 }
 
@@ -231,17 +261,63 @@ fn augment(
 }
 
 impl Freight {
-    /// The twin of `order`, if it has one. It is refused if that twin is of no use. So is a row whose load has a door then that
-    /// is no row's twin. With `made_by`, only what that transaction booked counts.
+    /// Refuses the `wish` of a request for the load of `lock`, if that would be a second door.
+    pub(crate) async fn check_no_second_door(
+        &self,
+        tx: &Tx,
+        lock: &Lock<'_>,
+        search: &OtherDoors,
+        wish: Wish<'_>,
+    ) -> Result<(), Error> {
+        let now = self.now();
+        let judge = |stories: Vec<Story>, height| async move {
+            let (parts, withheld) = match wish {
+                Wish::Row(order) => (order.parts().0, order.withheld.clone()),
+                Wish::Door | Wish::Move(..) => (&[][..], Arc::default()),
+            };
+            let mut standing = self.standing(&stories, height, &withheld).await?;
+            standing.retain(|it| it.awaits(lock.load, now));
+            if let Wish::Move(id, span) = wish {
+                standing.retain(|it| it.newest.placed.id != id && it.newest.placed.span.overlaps(span));
+            }
+            let found = standing.into_iter().map(|it| (self.claimants(&it, parts, now), it)).collect();
+            let unmatched = self.matched(found, parts, now).into_iter().filter(|(part, _)| part.is_none());
+            Ok(unmatched.map(|(_, it)| it).min_by_key(|it| it.newest.placed.span.start).map(Arc::new))
+        };
+        search.judged(tx, lock, judge).await?.map_or(Ok(()), |other| Err(other.bars(wish, now)))
+    }
+
+    /// Each appointment that was `found`, with the one of its claimants among `parts` whose twin it is.
+    fn matched(
+        &self,
+        mut found: Vec<(Vec<usize>, Standing)>,
+        parts: &[Order],
+        now: Minute,
+    ) -> Vec<(Option<usize>, Standing)> {
+        found.sort_by_cached_key(|(claimants, it)| {
+            let is_anothers = !claimants.iter().any(|nth| self.has_made(&parts[*nth], &it.first));
+            (it.flaw(now).is_some(), is_anothers, it.newest.placed.sequence > 0, it.first.seniority())
+        });
+        let (mut twins, mut owners) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (twin, (claimants, _)) in found.iter().enumerate() {
+            claimants.iter().for_each(|part| twins.entry(*part).or_default().push(twin));
+        }
+        for part in twins.keys() {
+            augment(*part, &twins, &mut owners, &mut BTreeSet::new());
+        }
+        found.into_iter().enumerate().map(|(twin, (_, it))| (owners.get(&twin).copied(), it)).collect()
+    }
+
+    /// The twin of `order`, if it has one. It is refused if that twin is of no use. So is a row that may have booked an appointment
+    /// which is no row's twin. With `made_by`, only what that transaction booked counts.
     pub(crate) async fn twin(
         &self,
         tx: &Tx,
         survey: &Survey,
         order: &Order,
         made_by: Option<Position>,
-    ) -> Result<Twin, Error> {
-        let (parts, own) =
-            order.siblings.as_ref().map_or((std::slice::from_ref(order), 0), |(all, own)| (all, *own));
+    ) -> Result<Option<Saved<Appointment>>, Error> {
+        let (parts, own) = order.parts();
         let (mut found, mut seen, now) = (Vec::new(), BTreeSet::new(), self.now());
         // A rival for one twin may have another elsewhere, so each rival's own time is searched too.
         let (mut rivals, mut unsearched, mut searched) = (BTreeSet::from([own]), vec![own], BTreeSet::new());
@@ -256,53 +332,21 @@ impl Freight {
             }
         }
         found.retain(|(_, it)| made_by.is_none_or(|at| it.first.placed.moment.position == Some(at)));
-        found.sort_by_cached_key(|(claimants, it)| {
-            let is_anothers = !claimants.iter().any(|nth| self.has_made(&parts[*nth], &it.first));
-            (it.flaw(now).is_some(), is_anothers, it.newest.placed.sequence > 0, it.first.seniority())
-        });
-        let (mut standing, mut twins, mut owners) =
-            (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        for (twin, (claimants, it)) in found.into_iter().enumerate() {
-            claimants.into_iter().for_each(|part| twins.entry(part).or_default().push(twin));
-            standing.push(it);
-        }
-        for part in twins.keys() {
-            augment(*part, &twins, &mut owners, &mut BTreeSet::new());
-        }
-
-        let owned_by = |part| {
-            standing.iter().enumerate().filter({
-                let owners = &owners;
-                move |(twin, _)| owners.get(twin).copied() == part
-            })
-        };
-        let Some((_, twin)) = owned_by(Some(own)).next() else {
-            if let Some((_, held)) =
-                owned_by(None).find(|(_, it)| it.fits(order, now) && it.is_too_weak_for(order))
-            {
-                return Err(held.refusal("is only held, and can be confirmed", now));
+        let matched = self.matched(found, parts, now);
+        let owned_by = |part| matched.iter().filter(move |(owner, _)| *owner == part).map(|(_, it)| it);
+        let Some(twin) = owned_by(Some(own)).next() else {
+            if let Some(held) = owned_by(None).find(|it| it.fits(order, now) && it.is_too_weak_for(order)) {
+                return Err(held.is_no_use("is only held, and can be confirmed", now));
             }
-            let unmatched =
-                Vec::from_iter(owned_by(None).map(|(_, it)| it).filter(|_| !order.source.is_alone()));
-            let refusal = |it: &Standing| it.refusal(it.difference(order), now);
-            if let Some(it) = unmatched.iter().find(|it| {
-                it.is_in_way_of(order, survey.site.published.as_ref()) || self.had_window_of(it, order)
-            }) {
-                return Err(refusal(it));
-            }
-            let others = unmatched.into_iter().filter(|it| may_be_load_of(order, it.newest.load.as_ref()));
-            let barred = |it: &Standing| {
-                let spans = [it.newest.placed.span].into_iter().chain(self.rest_of_window(&it.first, order));
-                Vec::from_iter(spans.map(|span| (span, refusal(it))))
-            };
-            return Ok(Twin::Absent(OtherDoors(others.flat_map(barred).collect())));
+            let other = owned_by(None).find(|it| order.other_doors.is_some() && it.may_be_of(order));
+            return other.map_or(Ok(None), |other| Err(other.bars(Wish::Row(order), now)));
         };
         // New clocks do not strand an owner's own appointments.
         let Standing { first, newest } = twin;
         let is_shifted = newest.is_placed_for(order) && !newest.meets(order) && !first.meets(order);
         let shift = || is_shifted.then(|| "was booked for this time by the facility's earlier clocks".into());
         if let Some(flaw) = twin.flaw(now).or_else(shift) {
-            return Err(twin.refusal(&flaw, now));
+            return Err(twin.is_no_use(&flaw, now));
         }
         let saved = |value, Placed { moment, old, .. }: &Placed| {
             Saved::earlier(
@@ -310,13 +354,13 @@ impl Freight {
                 self.height_of(*moment).or(old.as_ref().map(|old| old.written)).unwrap_or_default(),
             )
         };
-        Ok(Twin::Found(Box::new(match newest.carries(order) && newest.meets(order) {
+        Ok(Some(match newest.carries(order) && newest.meets(order) {
             true => saved(twin.as_now(now), &newest.placed),
             false => Saved {
                 current: Some(twin.as_now(now)),
                 ..saved(first.placed.show(first.load.clone()), &first.placed)
             },
-        })))
+        }))
     }
 
     /// The transactions that booked an appointment which could be the twin of `order`.
@@ -368,23 +412,6 @@ impl Freight {
                 |hold: &Option<u32>| Order::new(like.facility.clone(), wanted.clone(), load.clone(), *hold);
             holds.iter().map(order).find(|order| self.gives_id(order, first.id))
         })
-    }
-
-    /// Whether the load of `order` got this appointment by asking for the same window.
-    fn had_window_of(&self, Standing { first, newest }: &Standing, order: &Order) -> bool {
-        let maker = || self.request_that_made(&first.placed, first.load.as_ref()?, order);
-        order.wanted.is_window()
-            && newest.names_load_of(order)
-            && maker().is_some_and(|it| it.wanted.is_window())
-    }
-
-    /// The window of `order` from `first` on, unless its id shows which request booked that. The same row may have, before its
-    /// window or its hold was corrected. It then got the earliest start, and would now get that one or a later one.
-    fn rest_of_window(&self, first: &Revision, order: &Order) -> Option<Span> {
-        let (start, window) = (first.placed.span.start, order.wanted.window());
-        let may_be_its_own = (window.start..=order.wanted.latest).contains(&start)
-            && self.request_that_made(&first.placed, first.load.as_ref()?, order).is_none();
-        may_be_its_own.then_some(Span { start, ..window })
     }
 
     /// All that this broker has claimed in the pages of `survey`.
@@ -462,7 +489,7 @@ impl Freight {
         let firsts = stories.iter().map(|story| story.revision(0)).collect();
         for (story, first) in stories.iter().zip(Box::pin(self.open_all(firsts, survey.header.height)).await?)
         {
-            let (first, newest) = (Revision::new(first), story.newest());
+            let (first, newest) = (Revision::new(first, &order.withheld), story.newest());
             let is_gone = !newest.state.holds_door() || newest.span.start != first.placed.span.start;
             if !(first.carries(order) && first.is_placed_for(order) || first.names_load_of(order) && is_gone)
             {
@@ -486,19 +513,25 @@ impl Freight {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
-        let mut revisions = Vec::new();
-        for story in self.stories(snapshot, &ids).await? {
-            let newest = story.newest();
-            if newest.state.holds_door() {
-                revisions.extend([story.revision(0), newest]);
-            }
-        }
-        let (mut opened, mut standing) =
-            (self.open_all(revisions, survey.header.height).await?.into_iter(), Vec::new());
+        let stories = self.stories(snapshot, &ids).await?;
+        let mut standing = self.standing(&stories, survey.header.height, &order.withheld).await?;
+        standing.retain(|it| it.first.has_same(&order.load) || it.newest.has_same(&order.load));
+        Ok(standing)
+    }
+
+    /// Those of `stories`, which were read at `height`, that have a door.
+    async fn standing(
+        &self,
+        stories: &[Story],
+        height: Height,
+        withheld: &BTreeSet<String>,
+    ) -> Result<Vec<Standing>, Error> {
+        let ends = stories.iter().map(|story| (story, story.newest())).filter(|(_, it)| it.state.holds_door());
+        let revisions = ends.flat_map(|(story, newest)| [story.revision(0), newest]).collect();
+        let opened = self.open_all(revisions, height).await?;
+        let (mut opened, mut standing) = (opened.into_iter().map(|it| Revision::new(it, withheld)), Vec::new());
         while let Some((first, newest)) = opened.next().zip(opened.next()) {
-            if [&first, &newest].iter().any(|(_, load)| may_be_load_of(order, load.as_ref())) {
-                standing.push(Standing { first: Revision::new(first), newest: Revision::new(newest) });
-            }
+            standing.push(Standing { first, newest });
         }
         Ok(standing)
     }
