@@ -240,7 +240,9 @@ class Broker:
         old = None if replaces is None else (replaces.keys, replaces.value)
         choice, saved, read_height = self._core.book(choices, _bytes(value), writes, old, request_key)
         if choice is None or saved is None:
-            raise self._taken([key for keys in choices for key in keys], read_height)
+            taken = self._taken([key for keys in choices for key in keys], read_height)
+            taken.repeat = saved is not None and Receipt(*saved).repeat
+            raise taken
         keys, receipt = choices[choice], Receipt(*saved)
         # With no request key, a repeat is a booking that was just found to stand.
         stands = self._core.still_holds(keys, _bytes(value)) if receipt.repeat and request_key is not None else True

@@ -30,6 +30,12 @@ class NotSaved(HarborlineError):
     """The request wrote nothing, and never will. Under a `request_key`, that is true of every call."""
 
     saved = False
+    repeat = False
+    """Whether this is the answer that the call's `request_key` first got, given again. It may no longer be true."""
+
+    def __str__(self) -> str:
+        words = "That is the answer that this request key first got, and it may no longer be true."
+        return super().__str__() + (f" {words} To ask again, use a new request key." if self.repeat else "")
 
 
 class Taken(NotSaved):

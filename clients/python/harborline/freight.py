@@ -219,6 +219,19 @@ class BatchRow:
     result: Literal["booked", "already", "free", "taken", "denied", "invalid", "failed", "unknown"]
     message: str
     appointment: Appointment | None
+    other: str | None = None
+    """The id of another appointment of its load, if it is refused because of that."""
+    repeat: bool = False
+    """Whether it is refused since that was its request key's first answer, which may no longer be true."""
+
+
+class Batch(list[BatchRow]):
+    """What became of each row of a batch."""
+
+    shared: Sequence[str] = ()
+    """The columns of a CSV file that went into the details."""
+    left_out: Sequence[str] = ()
+    """Its other columns, which the facility's owner is not shown."""
 
 
 @dataclass(frozen=True)
@@ -417,20 +430,27 @@ class Freight:
         rows: Sequence[Request] | str,
         *,
         weeks: int = 1,
+        share: Sequence[str] | None = None,
+        ignore: Sequence[str] = (),
+        second_door: bool = False,
         dry_run: bool = False,
         progress: Callable[[int, int], object] | None = None,
         request_key: str | None = None,
-    ) -> list[BatchRow]:
+    ) -> Batch:
         """Books each of `rows`, which may be the text of a CSV file, in so many weeks running.
+
+        Only the columns in `share` go into the details, which the facility's owner can read. Unless `share` is given, it
+        warns of any that are left out. Those in `ignore` do not bear on a booking, whatever their names suggest.
+        A row whose load has another appointment at its facility is refused, unless `second_door` is true.
 
         Run again, it books only what is missing. `progress` is told how many bookings have ended, and of how many.
         If it cannot go on after that, it raises `Undecided`.
         """
-        source = {"csv" if isinstance(rows, str) else "appointments": rows}
+        source = {"csv" if isinstance(rows, str) else "appointments": rows, "share": share, "ignore": ignore}
         limit = 500 if progress and not dry_run else None
-        ended: list[BatchRow] = []
+        ended = Batch()
         while True:
-            request = _json(**source, weeks=weeks, dry_run=dry_run, offset=len(ended), limit=limit)
+            request = _json(**source, weeks=weeks, second_door=second_door, dry_run=dry_run, offset=len(ended), limit=limit)
             try:
                 batch = json.loads(self._core.book_batch(request, request_key))
             except NotSaved as trouble:
@@ -438,6 +458,9 @@ class Freight:
                     raise
                 words = f"Not confirmed: the batch stopped after {len(ended)} bookings, which may be saved."
                 raise Undecided(f"{words} Run it again to book only what is missing.", None) from trouble
+            if share is None and batch["left_out"] and not ended:
+                words = "To show one to the facility's owner, name it in `share`."
+                warnings.warn(f"These columns are left out: {', '.join(batch['left_out'])}. {words}", stacklevel=2)
             ended += (_make(BatchRow, each) for each in batch["rows"])
             if progress:
                 progress(len(ended), batch["total"])
@@ -445,7 +468,9 @@ class Freight:
                 if len({(each.row, each.week) for each in ended}) < batch["total"]:
                     words = "Not confirmed: a facility was made between two steps, so some rows were left out."
                     raise Undecided(f"{words} Run it again to book only what is missing.", None)
-                return sorted(ended, key=lambda each: (each.row, each.week))
+                ended.sort(key=lambda each: (each.row, each.week))
+                ended.shared, ended.left_out = batch["shared"], batch["left_out"]
+                return ended
 
     def confirm(self, id: str, *, request_key: str | None = None) -> None:
         """Makes a held appointment permanent, or raises `Refused` if it has lapsed."""

@@ -3,7 +3,10 @@
 use std::fmt::Display;
 
 use client::{Error, Kind};
-use pyo3::{PyErr, import_exception};
+use pyo3::import_exception;
+use pyo3::prelude::*;
+
+use crate::waiter::was_replay;
 
 import_exception!(harborline.errors, NotSaved);
 import_exception!(harborline.errors, Changed);
@@ -28,7 +31,7 @@ pub fn raise_freight(error: freight::Error) -> PyErr {
         freight::Error::Taken(taken) => (None, taken.holders),
         _ => (None, Vec::new()),
     };
-    match kind {
+    let error = match kind {
         Kind::Unknown => Undecided::new_err((words, ticket)),
         Kind::Taken => Taken::new_err((words, (), holders)),
         Kind::Denied | Kind::Forbidden | Kind::Unauthenticated | Kind::OutOfScope => Denied::new_err(words),
@@ -40,7 +43,16 @@ pub fn raise_freight(error: freight::Error) -> PyErr {
         Kind::Contended => Conflict::new_err(words),
         Kind::Unavailable | Kind::Outdated => Unavailable::new_err(words),
         Kind::Lied | Kind::Diverged => Untrustworthy::new_err(words),
+    };
+    if kind.may_be_stored() { noting_replay(error) } else { error }
+}
+
+/// Marks the `refusal` of this thread's last call, if its request key has replayed that.
+pub fn noting_replay(refusal: PyErr) -> PyErr {
+    if !was_replay() {
+        return refusal;
     }
+    Python::attach(|py| refusal.value(py).setattr("repeat", true)).err().unwrap_or(refusal)
 }
 
 pub fn invalid(why: impl Display) -> PyErr {

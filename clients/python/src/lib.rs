@@ -20,7 +20,7 @@ use proofs::{CertifiedHeader, Folder, Genesis, Height, Key, Position, SecretKey,
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::errors::{Changed, NotFound, NotSaved, Refused, invalid};
+use crate::errors::{Changed, NotFound, NotSaved, Refused, invalid, noting_replay};
 use crate::waiter::Waiter;
 
 /// A key, its value, the broker that wrote it, the height at which it did, and its version.
@@ -174,7 +174,7 @@ impl Connection {
         match &done.value {
             Conditional::Saved => Ok(saved(&done)),
             Conditional::Unmet(key) => {
-                Err(Changed::new_err((Conditional::unmet_words(key, &conditions), key.to_string())))
+                Err(noting_replay(Changed::new_err((Conditional::unmet_words(key, &conditions), key.to_string()))))
             }
         }
     }
@@ -188,7 +188,7 @@ impl Connection {
         let parsed: Vec<_> =
             deltas.iter().map(|(key, delta)| Ok((parse_key(key)?, *delta))).collect::<PyResult<_>>()?;
         let done = self.waiter.call(py, self.request(request_key).add(&parsed))?;
-        let too_low = || Refused::new_err("Not added: a counter would have gone below 0. Nothing changed.");
+        let too_low = || noting_replay(Refused::new_err("Not added: a counter would have gone below 0. Nothing changed."));
         let (saved, counts) = (saved(&done), done.value.ok_or_else(too_low)?);
         Ok((deltas.into_keys().zip(counts).collect(), saved))
     }
@@ -215,9 +215,9 @@ impl Connection {
             Booked::Choice(choice) => Some(choice),
             Booked::Taken => None,
             Booked::Gone => {
-                return Err(NotFound::new_err(
+                return Err(noting_replay(NotFound::new_err(
                     "Not booked: your broker no longer has the booking that this was to replace. Nothing changed.",
-                ));
+                )));
             }
         };
         let read_height = attempts.last().and_then(|attempt| attempt.read_height);

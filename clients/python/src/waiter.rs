@@ -1,5 +1,6 @@
 //! How a Python thread waits for the client: without the interpreter's lock, and looking for signals as it goes.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::process;
 use std::time::Duration;
@@ -14,6 +15,15 @@ use tokio::time::timeout;
 use crate::errors;
 
 const SIGNAL_PERIOD: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static WAS_REPLAY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread's last call got the ending that its request key had stored before.
+pub fn was_replay() -> bool {
+    WAS_REPLAY.get()
+}
 
 #[derive(Clone, Copy)]
 pub struct Waiter {
@@ -37,10 +47,13 @@ impl Waiter {
         if self.process != process::id() {
             return Err(PyRuntimeError::new_err("this connection was made before a fork: connect again"));
         }
-        let mut work = pin!(work);
+        let mut work = pin!(client::with_replay(work));
         loop {
             match py.detach(|| self.runtime.block_on(async { timeout(SIGNAL_PERIOD, &mut work).await })) {
-                Ok(done) => return Ok(done),
+                Ok((done, is_replay)) => {
+                    WAS_REPLAY.set(is_replay);
+                    return Ok(done);
+                }
                 Err(_) => py.check_signals()?,
             }
         }

@@ -7,15 +7,18 @@ export class GatewayError extends Error {
   override readonly name = "GatewayError";
   /** Why the gateway refused. A proxy's answer has none. */
   readonly kind: ProblemKind | undefined;
+  /** Whether this is the answer that the request's key first got, given again. It may no longer be true. */
+  readonly repeat: boolean;
 
   constructor(
     readonly status: number,
     /** The response's JSON, or else its text. */
     readonly body: unknown,
   ) {
-    const { error, message, kind } = Object(body);
+    const { error, message, kind, repeat } = Object(body);
     super(error ?? message ?? `a response of status ${status} gave no result`);
     this.kind = kind;
+    this.repeat = repeat === true;
   }
 }
 

@@ -88,7 +88,7 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     _ = (
         from_slice::<crate::TripRequest>(bytes),
         from_slice::<crate::BatchRequest>(bytes),
-        read_sheet(&text, crate::typed::Reading::Present),
+        read_sheet(&text, crate::typed::Reading::Present, Default::default()),
     );
     _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
     _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));
@@ -108,9 +108,9 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
 pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
     let Some(schedule) = schedule_of(plan) else { return false };
     let batch = from_slice::<BatchRequest>(bytes).unwrap_or_default();
-    let rows = read_sheet(&String::from_utf8_lossy(bytes), crate::typed::Reading::Present)
+    let rows = read_sheet(&String::from_utf8_lossy(bytes), crate::typed::Reading::Present, Default::default())
         .into_iter()
-        .flatten()
+        .flat_map(|sheet| sheet.rows)
         .flat_map(|row| row.typed);
     let rows = rows
         .flat_map(|row| {

@@ -40,6 +40,10 @@ pub enum Error {
     Conflict(String),
     #[error("Nothing changed: {}.", would_strand(.0))]
     Strands(Vec<Holding>),
+    /// A row of a batch gets the refusal that its request key has stored.
+    #[error("{0} {words}", words = client::REPLAY_WORDS)]
+    #[serde(skip)]
+    Replayed(Box<Error>),
 }
 
 impl Error {
@@ -53,6 +57,15 @@ impl Error {
             Self::NotOwner { .. } => Kind::Forbidden,
             Self::Conflict(_) => Kind::Refused,
             Self::Strands(_) => Kind::WouldStrand,
+            Self::Replayed(first) => first.kind(),
+        }
+    }
+
+    /// Runs one of a batch's requests, and says so if it is refused by its request key's earlier answer.
+    pub(crate) async fn noting_replay<T>(request: impl Future<Output = Result<T, Self>>) -> Result<T, Self> {
+        match client::with_replay(request).await {
+            (Err(first), true) if first.kind().may_be_stored() => Err(Self::Replayed(first.into())),
+            (ended, _) => ended,
         }
     }
 

@@ -21,11 +21,28 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub status: Option<u16>,
+    /// Whether this is the first answer to the request's `Idempotency-Key`, given again. It may no longer be true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeat: bool,
+    /// The id of another appointment of the same load, if the request is refused because of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub other: Option<String>,
+}
+
+/// Adds to the `words` of a refusal of that `kind` if its request key has replayed it, and says whether it has.
+pub fn mark_replay(kind: Kind, words: &mut String) -> bool {
+    let is_replay = client::is_replay() && kind.may_be_stored();
+    if is_replay {
+        *words = format!("{words} {}", client::REPLAY_WORDS);
+    }
+    is_replay
 }
 
 impl Problem {
     pub fn new(kind: Option<Kind>, error: String) -> Self {
-        Self { error, kind, status: None }
+        let other = freight::other_appointment(&error).filter(|_| kind == Some(Kind::Refused));
+        Self { error, kind, status: None, repeat: false, other }
     }
 }
 
@@ -53,7 +70,7 @@ impl Refusal {
 
     /// The data of the `error` event that ends a stream.
     pub fn in_stream(self) -> Problem {
-        Problem { status: Some(self.status().as_u16()), kind: Some(self.0), error: self.1 }
+        Problem { status: Some(self.status().as_u16()), ..Problem::new(Some(self.0), self.1) }
     }
 
     pub fn revoked() -> Self {
@@ -99,7 +116,8 @@ impl From<client::Error> for Refusal {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let challenge = (self.0 == Kind::Unauthenticated).then_some([(WWW_AUTHENTICATE, "Bearer")]);
-        let problem = Problem::new(Some(self.0), self.1.clone());
+        let mut problem = Problem::new(Some(self.0), self.1.clone());
+        problem.repeat = mark_replay(self.0, &mut problem.error);
         (self.status(), challenge, Extension(self), axum::Json(problem)).into_response()
     }
 }

@@ -294,6 +294,7 @@ pub struct Answer {
     /// For `taken`, who holds the keys that were asked for.
     pub holders: Vec<Row>,
     /// Whether an earlier request had done it already: one with the same `Idempotency-Key`, or the same booking.
+    /// For a refusal, whether it is that key's first answer, which may no longer be true.
     pub repeat: bool,
     /// For a repeated booking or move that no longer stands whole, each of its keys as it is now. If the keys could not
     /// be read, this is absent and `message` says so.

@@ -14,7 +14,7 @@ use protocol::recovery::{inherited, search_inherited};
 use super::body::Body;
 use super::grant::{Grant, Scope};
 use super::once::Once;
-use super::refusal::Refusal;
+use super::refusal::{Refusal, mark_replay};
 use super::shapes::{self, Addition, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
 use super::standing::Standing;
 use super::{Gateway, Reply, Shared};
@@ -256,7 +256,7 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
             not_saved(Ending::Failed, "it found no place in the log in time")
         }
     };
-    Ok(Json(Answer { result, message, ..answer }))
+    Ok(Json(Answer { result, message, repeat, ..answer }))
 }
 
 /// There is no answer if the block cannot be had.
@@ -386,7 +386,11 @@ impl Call {
                     (answer.height, answer.index) = (Some(position.height.0), Some(position.index));
                     (answer.outcome, answer.repeat) = (Outcome::Committed, true);
                 }
-                return Ok(Json(tell(done.value, answer)));
+                let mut answer = tell(done.value, answer);
+                if answer.repeat && matches!(answer.result, Ending::Taken | Ending::Skipped) {
+                    mark_replay(client::Kind::Taken, &mut answer.message);
+                }
+                return Ok(Json(answer));
             }
             Err(error) => error,
         };
@@ -404,10 +408,13 @@ impl Call {
             (client::Ending::Failed, _) => (Ending::Failed, Outcome::Refused),
         };
         let mut message = error.to_string();
+        let repeat = mark_replay(error.kind(), &mut message);
         if self.once.key.is_some() && error != Error::Closed {
             // The last transaction only stored the refusal. The one that met it may have been another call's.
             last = self.attempts.iter().filter_map(of).rfind(|answer| answer.outcome == outcome);
-            message += " This request key will always get this answer, so try again under a new one.";
+            if !repeat {
+                message += " This request key will always get this answer, so try again under a new one.";
+            }
         }
         let answer = last.unwrap_or_else(|| Answer::new(result, outcome, String::new()));
         Ok(Json(Answer { result, message, ..answer }))

@@ -59,6 +59,8 @@ pub struct Refused {
     /// A gateway of release 9647447a names none.
     pub kind: Option<Kind>,
     pub words: String,
+    /// Whether it is a request key's first answer, given again.
+    pub repeat: bool,
 }
 
 /// The ending of a request that met `trouble` before a gateway could answer it.
@@ -252,13 +254,15 @@ fn refusal(response: Response<Body>, request_key: Option<&str>) -> anyhow::Error
         error: String,
         result: Option<Ending>,
         kind: Option<Kind>,
+        #[serde(default)]
+        repeat: bool,
     }
     let status = response.status();
     match serde_json::from_reader(response.into_body().into_reader()) {
         Ok(Said { error, result: Some(Ending::Unknown), .. }) if request_key.is_some() => {
             Unsettled(error).into()
         }
-        Ok(Said { error, kind, .. }) => anyhow::Error::msg(Refused { status, kind, words: error }),
+        Ok(Said { error, kind, repeat, .. }) => anyhow::Error::msg(Refused { status, kind, words: error, repeat }),
         Err(why) => under_key(anyhow!("the peer said {status}: {why}"), request_key),
     }
 }

@@ -1,5 +1,5 @@
 //! What a server needs to know of each of its own callers' work: the memory that its reads have brought in, whether it
-//! was refused for overload, and whether it has sent anything.
+//! was refused for overload, whether it has sent anything, and whether its answer is an old one.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,6 +12,25 @@ tokio::task_local! {
     static FETCHED: Cell<usize>;
     static RETRY_AFTER: Cell<Option<Duration>>;
     static HAS_SENT: Cell<bool>;
+    static IS_REPLAY: Cell<bool>;
+}
+
+/// What follows the words of a refusal that [is a replay](is_replay).
+pub const REPLAY_WORDS: &str =
+    "That is the answer that this request key first got, and it may no longer be true. To ask again, use a new request key.";
+
+/// Runs `work`, and says whether it ended with a [replay](is_replay).
+pub fn with_replay<T>(work: impl Future<Output = T>) -> impl Future<Output = (T, bool)> {
+    IS_REPLAY.scope(Cell::new(false), work.map(|done| (done, is_replay())))
+}
+
+/// Within [`with_replay`], whether the last request that had a key got the ending that an earlier call had stored.
+pub fn is_replay() -> bool {
+    IS_REPLAY.try_with(Cell::get).unwrap_or(false)
+}
+
+pub(crate) fn note_replay(is_replay: bool) {
+    _ = IS_REPLAY.try_with(|noted| noted.set(is_replay));
 }
 
 /// Runs `poll`, and counts the bytes that any client hands to the futures which are polled within it.

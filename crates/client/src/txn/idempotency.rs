@@ -178,6 +178,7 @@ impl Request<'_> {
                 Either::Left((earlier, _)) => earlier?,
             };
             let marker = &markers[0];
+            crate::rpc::meter::note_replay(matches!(earlier, Some(Ended::Earlier(..) | Ended::Refused(_))));
             if let Some(ended) = earlier {
                 tx.withdraw_writes();
                 return Ok(Some(ended));

@@ -30,11 +30,12 @@ use crate::model::time::Span;
 use crate::model::zone;
 pub(crate) use crate::ops::batch_row::weeks_later;
 use crate::ops::batch_row::{AT_ONCE, BOOKINGS_MAX, Outcome, Row, Typed, key_of_row, outwait_overload};
-use crate::ops::booking::first::bare;
-use crate::ops::booking::twin::introduce;
-use crate::ops::booking::{Forecast, Order, Source, ask_of_row};
+use crate::ops::booking::twin::{introduce, other_appointment};
+use crate::ops::booking::{Doubt, Forecast, Order, Source, ask_of_row};
 use crate::ops::limited::Limited;
-use crate::ops::sheet::read_sheet;
+use crate::ops::same::respell_numbers;
+use crate::ops::sheet::columns::Choices;
+use crate::ops::sheet::{Sheet, read_sheet};
 use crate::ops::site::no_facility;
 use crate::ops::turns::{limited_reach, neighbours, rank, whole_pages};
 use crate::ops::write::key_of_part;
@@ -51,8 +52,17 @@ pub struct BatchRequest {
     #[serde(deserialize_with = "or_default")]
     pub appointments: Vec<AppointmentRequest>,
     /// A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type`,
-    /// `latest_start` and `hold_seconds`. Every other column goes into the details.
+    /// `latest_start` and `hold_seconds`. Another column goes into the details only if it is in `share`.
     pub csv: Option<String>,
+    /// The columns of `csv` that go into the details, which the facility's owner can read. Any other stays with this gateway.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "Vec::is_empty")]
+    pub share: Vec<String>,
+    /// The columns of `csv` that do not bear on a booking, though their names suggest a time zone, a door, an end or a status.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "Vec::is_empty")]
+    pub ignore: Vec<String>,
+    /// Book a row even if its load has an appointment at that facility that no row describes.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "std::ops::Not::not")]
+    pub second_door: bool,
     /// Book each in this many weeks running, at the same time by its facility's clocks.
     #[schema(minimum = 1, maximum = 260)]
     #[serde(deserialize_with = "crate::whole_or_none")]
@@ -87,6 +97,12 @@ pub struct Batch {
     pub total: usize,
     /// By row, and then by week.
     pub rows: Vec<BatchRow>,
+    /// The columns of `csv` that go into the details.
+    #[serde(default)]
+    pub shared: Vec<String>,
+    /// Its other columns, which the facility's owner is not shown.
+    #[serde(default)]
+    pub left_out: Vec<String>,
 }
 
 /// What became of one row in one week.
@@ -103,6 +119,21 @@ pub struct BatchRow {
     pub message: String,
     /// As it is now. In a dry run, one that is `free` has an empty id.
     pub appointment: Option<Appointment>,
+    /// The id of another appointment of its load, if it is refused because of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub other: Option<String>,
+    /// Whether it is refused since that was its request key's first answer, which may no longer be true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeat: bool,
+}
+
+/// How a request key may know a batch. The same text has another digest by each.
+#[derive(Clone, Copy, PartialEq)]
+enum Spelling {
+    Present,
+    /// As release 0.2.0 did: with numbers as they were sent, and without the rows that it could not read.
+    First,
 }
 
 /// From best to worst.
@@ -153,13 +184,21 @@ fn window(sites: &Sites, order: &Order) -> Span {
 fn conflicting<'a>(orders: &[&'a Order], sites: &Sites) -> Vec<Vec<(usize, &'a Order)>> {
     let mut by_load = BTreeMap::<_, Vec<_>>::new();
     for row @ (_, order) in orders.iter().copied().enumerate() {
-        by_load.entry((!is_limited(sites, order)).then(|| bare(&order.load))).or_default().push(row);
+        by_load.entry((!is_limited(sites, order)).then(|| order.load.identity())).or_default().push(row);
     }
-    let split = |(load, rows): (Option<_>, _)| match load {
-        Some(_) => neighbours(rows, |order| whole_pages(window(sites, order))),
-        None => neighbours(rows, limited_reach),
+    let own_reach = |order: &Order| match is_limited(sites, order) {
+        true => limited_reach(order),
+        false => whole_pages(window(sites, order)),
     };
-    by_load.into_iter().flat_map(split).collect()
+    // A row that has looked for its load's other doors conflicts with that load's rows on any day.
+    let (load_of, mut reaches) = (|order: &Order| (order.facility.label(), order.load.identity()), HashMap::new());
+    for order in orders.iter().filter(|order| order.other_doors.is_some()) {
+        let own = own_reach(order);
+        let all = reaches.entry(load_of(order)).or_insert(own);
+        *all = Span { start: all.start.min(own.start), end: all.end.max(own.end) };
+    }
+    let reach = |order: &Order| reaches.get(&load_of(order)).copied().unwrap_or_else(|| own_reach(order));
+    by_load.into_values().flat_map(|rows| neighbours(rows, reach)).collect()
 }
 
 /// Those of `rows` that compete with others, as far as that bears on this step. They are in the order in which they choose.
@@ -179,17 +218,25 @@ fn contested<'a>(rows: &'a mut [(Step, Origin, Order)], sites: &Sites) -> Vec<(S
 /// Each of `rows` in each week, by the clocks that `zone_of` gives it.
 fn each_week<'a>(
     rows: &'a [Row],
-    weeks: u32,
+    (weeks, may_take_second_doors): (u32, bool),
     zone_of: impl Fn(&Typed) -> Result<TimeZone, Error>,
 ) -> impl Iterator<Item = (Origin<'a>, Result<Order, Error>)> {
-    let mut seen = HashMap::<(String, Hash), usize>::new();
+    let (mut seen, mut alike) = (HashMap::new(), HashMap::new());
     let mut order = move |Row { number, typed, .. }: &Row, week| {
         let typed = typed.as_ref().map_err(Error::clone)?;
-        let order = typed.order(week, &zone_of(typed)?)?;
+        let mut order = typed.order(week, &zone_of(typed)?)?;
         let Order { facility, wanted, hold_seconds, .. } = &order;
         let place = json(&(facility.folded(), wanted.canonical(), wanted.latest.since_epoch(), hold_seconds));
-        let first = *seen.entry((place, typed.load_digest)).or_insert(*number);
+        let first = *seen.entry((place.clone(), typed.marked_load(&order))).or_insert(*number);
         require!(first == *number, "row {first} asks for the very same appointment");
+        if !order.is_wrong() && !may_take_second_doors {
+            let first = *alike.entry((place, order.likeness())).or_insert(*number);
+            let why = format!(
+                "row {first} asks for the same appointment, but for spelling or for columns that are not shared. If the load needs \
+                 both doors, ask for a second one (`second_door`, `--second-door`)"
+            );
+            order.doubt = order.doubt.or((first != *number).then_some(Doubt::Unsure(why)));
+        }
         Ok(order)
     };
     let origins = rows.iter().flat_map(move |row| (1..=weeks).map(move |week| (row, week)));
@@ -205,21 +252,30 @@ fn present_zone(zones: &Zones) -> Result<TimeZone, Error> {
 }
 
 impl BatchRequest {
-    fn rows(&self, weeks: u32, reading: Reading) -> Result<Vec<Row>, Error> {
+    fn rows(&self, weeks: u32, reading: Reading) -> Result<Sheet, Error> {
         require!(self.csv.is_some() == self.appointments.is_empty(), "give either appointments or csv");
         require!((1..=WEEKS_MAX).contains(&weeks), "a series has 1 to {WEEKS_MAX} weeks");
-        let listed = (1..)
-            .zip(&self.appointments)
-            .map(|(number, it)| Row::new(number, &it.load, Ok(it.clone()), reading));
-        let rows = self
-            .csv
-            .as_deref()
-            .map_or_else(|| Ok(listed.take(BOOKINGS_MAX + 1).collect()), |csv| read_sheet(csv, reading))?;
+        let sheet = match &self.csv {
+            Some(csv) => read_sheet(csv, reading, Choices { share: &self.share, ignore: &self.ignore })?,
+            None => {
+                require!(self.share.is_empty() && self.ignore.is_empty(), "only a csv has columns to share or ignore");
+                let listed = (1..).zip(&self.appointments).take(BOOKINGS_MAX + 1);
+                let rows = listed.map(|(number, it)| Row::new(number, &it.load, Typed::new(it.clone(), reading)));
+                Sheet { rows: rows.collect(), ..Sheet::default() }
+            }
+        };
         require!(
-            rows.len() * weeks as usize <= BOOKINGS_MAX,
+            sheet.rows.len() * weeks as usize <= BOOKINGS_MAX,
             "a batch has at most {BOOKINGS_MAX} bookings: split it"
         );
-        Ok(rows)
+        Ok(sheet)
+    }
+
+    /// The same with one spelling for each number in its details, unless that is no change.
+    fn respelled(&self) -> Option<Self> {
+        let mut batch = Some(self).filter(|it| !it.appointments.is_empty())?.clone();
+        let details = batch.appointments.iter_mut().flat_map(|it| &mut it.details).flat_map(|it| it.values_mut());
+        details.fold(false, |any, value| respell_numbers(value) | any).then_some(batch)
     }
 }
 
@@ -238,6 +294,8 @@ impl BatchRow {
                     result: RowResult::Failed,
                     message,
                     appointment: Some(now.clone()),
+                    other: None,
+                    repeat: false,
                 };
             }
             Ok(Saved { is_repeat: true, .. }) => RowResult::Already,
@@ -251,7 +309,8 @@ impl BatchRow {
                 Ending::Invalid => RowResult::Invalid,
             },
         };
-        Self { row, week, load, result, message, appointment: outcome.ok().map(|it| it.value) }
+        let (other, repeat) = (other_appointment(&message), matches!(outcome, Err(Error::Replayed(_))));
+        Self { row, week, load, result, message, appointment: outcome.ok().map(|it| it.value), other, repeat }
     }
 }
 
@@ -259,9 +318,23 @@ impl Freight {
     /// Books each row.
     ///
     /// Running it again books only what is missing: a row whose appointment still stands is left alone,
-    /// even if that has been moved or edited. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
+    /// even if that has been moved or edited, and one whose load has any other appointment there is refused. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
     /// each row keeps its first result, a refusal included, and other rows are refused.
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
+        let respelled = request_key.filter(|_| self.respells_numbers()).and_then(|_| batch.respelled());
+        let present = self.book_spelled(respelled.as_ref().unwrap_or(batch), Spelling::Present, request_key).boxed();
+        match present.await {
+            Err(reused) if reused.kind() == Kind::KeyReused => self.book_spelled(batch, Spelling::First, request_key).boxed().await,
+            ended => ended,
+        }
+    }
+
+    async fn book_spelled(
+        &self,
+        batch: &BatchRequest,
+        spelling: Spelling,
+        request_key: Option<&str>,
+    ) -> Result<Batch, Error> {
         let (own_key, request_key) =
             (request_key.filter(|_| batch.alone), request_key.filter(|_| !batch.dry_run));
         key_of_part(request_key, 0)?;
@@ -271,7 +344,7 @@ impl Freight {
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
-        let (sheet, digest) = self.rows_of(batch, weeks, request_key).boxed().await?;
+        let (Sheet { rows: sheet, columns }, digest) = self.rows_of(batch, weeks, (request_key, spelling)).boxed().await?;
         let mut steps = Steps::new(batch, weeks, &sheet);
         let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
         let (facilities, sites) = read.map_err(|it| it.under_key(request_key))?;
@@ -287,15 +360,23 @@ impl Freight {
         if let Some(key) = key {
             usable = key.bind((&sheet, digest), &facilities, usable).boxed().await?;
         }
-        let mut orders = Self::orders(&sheet, weeks, &facilities, key).boxed().await;
+        let mut orders = Self::orders(&sheet, (weeks, batch.second_door), &facilities, key).boxed().await;
         steps.sort(&mut orders, &facilities, &usable);
         let source = match batch.dry_run {
             true if batch.alone => Source::DryRunAlone,
             true => Source::DryRun,
             false => Source::Batch,
         };
-        orders.iter_mut().flat_map(|(_, order)| order).for_each(|order| order.source = source);
-        introduce(orders.iter_mut().flat_map(|(_, order)| order));
+        let other_doors = (!batch.second_door && source != Source::DryRunAlone).then(Arc::default);
+        for order in orders.iter_mut().flat_map(|(_, order)| order) {
+            (order.source, order.other_doors) = (source, other_doors.clone());
+            let plan = site_of(&sites, order).and_then(|site| site.published.as_ref());
+            if let Some(wanted) = plan.filter(|_| batch.csv.is_some()).and_then(|plan| order.wanted.with_door_of(plan)) {
+                order.misread = order.misread.take().or_else(|| Some(order.canonical().into()));
+                order.wanted = wanted;
+            }
+        }
+        introduce(orders.iter_mut().flat_map(|(_, order)| order).filter(|order| !order.is_wrong()));
 
         if is_wary {
             let earlier = orders.iter().take(batch.offset).flat_map(|(_, order)| order).collect();
@@ -337,7 +418,7 @@ impl Freight {
         // The rows have their results, whatever becomes of this write.
         _ = steps.finish(self, total).boxed().await;
         rows.sort_by_key(|it| (it.row, it.week));
-        Ok(Batch { total, rows })
+        Ok(Batch { total, rows, shared: columns.shared, left_out: columns.left_out })
     }
 
     /// Those of `orders` that yield are last, and wait for the others.
@@ -390,7 +471,7 @@ impl Freight {
     /// Each row in each week.
     async fn orders<'a>(
         rows: &'a [Row],
-        weeks: u32,
+        (weeks, may_take_second_doors): (u32, bool),
         facilities: &Facilities,
         key: Option<BatchKey<'_>>,
     ) -> Vec<(Origin<'a>, Result<Order, Error>)> {
@@ -402,7 +483,7 @@ impl Freight {
         for (label, local) in &local {
             let (name, zones) = &facilities[label];
             let zone = match key {
-                Some(key) => key.zone(name, zones, local).boxed(),
+                Some(key) => Error::noting_replay(key.zone(name, zones, local)).boxed(),
                 None => ready(present_zone(zones)).boxed(),
             };
             reads.push(async move { (label.clone(), zone.await) }.boxed());
@@ -411,11 +492,11 @@ impl Freight {
         let zone_of = |row: &Typed| {
             if needs_zone(row) { zones[&row.facility.label()].clone() } else { Ok(TimeZone::UTC) }
         };
-        each_week(rows, weeks, zone_of).collect()
+        each_week(rows, (weeks, may_take_second_doors), zone_of).collect()
     }
 
     async fn book_row(&self, order: &Order, request_key: Option<&str>) -> Outcome {
         let key = key_of_row(order, request_key)?;
-        self.book_order(&ask_of_row(order, key.as_deref())?, order).await
+        Error::noting_replay(self.book_order(&ask_of_row(order, key.as_deref())?, order).boxed()).await
     }
 }

@@ -1,6 +1,7 @@
 //! One row of a batch, whether it is booked alone or with others: what it asks for, its request key, and its patience in an overload.
 
-use std::sync::OnceLock;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use client::Error::{Overloaded, Unsettled};
@@ -13,9 +14,11 @@ use tokio::time::{Instant, sleep};
 use crate::error::require;
 use crate::model::name::Name;
 use crate::model::time::Minute;
-use crate::ops::booking::{Order, ask_of_row};
+use crate::ops::booking::{Doubt, Order, ask_of_row};
 use crate::ops::load::{LOAD_BYTES_MAX, Load};
 use crate::ops::outdated::Parsing;
+use crate::ops::sheet::columns::Columns;
+use crate::ops::sheet::meaning::Meaning;
 use crate::ops::write::Ask;
 use crate::typed::{Reading, TypedTime, check_ends, on_day_of};
 use crate::{Appointment, AppointmentRequest, Error, Saved};
@@ -47,8 +50,15 @@ pub struct Typed {
     request: AppointmentRequest,
     load: Load,
     /// The same for rows with the very same load and details.
-    pub load_digest: Hash,
-    /// What release 9647447a makes of the row, if that differs. It names the row's marker and id, so both releases find those.
+    load_digest: Hash,
+    meaning: Meaning,
+    withheld: Arc<BTreeSet<String>>,
+    /// What release 0.2.0 makes of a sheet's row, with every other column in its details. Only digests of this are stored. They name
+    /// the row's marker and its id, so that a request key is found whichever release stored it, and whatever is shared.
+    first: Option<Box<Typed>>,
+    /// Whether that release refuses the row as it reads the sheet, and leaves it out of the batch's digest.
+    pub is_newly_read: bool,
+    /// What release 9647447a makes of the row, if that differs. It then takes the place of `first`.
     pub misread: Option<Box<Typed>>,
 }
 
@@ -63,23 +73,18 @@ pub(crate) fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<St
 }
 
 impl Row {
-    pub fn new(
-        number: usize,
-        load: &str,
-        request: Result<AppointmentRequest, Error>,
-        reading: Reading,
-    ) -> Self {
+    pub fn new(number: usize, load: &str, typed: Result<Typed, Error>) -> Self {
         // Every week of a series repeats the load, so one that is too long to book is cut.
         Self {
             number,
             load: load.chars().take(LOAD_BYTES_MAX).collect(),
-            typed: request.and_then(|request| Typed::new(request, reading)),
+            typed,
         }
     }
 }
 
 impl Typed {
-    fn new(mut request: AppointmentRequest, reading: Reading) -> Result<Self, Error> {
+    pub fn new(mut request: AppointmentRequest, reading: Reading) -> Result<Self, Error> {
         let facility = Name::new("facility", &request.facility)?;
         let AppointmentRequest { start, latest_start, door, load_type, .. } = &request;
         let cells = [&request.facility, start].into_iter().chain(latest_start).chain(door).chain(load_type);
@@ -98,37 +103,73 @@ impl Typed {
             request,
             load_digest: Hash::of("load of a row", &Ask::of(None, &load)?.parsed),
             load,
+            meaning: Meaning::default(),
+            withheld: Arc::default(),
+            first: None,
+            is_newly_read: false,
             misread: None,
         })
     }
 
+    /// The row of a sheet that has this `meaning` and these `columns`, and of which release 0.2.0 made the `first`.
+    pub fn of_sheet(
+        mut request: AppointmentRequest,
+        (meaning, columns): (Meaning, &Columns),
+        first: Option<Self>,
+    ) -> Result<Self, Error> {
+        request.details = request.details.map(|cells| columns.details(cells));
+        let (withheld, is_newly_read, first) = (columns.withheld.clone(), first.is_none(), first.map(Box::new));
+        Ok(Self { meaning, withheld, is_newly_read, first, ..Self::new(request, Reading::Present)? })
+    }
+
+    /// The same, where only its request key's first answer may be given.
+    pub fn only_as_repeat(mut self, why: &str) -> Self {
+        self.meaning.note(Doubt::Wrong(why.into()));
+        self
+    }
+
+    fn as_first_read(&self) -> &Self {
+        self.first.as_deref().unwrap_or(self)
+    }
+
+    /// Markers keep a digest of their offsets, so they must not change.
     pub fn times(&self) -> impl Iterator<Item = &String> {
-        [&self.request.start].into_iter().chain(&self.request.latest_start)
+        let request = &self.as_first_read().request;
+        [&request.start].into_iter().chain(&request.latest_start)
     }
 
     pub fn needs_zone(&self) -> bool {
-        self.times().any(|time| TypedTime::parse(time).is_ok_and(|time| time.needs_zone()))
+        let times = self.times().chain([&self.request.start]).chain(&self.request.latest_start);
+        times.filter_map(|time| TypedTime::parse(time).ok()).any(|time| time.needs_zone())
     }
 
-    /// The booking that it makes so many `weeks` later, by the clocks of `zone`.
+    /// The booking that it makes so many `weeks` later, if its facility has the clocks of `zone`.
     pub fn order(&self, weeks: u32, zone: &TimeZone) -> Result<Order, Error> {
         let mut request = self.request.clone();
+        let clocks = self.meaning.apply(&mut request, zone);
         for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
-            *time = weeks_later(time, weeks, zone)?;
+            *time = weeks_later(time, weeks, clocks.as_ref().unwrap_or(zone))?;
         }
         let mut order = Order::carrying(
             self.load.clone(),
             &request,
             &mut Parsing { may_be_repeat: false, refusal: None },
         )?;
-        order.misread =
-            self.misread.as_ref().and_then(|it| Some(it.order(weeks, zone).ok()?.canonical().into()));
+        let mut earlier = self.misread.iter().chain(&self.first).flat_map(|it| it.order(weeks, zone));
+        order.misread = earlier.next().map(|it| it.canonical().into());
+        order.doubt = clocks.err().or_else(|| self.meaning.doubt.clone());
+        order.withheld = self.withheld.clone();
         Ok(order)
+    }
+
+    /// Two rows have the same marker and id if their `order`s have the same place, and they have this too.
+    pub fn marked_load(&self, order: &Order) -> Hash {
+        if order.misread.is_some() { self.as_first_read().load_digest } else { self.load_digest }
     }
 
     /// The same for every spelling of its names and times. Markers keep a digest of this, so it must not change.
     pub fn digest(&self) -> Hash {
-        let AppointmentRequest { minutes, door, hold_seconds, .. } = &self.request;
+        let Self { request: AppointmentRequest { minutes, door, hold_seconds, .. }, load_digest, .. } = self.as_first_read();
         let time = |text: &String| {
             let read = TypedTime::parse(text)
                 .and_then(|time| Ok((time.needs_zone(), time.in_zone(&TimeZone::UTC)?)));
@@ -139,7 +180,7 @@ impl Typed {
         let times = Vec::from_iter(self.times().map(time));
         Hash::of(
             "row as typed",
-            &(self.facility.folded(), times, minutes, door, hold_seconds, self.load_digest),
+            &(self.facility.folded(), times, minutes, door, hold_seconds, load_digest),
         )
     }
 }

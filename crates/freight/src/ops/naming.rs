@@ -77,7 +77,8 @@ impl Freight {
     ) -> Result<Vec<MarkerPlace>, Error> {
         let under = |key: &SealingKey, keyring: &Keyring| {
             let record = keys::record(self.broker_name(), key.id_for(request_key));
-            let mut places = vec![MarkerPlace { key: record, forms: vec![key.digest(ask.as_marked())] }];
+            let forms = ask.forms(self.respells_numbers()).into_iter().map(|form| key.digest(form)).collect();
+            let mut places = vec![MarkerPlace { key: record, forms }];
             if !self.client().may_have_old_rows() {
                 return Ok(places);
             }

@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::json::json;
+use crate::ops::same::respell_numbers;
 use crate::{Error, Freight};
 
 const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
@@ -45,8 +46,10 @@ pub struct Ask<'a> {
     pub key: Option<RequestKey<'a>>,
     /// Another key under which the same request may have been made. Any other request under that one is ignored.
     pub alias: Option<RequestKey<'a>>,
-    /// The same for every spelling of the request.
+    /// The same for every spelling of the request's names and times.
     pub parsed: String,
+    /// The same for every spelling of its numbers too, if that differs.
+    respelled: Option<String>,
     /// What its marker knows it by, if that is not `parsed`.
     pub misread: Option<String>,
     /// What protocol version 1 digested.
@@ -97,12 +100,14 @@ impl<'a> Ask<'a> {
     ) -> Result<Self, Error> {
         let mut parsed = serde_json::json!(parsed);
         parsed.sort_all_objects();
+        let text = parsed.to_string();
         let key = request_key.map(RequestKey::parse).transpose()?;
         let uses_sealing_key = key.is_some();
         Ok(Self {
             key,
             alias: None,
-            parsed: parsed.to_string(),
+            parsed: text,
+            respelled: respell_numbers(&mut parsed).then(|| parsed.to_string()),
             misread: None,
             as_typed: json(as_typed),
             uses_sealing_key,
@@ -138,7 +143,7 @@ impl<'a> Ask<'a> {
         self.key().is_none_or(|key| key.starts_with(GENERATED))
     }
 
-    /// Whether it is refused if its load has a door at that facility and time already, or pallets on that run. The key says so, and
+    /// Whether it is refused if its load has a door at that facility already, or pallets on that run. The key says so, and
     /// not the body, so that a gateway of any release can answer a repeat.
     pub fn must_be_first(&self) -> bool {
         self.key().is_some_and(|key| key.starts_with(FIRST))
@@ -146,6 +151,15 @@ impl<'a> Ask<'a> {
 
     pub fn as_marked(&self) -> &String {
         self.misread.as_ref().unwrap_or(&self.parsed)
+    }
+
+    /// Each text by which its marker may know it. A new marker has the first.
+    pub fn forms(&self, respells_numbers: bool) -> Vec<&String> {
+        let mut forms = Vec::from_iter([self.as_marked()].into_iter().chain(self.respelled.iter().filter(|_| self.misread.is_none())));
+        if respells_numbers {
+            forms.reverse();
+        }
+        forms
     }
 
     pub fn key(&self) -> Option<&str> {
@@ -301,6 +315,11 @@ impl Freight {
             }
             ended => ended,
         }
+    }
+
+    /// Whether a new marker knows `1200.0` as `1200`. Release 0.2.0 would take a repeat of that request for another request.
+    pub(crate) fn respells_numbers(&self) -> bool {
+        true
     }
 
     async fn is_upgraded(&self) -> Result<bool, Error> {

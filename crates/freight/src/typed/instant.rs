@@ -92,6 +92,15 @@ impl<'a> TypedTime<'a> {
         self.wall.date()
     }
 
+    pub fn wall(&self) -> DateTime {
+        self.wall
+    }
+
+    /// Those of its own offset, or else `zone`.
+    pub fn clocks(&self, zone: &TimeZone) -> TimeZone {
+        self.offset.map_or_else(|| zone.clone(), TimeZone::fixed)
+    }
+
     /// Whether the time can be read only by some facility's clocks.
     pub fn needs_zone(&self) -> bool {
         self.offset.is_none() || self.may_be_range

@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 
 use super::once::Once;
 use super::reads::Since;
-use super::refusal::Refusal;
+use super::refusal::{Refusal, mark_replay};
 use super::shapes::Ending;
 use super::{Gateway, Reply};
 
@@ -69,6 +69,7 @@ pub struct FreightAnswer {
     /// For `unknown`, what `/v1/outcomes` settles it by. Under an `Idempotency-Key` there is none.
     pub ticket: Option<String>,
     /// Whether an earlier request had done it already: one with the same `Idempotency-Key`, or else an identical booking.
+    /// For a refusal, whether it is that key's first answer, which may no longer be true.
     pub repeat: bool,
 }
 
@@ -248,7 +249,9 @@ impl FreightAnswer {
             }
             Err(error) => error,
         };
-        let says = |result| Self::new(result, error.to_string());
+        let mut message = error.to_string();
+        let repeat = mark_replay(error.kind(), &mut message);
+        let says = |result| Self { repeat, ..Self::new(result, message.clone()) };
         Ok(Json(match &error {
             Error::Taken(taken) => Self { holders: taken.holders.clone(), ..says(Ending::Taken) },
             Error::Client(client::Error::Undecided { ticket }) => {

@@ -8,16 +8,19 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::tz::TimeZone;
 use proofs::Hash;
 
+use super::Spelling;
 use super::key::{BatchKey, digest_of};
 use crate::model::name::Name;
 use crate::model::zone;
 use crate::ops::batch_row::{AT_ONCE, Row, Typed};
 use crate::ops::booking::{Booking, Order, Source};
+use crate::ops::sheet::Sheet;
 use crate::typed::{Reading, TypedTime};
 use crate::{BatchRequest, Error, Freight};
 
 const STANDS: &str = "an earlier release misread a column's name, and its appointment for this row stands. Cancel that one, and \
     run this again";
+const MISREAD: &str = "an earlier release read this row otherwise, and it is now refused. Send it with no request key to see why";
 
 impl Freight {
     /// The rows of `batch`, and their digest, which follows from its text alone. A row that is now refused, and has ended under
@@ -26,13 +29,19 @@ impl Freight {
         &self,
         batch: &BatchRequest,
         weeks: u32,
-        key: Option<&str>,
-    ) -> Result<(Vec<Row>, Hash), Error> {
-        let mut present = match batch.rows(weeks, Reading::Present) {
+        (key, spelling): (Option<&str>, Spelling),
+    ) -> Result<(Sheet, Hash), Error> {
+        let (mut present, columns) = match batch.rows(weeks, Reading::Present) {
             Err(why) if key.is_none() => return Err(why),
-            read => read,
+            Err(why) => (Err(why), Default::default()),
+            Ok(Sheet { rows, columns }) => (Ok(rows), columns),
         };
-        let former = batch.rows(weeks, Reading::Former).unwrap_or_default();
+        for row in present.iter_mut().flatten().filter(|_| spelling == Spelling::First) {
+            if row.typed.as_ref().is_ok_and(|it| it.is_newly_read) {
+                row.typed = Err(Error::Invalid("this row could not be read when its request key was first used".into()));
+            }
+        }
+        let former = batch.rows(weeks, Reading::Former).unwrap_or_default().rows;
         let digest = digest_of_both(present.as_deref().unwrap_or(&former), &former);
         let differs = |(at, old): &(usize, &Typed)| {
             let new = present.as_ref().ok().and_then(|rows| rows.get(*at)?.typed.as_ref().ok());
@@ -47,7 +56,7 @@ impl Freight {
         }
         let saved = self.saved_among(&differing, rows, weeks, key).await.map_err(|it| it.under_key(key))?;
         if saved.is_empty() {
-            return Ok((present?, digest));
+            return Ok((Sheet { rows: present?, columns }, digest));
         }
         let mut rows = present.unwrap_or_else(|why| {
             former
@@ -56,15 +65,18 @@ impl Freight {
                 .collect()
         });
         for (_, (row, old)) in rows.iter_mut().zip(former).enumerate().filter(|(at, _)| saved.contains(at)) {
-            row.typed = if key.is_some() { old.typed } else { Err(Error::Conflict(STANDS.into())) };
+            row.typed = match key {
+                Some(_) => old.typed.map(|it| it.only_as_repeat(MISREAD)),
+                None => Err(Error::Conflict(STANDS.into())),
+            };
         }
-        Ok((rows, digest))
+        Ok((Sheet { rows, columns }, digest))
     }
 
     /// Whether any row of `batch` has ended under `request_key`.
     pub async fn has_begun(&self, batch: &BatchRequest, request_key: &str) -> Result<bool, Error> {
         let (weeks, key) = (batch.weeks.unwrap_or(1), Some(request_key));
-        let rows = batch.rows(weeks, Reading::Former)?;
+        let rows = batch.rows(weeks, Reading::Former)?.rows;
         let saved = self.saved_among(&typed(&rows), &[], weeks, key).boxed().await;
         Ok(!saved.map_err(|it| it.under_key(key))?.is_empty())
     }

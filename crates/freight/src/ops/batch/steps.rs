@@ -53,7 +53,7 @@ pub struct Steps<'a> {
 impl<'a> Steps<'a> {
     pub fn new(batch: &'a BatchRequest, weeks: u32, present: &'a [Row]) -> Self {
         let is_step = batch.offset > 0 || batch.limit.is_some_and(|it| it < present.len() * weeks as usize);
-        let former = is_step.then(|| batch.rows(weeks, Reading::Former).ok()).flatten();
+        let former = is_step.then(|| batch.rows(weeks, Reading::Former).ok().map(|it| it.rows)).flatten();
         Self { batch, weeks, present, former, shared_at: None }
     }
 
@@ -189,7 +189,7 @@ impl<'a> Steps<'a> {
             .collect();
         let zone_of =
             |row: &Typed| zones.get(&row.facility.label()).cloned().ok_or_else(|| no_facility(&row.facility));
-        let ranks: HashMap<_, _> = each_week(self.rows(), self.weeks, zone_of)
+        let ranks: HashMap<_, _> = each_week(self.rows(), (self.weeks, true), zone_of)
             .filter_map(|((row, week), order)| Some(((row.number, week), order.ok()?.wanted.freedom())))
             .collect();
         bookings.sort_by_key(|((row, week), _)| ranks.get(&(row.number, *week)));

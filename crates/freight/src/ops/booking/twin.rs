@@ -378,8 +378,9 @@ impl Freight {
     /// Those of `parts` that may have `it` as their twin.
     fn claimants(&self, it: &Standing, parts: &[Order], now: Minute) -> Vec<usize> {
         let mut fitting = Vec::from_iter((0..parts.len()).filter(|nth| it.is_twin_of(&parts[*nth], now)));
-        // Parts are decided at different moments, so one must not take what another has just booked.
-        let made = |nth: &usize| fitting.len() > 1 && self.has_made(&parts[*nth], &it.first);
+        // Parts are decided at different moments, so one must not take what another has just booked. A row that is in doubt
+        // books nothing, and must not keep a twin from one that would.
+        let made = |nth: &usize| fitting.len() > 1 && parts[*nth].doubt.is_none() && self.has_made(&parts[*nth], &it.first);
         let makers = Vec::from_iter(fitting.iter().copied().filter(made));
         if !makers.is_empty() {
             return makers;

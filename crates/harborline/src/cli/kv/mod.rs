@@ -147,7 +147,8 @@ impl How {
             |error: anyhow::Error| self.answer(&Answer::unknown(error.downcast::<Unsettled>()?.0));
         ran.or_else(unsettled).unwrap_or_else(|error| {
             if self.json {
-                say!("{}", serde_json::json!(Problem::new(kind_of(&error), format!("{error:#}"))));
+                let repeat = error.downcast_ref::<operator::remote::Refused>().is_some_and(|it| it.repeat);
+                say!("{}", serde_json::json!(Problem { repeat, ..Problem::new(kind_of(&error), format!("{error:#}")) }));
             }
             crate::fail(&error)
         })

@@ -46,6 +46,9 @@ pub enum Command {
         /// Book the same time in this many weeks running. Run again, it books only the weeks that are missing
         #[arg(long)]
         weeks: Option<u32>,
+        /// Book those weeks even if the load has another appointment at the facility
+        #[arg(long, requires = "weeks")]
+        second_door: bool,
         /// Say what would happen now, and change nothing
         #[arg(long)]
         dry_run: bool,
@@ -55,7 +58,7 @@ pub enum Command {
     /// Book each row of a spreadsheet, and print a result for each. Run again, it books only what is missing
     #[command(
         after_help = "The columns are facility, start and load, and perhaps day, minutes, door, load_type, latest_start and \
-        hold_seconds.\nEvery other column goes into the details.\n\nExample:\n  harborline appointment import week.csv --dry-run"
+        hold_seconds.\nAny other column reaches the facility's owner only if --share names it.\n\nExample:\n  harborline appointment import week.csv --share driver,trailer --dry-run"
     )]
     Import(batch::Import),
     /// Book several appointments, and perhaps trailer space, all or nothing
@@ -213,6 +216,7 @@ pub fn run(command: Command) -> ExitCode {
             latest_start,
             hold_seconds,
             weeks,
+            second_door,
             dry_run,
             how,
         } => {
@@ -232,7 +236,7 @@ pub fn run(command: Command) -> ExitCode {
                 request.details =
                     details.map(|text| how.json(weeks.is_none().then_some(gateway), &text)).transpose()?;
                 match weeks.is_some() || dry_run {
-                    true => batch::series(gateway, request, weeks, dry_run, &how),
+                    true => batch::series(gateway, request, (weeks, second_door), dry_run, &how),
                     false => book(gateway, &request, &how),
                 }
             })

@@ -23,24 +23,45 @@ pub struct Import {
     /// Book each row in this many weeks running
     #[arg(long)]
     weeks: Option<u32>,
+    /// Put these columns in the details, which the facility's owner can read [default: none]
+    #[arg(long, value_name = "COLUMNS")]
+    share: Vec<String>,
+    /// These columns do not bear on a booking, though their names suggest a time zone, a door, an end or a status
+    #[arg(long, value_name = "COLUMNS")]
+    ignore: Vec<String>,
+    /// Book a row even if its load has an appointment at that facility that no row describes
+    #[arg(long)]
+    second_door: bool,
     #[command(flatten)]
     how: HowOnce,
 }
 
 impl Import {
     pub fn run(self) -> ExitCode {
-        let Self { file, weeks, how } = self;
+        let Self { file, weeks, share, ignore, second_door, how } = self;
         how.run(|gateway| {
             let (csv, dry_run) = (Some(file.read(table::decode)?), file.dry_run);
-            send(gateway, BatchRequest { csv, weeks, dry_run, ..BatchRequest::default() }, &how)
+            let (share, ignore) = (names(&share)?, names(&ignore)?);
+            send(gateway, BatchRequest { csv, weeks, dry_run, share, ignore, second_door, ..BatchRequest::default() }, &how)
         })
     }
+}
+
+/// Each of `lists` is a line of CSV, so a name that has a comma goes in double quotes.
+fn names(lists: &[String]) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for list in lists {
+        for line in csv::ReaderBuilder::new().has_headers(false).from_reader(list.as_bytes()).records() {
+            names.extend(line?.iter().map(str::to_owned));
+        }
+    }
+    Ok(names)
 }
 
 pub fn series(
     gateway: &Remote,
     mut request: AppointmentRequest,
-    weeks: Option<u32>,
+    (weeks, second_door): (Option<u32>, bool),
     dry_run: bool,
     how: &HowOnce,
 ) -> Result<ExitCode> {
@@ -54,6 +75,7 @@ pub fn series(
     let batch = BatchRequest {
         appointments: vec![request],
         weeks,
+        second_door,
         dry_run,
         alone: weeks.is_none(),
         ..BatchRequest::default()
@@ -68,6 +90,10 @@ fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<Ex
     let ended = loop {
         match gateway.send::<Batch>("POST", "/v1/appointment-batches", how.request_key.as_deref(), &request) {
             Ok(Ok(batch)) => {
+                if rows.is_empty() && !batch.left_out.is_empty() {
+                    let names = Vec::from_iter(batch.left_out.iter().map(|name| format!("{name:?}"))).join(", ");
+                    warn!("These columns are left out: {names}. To show one to the facility's owner, name it in --share.");
+                }
                 rows.extend(batch.rows);
                 if rows.len() >= batch.total {
                     let answered =
@@ -103,7 +129,7 @@ fn print(rows: &[BatchRow], how: &HowOnce) -> Result<()> {
     }
     let mut out = csv::Writer::from_writer(stdout());
     out.write_record(["row", "week", "result", "id", "facility", "door", "start", "load", "message"])?;
-    for BatchRow { row, week, load: named, result, message, appointment } in rows.iter().cloned() {
+    for BatchRow { row, week, load: named, result, message, appointment, .. } in rows.iter().cloned() {
         let standing = appointment.as_ref().filter(|it| it.state.holds_door());
         let provisos = [
             Some(message).filter(|words| !words.is_empty()),
