@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_recursion::async_recursion as boxed;
 use proofs::checkpoint::Route;
 use proofs::codec::{List, encoded_len};
 use proofs::pool::Pool;
 use proofs::provenance::Provenance;
-use proofs::{CertifiedHeader, Epoch, Leaf, Protocol};
+use proofs::{CertifiedHeader, Epoch, Leaf, Rule};
 use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::Instant;
 
@@ -43,6 +44,7 @@ impl Client {
     /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
     /// its own or, where those are too many, of the epochs in which the voters changed. Failing that it begins at a
     /// checkpoint, and so does not prove it alone.
+    #[boxed]
     pub async fn provenance(&self, block: &CertifiedHeader) -> Result<Provenance, Error> {
         let first = CertifiedHeader::genesis(self.genesis());
         let epochs_max = EPOCHS_MAX.min(ROSTERS_BYTES_MAX / encoded_len(self.genesis().pool().roster()));
@@ -56,7 +58,7 @@ impl Client {
         let gait = if block.epoch.0 as usize <= epochs_max { Gait::Walk } else { Gait::Leap };
         // The programs that know only earlier versions of the protocol would take a leap for a forgery.
         let may_leap = async {
-            block.protocol >= Protocol::V3 && self.core.do_pools_overlap(block, deadline).await == Ok(true)
+            block.protocol.has(Rule::Leaps) && self.core.do_pools_overlap(block, deadline).await == Ok(true)
         };
         if (gait == Gait::Walk || Box::pin(may_leap).await)
             && let Ok(whole) =

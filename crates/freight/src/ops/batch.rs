@@ -9,12 +9,13 @@ mod unbound;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 
+use async_recursion::async_recursion as boxed;
 use client::{Ending, Kind};
 use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::tz::TimeZone;
 use proofs::claims::Label;
-use proofs::{Hash, Protocol};
+use proofs::{Hash, Rule};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::ToSchema;
@@ -320,6 +321,7 @@ impl Freight {
     /// Running it again books only what is missing: a row whose appointment still stands is left alone,
     /// even if that has been moved or edited, and one whose load has any other appointment there is refused. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
     /// each row keeps its first result, a refusal included, and other rows are refused.
+    #[boxed]
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let respelled = request_key.filter(|_| self.respells_numbers()).and_then(|_| batch.respelled());
         let present = self.book_spelled(respelled.as_ref().unwrap_or(batch), Spelling::Present, request_key).boxed();
@@ -352,7 +354,8 @@ impl Freight {
         let begun = &self.known().batches;
         let mut usable = steps.usable(begun, digest, &facilities);
         // Release 9647447a may have taken other steps. A step that has a key may be a repeat, and is owed its first answer.
-        let is_wary = self.client().tip().protocol < Protocol::V3 && key.is_none() && !batch.dry_run;
+        let is_wary =
+            !self.client().tip().protocol.has(Rule::FixedBatchOrder) && key.is_none() && !batch.dry_run;
         if !batch.dry_run {
             let shared = steps.share(self, digest, &facilities, usable, is_wary).boxed().await;
             usable = shared.map_err(|it| it.of_one_part().under_key(request_key))?;
