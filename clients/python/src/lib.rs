@@ -173,9 +173,10 @@ impl Connection {
         let done = self.waiter.call(py, request.put_if(&conditions, &writes))?;
         match &done.value {
             Conditional::Saved => Ok(saved(&done)),
-            Conditional::Unmet(key) => {
-                Err(noting_replay(Changed::new_err((Conditional::unmet_words(key, &conditions), key.to_string()))))
-            }
+            Conditional::Unmet(key) => Err(noting_replay(Changed::new_err((
+                Conditional::unmet_words(key, &conditions),
+                key.to_string(),
+            )))),
         }
     }
 
@@ -188,7 +189,9 @@ impl Connection {
         let parsed: Vec<_> =
             deltas.iter().map(|(key, delta)| Ok((parse_key(key)?, *delta))).collect::<PyResult<_>>()?;
         let done = self.waiter.call(py, self.request(request_key).add(&parsed))?;
-        let too_low = || noting_replay(Refused::new_err("Not added: a counter would have gone below 0. Nothing changed."));
+        let too_low = || {
+            noting_replay(Refused::new_err("Not added: a counter would have gone below 0. Nothing changed."))
+        };
         let (saved, counts) = (saved(&done), done.value.ok_or_else(too_low)?);
         Ok((deltas.into_keys().zip(counts).collect(), saved))
     }

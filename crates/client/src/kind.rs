@@ -67,7 +67,15 @@ pub enum Ending {
 impl Kind {
     /// Whether a request key can have stored a refusal of this kind. Any other is the trouble of one call.
     pub fn may_be_stored(self) -> bool {
-        !matches!(self, Self::Unknown | Self::KeyReused | Self::Unavailable | Self::Lied | Self::Diverged | Self::Outdated)
+        !matches!(
+            self,
+            Self::Unknown
+                | Self::KeyReused
+                | Self::Unavailable
+                | Self::Lied
+                | Self::Diverged
+                | Self::Outdated
+        )
     }
 
     pub fn ending(self) -> Ending {

@@ -108,10 +108,11 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
 pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
     let Some(schedule) = schedule_of(plan) else { return false };
     let batch = from_slice::<BatchRequest>(bytes).unwrap_or_default();
-    let rows = read_sheet(&String::from_utf8_lossy(bytes), crate::typed::Reading::Present, Default::default())
-        .into_iter()
-        .flat_map(|sheet| sheet.rows)
-        .flat_map(|row| row.typed);
+    let rows =
+        read_sheet(&String::from_utf8_lossy(bytes), crate::typed::Reading::Present, Default::default())
+            .into_iter()
+            .flat_map(|sheet| sheet.rows)
+            .flat_map(|row| row.typed);
     let rows = rows
         .flat_map(|row| {
             row.order(batch.weeks.unwrap_or(0).min(WEEKS_MAX), &schedule.zone)

@@ -256,7 +256,7 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
             not_saved(Ending::Failed, "it found no place in the log in time")
         }
     };
-    Ok(Json(Answer { result, message, repeat, ..answer }))
+    Ok(Json(Answer { result, message, ..answer }))
 }
 
 /// There is no answer if the block cannot be had.
@@ -417,7 +417,7 @@ impl Call {
             }
         }
         let answer = last.unwrap_or_else(|| Answer::new(result, outcome, String::new()));
-        Ok(Json(Answer { result, message, ..answer }))
+        Ok(Json(Answer { result, message, repeat, ..answer }))
     }
 }
 

@@ -262,7 +262,9 @@ fn refusal(response: Response<Body>, request_key: Option<&str>) -> anyhow::Error
         Ok(Said { error, result: Some(Ending::Unknown), .. }) if request_key.is_some() => {
             Unsettled(error).into()
         }
-        Ok(Said { error, kind, repeat, .. }) => anyhow::Error::msg(Refused { status, kind, words: error, repeat }),
+        Ok(Said { error, kind, repeat, .. }) => {
+            anyhow::Error::msg(Refused { status, kind, words: error, repeat })
+        }
         Err(why) => under_key(anyhow!("the peer said {status}: {why}"), request_key),
     }
 }

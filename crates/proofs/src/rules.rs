@@ -95,6 +95,8 @@ rules! {
         VersionedStamps,
     }
     V4 {
+        /// A request key's marker knows `1200.0` and `1200` as one number.
+        RespelledNumbers,
     }
 }
 

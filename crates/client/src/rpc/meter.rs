@@ -16,8 +16,7 @@ tokio::task_local! {
 }
 
 /// What follows the words of a refusal that [is a replay](is_replay).
-pub const REPLAY_WORDS: &str =
-    "That is the answer that this request key first got, and it may no longer be true. To ask again, use a new request key.";
+pub const REPLAY_WORDS: &str = "That is the answer that this request key first got, and it may no longer be true. To ask again, use a new request key.";
 
 /// Runs `work`, and says whether it ended with a [replay](is_replay).
 pub fn with_replay<T>(work: impl Future<Output = T>) -> impl Future<Output = (T, bool)> {

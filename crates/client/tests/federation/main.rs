@@ -28,6 +28,7 @@ mod referrals;
 mod request_keys;
 mod requests;
 mod rubbish;
+mod second_doors;
 mod spares;
 mod staleness;
 mod tickets;

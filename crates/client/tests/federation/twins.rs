@@ -21,6 +21,7 @@ fn sheet(rows: &[&str]) -> BatchRequest {
     let rows = Vec::from_iter(rows.iter().map(|row| format!("F,{DAY},60,{row}\n"))).concat();
     BatchRequest {
         csv: Some(format!("facility,day,minutes,start,door,load,driver\n{rows}")),
+        share: vec!["driver".into()],
         ..Default::default()
     }
 }

@@ -14,8 +14,8 @@ use client::{Ending, Kind};
 use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::tz::TimeZone;
+use proofs::Rule;
 use proofs::claims::Label;
-use proofs::{Hash, Rule};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::ToSchema;
@@ -192,7 +192,8 @@ fn conflicting<'a>(orders: &[&'a Order], sites: &Sites) -> Vec<Vec<(usize, &'a O
         false => whole_pages(window(sites, order)),
     };
     // A row that has looked for its load's other doors conflicts with that load's rows on any day.
-    let (load_of, mut reaches) = (|order: &Order| (order.facility.label(), order.load.identity()), HashMap::new());
+    let (load_of, mut reaches) =
+        (|order: &Order| (order.facility.label(), order.load.identity()), HashMap::new());
     for order in orders.iter().filter(|order| order.other_doors.is_some()) {
         let own = own_reach(order);
         let all = reaches.entry(load_of(order)).or_insert(own);
@@ -259,9 +260,13 @@ impl BatchRequest {
         let sheet = match &self.csv {
             Some(csv) => read_sheet(csv, reading, Choices { share: &self.share, ignore: &self.ignore })?,
             None => {
-                require!(self.share.is_empty() && self.ignore.is_empty(), "only a csv has columns to share or ignore");
+                require!(
+                    self.share.is_empty() && self.ignore.is_empty(),
+                    "only a csv has columns to share or ignore"
+                );
                 let listed = (1..).zip(&self.appointments).take(BOOKINGS_MAX + 1);
-                let rows = listed.map(|(number, it)| Row::new(number, &it.load, Typed::new(it.clone(), reading)));
+                let rows =
+                    listed.map(|(number, it)| Row::new(number, &it.load, Typed::new(it.clone(), reading)));
                 Sheet { rows: rows.collect(), ..Sheet::default() }
             }
         };
@@ -275,7 +280,8 @@ impl BatchRequest {
     /// The same with one spelling for each number in its details, unless that is no change.
     fn respelled(&self) -> Option<Self> {
         let mut batch = Some(self).filter(|it| !it.appointments.is_empty())?.clone();
-        let details = batch.appointments.iter_mut().flat_map(|it| &mut it.details).flat_map(|it| it.values_mut());
+        let details =
+            batch.appointments.iter_mut().flat_map(|it| &mut it.details).flat_map(|it| it.values_mut());
         details.fold(false, |any, value| respell_numbers(value) | any).then_some(batch)
     }
 }
@@ -324,9 +330,12 @@ impl Freight {
     #[boxed]
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let respelled = request_key.filter(|_| self.respells_numbers()).and_then(|_| batch.respelled());
-        let present = self.book_spelled(respelled.as_ref().unwrap_or(batch), Spelling::Present, request_key).boxed();
+        let present =
+            self.book_spelled(respelled.as_ref().unwrap_or(batch), Spelling::Present, request_key).boxed();
         match present.await {
-            Err(reused) if reused.kind() == Kind::KeyReused => self.book_spelled(batch, Spelling::First, request_key).boxed().await,
+            Err(reused) if reused.kind() == Kind::KeyReused => {
+                self.book_spelled(batch, Spelling::First, request_key).boxed().await
+            }
             ended => ended,
         }
     }
@@ -346,7 +355,8 @@ impl Freight {
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
-        let (Sheet { rows: sheet, columns }, digest) = self.rows_of(batch, weeks, (request_key, spelling)).boxed().await?;
+        let (Sheet { rows: sheet, columns }, digest) =
+            self.rows_of(batch, weeks, (request_key, spelling)).boxed().await?;
         let mut steps = Steps::new(batch, weeks, &sheet);
         let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
         let (facilities, sites) = read.map_err(|it| it.under_key(request_key))?;
@@ -374,7 +384,9 @@ impl Freight {
         for order in orders.iter_mut().flat_map(|(_, order)| order) {
             (order.source, order.other_doors) = (source, other_doors.clone());
             let plan = site_of(&sites, order).and_then(|site| site.published.as_ref());
-            if let Some(wanted) = plan.filter(|_| batch.csv.is_some()).and_then(|plan| order.wanted.with_door_of(plan)) {
+            if let Some(wanted) =
+                plan.filter(|_| batch.csv.is_some()).and_then(|plan| order.wanted.with_door_of(plan))
+            {
                 order.misread = order.misread.take().or_else(|| Some(order.canonical().into()));
                 order.wanted = wanted;
             }

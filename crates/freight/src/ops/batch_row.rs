@@ -75,11 +75,7 @@ pub(crate) fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<St
 impl Row {
     pub fn new(number: usize, load: &str, typed: Result<Typed, Error>) -> Self {
         // Every week of a series repeats the load, so one that is too long to book is cut.
-        Self {
-            number,
-            load: load.chars().take(LOAD_BYTES_MAX).collect(),
-            typed,
-        }
+        Self { number, load: load.chars().take(LOAD_BYTES_MAX).collect(), typed }
     }
 }
 
@@ -118,7 +114,8 @@ impl Typed {
         first: Option<Self>,
     ) -> Result<Self, Error> {
         request.details = request.details.map(|cells| columns.details(cells));
-        let (withheld, is_newly_read, first) = (columns.withheld.clone(), first.is_none(), first.map(Box::new));
+        let (withheld, is_newly_read, first) =
+            (columns.withheld.clone(), first.is_none(), first.map(Box::new));
         Ok(Self { meaning, withheld, is_newly_read, first, ..Self::new(request, Reading::Present)? })
     }
 
@@ -169,7 +166,8 @@ impl Typed {
 
     /// The same for every spelling of its names and times. Markers keep a digest of this, so it must not change.
     pub fn digest(&self) -> Hash {
-        let Self { request: AppointmentRequest { minutes, door, hold_seconds, .. }, load_digest, .. } = self.as_first_read();
+        let Self { request: AppointmentRequest { minutes, door, hold_seconds, .. }, load_digest, .. } =
+            self.as_first_read();
         let time = |text: &String| {
             let read = TypedTime::parse(text)
                 .and_then(|time| Ok((time.needs_zone(), time.in_zone(&TimeZone::UTC)?)));
@@ -178,10 +176,7 @@ impl Typed {
         let door =
             door.as_ref().map(|door| Name::new("door", door).map_or(door.clone(), |it| it.folded().into()));
         let times = Vec::from_iter(self.times().map(time));
-        Hash::of(
-            "row as typed",
-            &(self.facility.folded(), times, minutes, door, hold_seconds, load_digest),
-        )
+        Hash::of("row as typed", &(self.facility.folded(), times, minutes, door, hold_seconds, load_digest))
     }
 }
 

@@ -327,7 +327,8 @@ impl Freight {
             Box::pin(self.check_no_second_door(tx, lock, search, wish)).await?;
         }
         if order.source.is_dry_run() {
-            let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, Vec::new())).await?;
+            let placing =
+                Box::pin(self.place(tx, survey, (Id::random(), order), planned, Vec::new())).await?;
             return Ok(Decision::storing(Booking::New(placing.into()), &()));
         }
         let id = match ask.naming_key() {
@@ -349,7 +350,8 @@ impl Freight {
             // A read under a lease may lack a twin that was confirmed before this request began, and that took no lock.
             let ([first, last], against) = (wanted.window().pages(), Against::RowsOf(self.broker_id()));
             let pages = first.through(last).filter(|_| looks_for_twin && !tx.is_fresh());
-            let guards = pages.map(|page| Guard { resource: site.resource().clone(), page, against }).collect();
+            let guards =
+                pages.map(|page| Guard { resource: site.resource().clone(), page, against }).collect();
             self.place(tx, survey, (id, order), planned, guards).await?
         };
         if looks_for_twin || search.is_some() {

@@ -132,7 +132,8 @@ impl Wanted {
 
     /// The same with the plan's name for its door, if a spreadsheet has taken that for a number, as in `1.0` or `1` for `01`.
     pub fn with_door_of(&self, plan: &Published) -> Option<Self> {
-        let number = |door: &Name| door.folded().strip_suffix(".0").unwrap_or(door.folded()).parse::<u32>().ok();
+        let number =
+            |door: &Name| door.folded().strip_suffix(".0").unwrap_or(door.folded()).parse::<u32>().ok();
         let wanted = number(self.door.as_ref().filter(|door| plan.schedule.door(door).is_err())?)?;
         match Vec::from_iter(plan.schedule.doors.iter().filter(|door| number(door) == Some(wanted)))[..] {
             [door] => Some(Self { door: Some(door.clone()), ..self.clone() }),

@@ -47,7 +47,8 @@ impl Load {
         };
         let kept = Vec::from_iter(name.to_lowercase().nfd().filter(|each| each.is_alphanumeric()));
         let runs = kept.chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit());
-        runs.flat_map(|run| &run[run.iter().position(|each| *each != '0').unwrap_or(run.len() - 1)..]).collect()
+        runs.flat_map(|run| &run[run.iter().position(|each| *each != '0').unwrap_or(run.len() - 1)..])
+            .collect()
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
@@ -86,7 +87,8 @@ mod tests {
             assert!(are_same("0048213", other), "{other}");
         }
         assert!(are_same("L-0048/Ä", "l 48 a") && are_same("L000", "L0"));
-        for (one, other) in [("48213", "482130"), ("L100", "L10"), ("L0", "L"), ("L1.0", "L1"), ("A1", "B1")] {
+        for (one, other) in [("48213", "482130"), ("L100", "L10"), ("L0", "L"), ("L1.0", "L1"), ("A1", "B1")]
+        {
             assert!(!are_same(one, other), "{one} and {other}");
         }
     }

@@ -94,13 +94,20 @@ impl<'a> Reader<'a> {
         let bearing = heeded().filter_map(|(at, name)| Bearing::of(*at, name)).collect();
         let rival = heeded().find(|(_, name)| !named.contains_key("load") && may_head_loads(name));
         let doubt = rival.map(|(_, name)| {
-            Doubt::Unsure(format!("its load may be in the column `{name:.60}`. Call the right column just `load`"))
+            Doubt::Unsure(format!(
+                "its load may be in the column `{name:.60}`. Call the right column just `load`"
+            ))
         });
         Ok(Self { table, is_present, fields, others, bearing, may_lack_zeros, doubt })
     }
 
     /// What `record` asks for. Release 0.2.0 made the `first` of it, which names the row's request key and its id.
-    fn meant(&self, record: &StringRecord, first: Result<Typed, Error>, columns: &Columns) -> Result<Typed, Error> {
+    fn meant(
+        &self,
+        record: &StringRecord,
+        first: Result<Typed, Error>,
+        columns: &Columns,
+    ) -> Result<Typed, Error> {
         let mut request = self.request(record, true)?;
         let mut meaning = Meaning::read(&self.bearing, record, &mut request);
         self.doubt.iter().for_each(|doubt| meaning.note(doubt.clone()));

@@ -159,7 +159,9 @@ impl Freight {
         for (index, (order, (secret, survey))) in legs.orders.iter().zip(&read).enumerate() {
             let lock = &Lock { freight: self, secret, resource: survey.site.resource(), load: &order.load };
             if let Some(search) = &search {
-                Box::pin(self.check_no_second_door(tx, lock, search, Wish::Door)).await.map_err(about(index))?;
+                Box::pin(self.check_no_second_door(tx, lock, search, Wish::Door))
+                    .await
+                    .map_err(about(index))?;
             }
             if ask.looks_for_twins() || search.is_some() {
                 lock.take(tx, order.starts(), search.as_ref().map(OtherDoors::name));
@@ -179,10 +181,8 @@ impl Freight {
                 }
                 false => drawn[index],
             };
-            let placing = self
-                .place(tx, survey, (id, narrowed), &planned, Vec::new())
-                .await
-                .map_err(about(index))?;
+            let placing =
+                self.place(tx, survey, (id, narrowed), &planned, Vec::new()).await.map_err(about(index))?;
             self.record(tx, ask, id, &order.load, (&title, &placing.claims)).await?;
             indexes.push(index);
             planned.push(placing);

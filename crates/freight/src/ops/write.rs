@@ -155,7 +155,9 @@ impl<'a> Ask<'a> {
 
     /// Each text by which its marker may know it. A new marker has the first.
     pub fn forms(&self, respells_numbers: bool) -> Vec<&String> {
-        let mut forms = Vec::from_iter([self.as_marked()].into_iter().chain(self.respelled.iter().filter(|_| self.misread.is_none())));
+        let mut forms = Vec::from_iter(
+            [self.as_marked()].into_iter().chain(self.respelled.iter().filter(|_| self.misread.is_none())),
+        );
         if respells_numbers {
             forms.reverse();
         }
@@ -319,7 +321,7 @@ impl Freight {
 
     /// Whether a new marker knows `1200.0` as `1200`. Release 0.2.0 would take a repeat of that request for another request.
     pub(crate) fn respells_numbers(&self) -> bool {
-        true
+        self.client().tip().protocol.has(Rule::RespelledNumbers)
     }
 
     async fn is_upgraded(&self) -> Result<bool, Error> {

@@ -16,6 +16,7 @@ const RANGE: &str = "may mean from one time to another. Give one time alone: an 
     If that is an offset, give the seconds too, as in 04:00:00-05:00";
 
 /// A time as it was typed: RFC 3339, or any day that [`parse_day`] reads and then `8:00`, `0800` or `2:00 PM`.
+#[derive(Clone, Copy)]
 pub struct TypedTime<'a> {
     text: &'a str,
     wall: DateTime,

@@ -149,11 +149,7 @@ impl Freight {
     }
 
     /// The place or the refusal of `order`, which has no twin, after those that are `planned`.
-    async fn place_after(
-        &self,
-        order: &Order,
-        planned: &[Placing],
-    ) -> Result<Result<Placing, Error>, Error> {
+    async fn place_after(&self, order: &Order, planned: &[Placing]) -> Result<Result<Placing, Error>, Error> {
         let place = |tx: Tx| async move {
             let survey =
                 self.survey(&tx.snapshot(), &order.facility, order.wanted.span(), Doors::Named).await?;

@@ -39,7 +39,9 @@ impl Freight {
         };
         for row in present.iter_mut().flatten().filter(|_| spelling == Spelling::First) {
             if row.typed.as_ref().is_ok_and(|it| it.is_newly_read) {
-                row.typed = Err(Error::Invalid("this row could not be read when its request key was first used".into()));
+                row.typed = Err(Error::Invalid(
+                    "this row could not be read when its request key was first used".into(),
+                ));
             }
         }
         let former = batch.rows(weeks, Reading::Former).unwrap_or_default().rows;

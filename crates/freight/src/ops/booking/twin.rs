@@ -230,7 +230,10 @@ impl Standing {
 
     /// The refusal of a request whose twin this would be, but for `why`.
     fn is_no_use(&self, why: &str, now: Minute) -> Error {
-        self.refusal(&format!("which {why}. Change or cancel that one, or book this by itself under a request key"), now)
+        self.refusal(
+            &format!("which {why}. Change or cancel that one, or book this by itself under a request key"),
+            now,
+        )
     }
 
     fn bars(&self, wish: Wish, now: Minute) -> Error {
@@ -380,7 +383,9 @@ impl Freight {
         let mut fitting = Vec::from_iter((0..parts.len()).filter(|nth| it.is_twin_of(&parts[*nth], now)));
         // Parts are decided at different moments, so one must not take what another has just booked. A row that is in doubt
         // books nothing, and must not keep a twin from one that would.
-        let made = |nth: &usize| fitting.len() > 1 && parts[*nth].doubt.is_none() && self.has_made(&parts[*nth], &it.first);
+        let made = |nth: &usize| {
+            fitting.len() > 1 && parts[*nth].doubt.is_none() && self.has_made(&parts[*nth], &it.first)
+        };
         let makers = Vec::from_iter(fitting.iter().copied().filter(made));
         if !makers.is_empty() {
             return makers;
@@ -527,10 +532,12 @@ impl Freight {
         height: Height,
         withheld: &BTreeSet<String>,
     ) -> Result<Vec<Standing>, Error> {
-        let ends = stories.iter().map(|story| (story, story.newest())).filter(|(_, it)| it.state.holds_door());
+        let ends =
+            stories.iter().map(|story| (story, story.newest())).filter(|(_, it)| it.state.holds_door());
         let revisions = ends.flat_map(|(story, newest)| [story.revision(0), newest]).collect();
         let opened = self.open_all(revisions, height).await?;
-        let (mut opened, mut standing) = (opened.into_iter().map(|it| Revision::new(it, withheld)), Vec::new());
+        let (mut opened, mut standing) =
+            (opened.into_iter().map(|it| Revision::new(it, withheld)), Vec::new());
         while let Some((first, newest)) = opened.next().zip(opened.next()) {
             standing.push(Standing { first, newest });
         }

@@ -39,8 +39,11 @@ struct Listing<T> {
 struct AtFacility<T> {
     /// Each with the position of its last claim or edit.
     appointments: Vec<(Id, Option<Position>)>,
-    by_load: OnceCell<HashMap<u64, (Vec<Id>, OnceCell<T>)>>,
+    by_load: OnceCell<ByLoad<T>>,
 }
+
+/// By its fingerprint, each load's appointments and what the request has made of them.
+type ByLoad<T> = HashMap<u64, (Vec<Id>, OnceCell<T>)>;
 
 fn fingerprint(load: &Load) -> u64 {
     Hash::of("identity of a load", &load.identity()).number()
@@ -89,17 +92,23 @@ impl<T: Clone + Default> Upcoming<T> {
         let taken = snapshot.rows(&[lock.key_of_load()]).await?.remove(0);
         let taken = taken.filter(|row| row.value.as_ref().is_none_or(|value| value.as_bytes() != self.name));
         let is_current = |listing: &&Arc<Listing<T>>| {
-            listing.sealing_key == sealing_key && taken.iter().all(|row| row.position.height <= listing.height)
+            listing.sealing_key == sealing_key
+                && taken.iter().all(|row| row.position.height <= listing.height)
         };
         let mut kept = self.listing.lock().await;
         if let Some(listing) = kept.as_ref().filter(is_current) {
             return Ok(listing.clone());
         }
         let height = kept.iter().map(|it| it.height).fold(header_of(snapshot).height, Height::max);
-        let (pages, mut facilities) = ([freight.now().minus(DAY_MINUTES).page(), Page::LAST], BTreeMap::new());
+        let (pages, mut facilities) =
+            ([freight.now().minus(DAY_MINUTES).page(), Page::LAST], BTreeMap::new());
         for (id, candidate) in freight.claimed_in(pages, height).await? {
             let new = || AtFacility { appointments: Vec::new(), by_load: OnceCell::new() };
-            facilities.entry(candidate.facility).or_insert_with(new).appointments.push((id, candidate.changed));
+            facilities
+                .entry(candidate.facility)
+                .or_insert_with(new)
+                .appointments
+                .push((id, candidate.changed));
         }
         Ok(kept.insert(Arc::new(Listing { height, sealing_key, facilities })).clone())
     }
@@ -110,7 +119,7 @@ impl Freight {
     async fn sort_by_load<T>(
         &self,
         appointments: &[(Id, Option<Position>)],
-    ) -> Result<HashMap<u64, (Vec<Id>, OnceCell<T>)>, Error> {
+    ) -> Result<ByLoad<T>, Error> {
         let (known, mut by_load, mut unread) =
             (&self.known().present_loads, HashMap::<_, (Vec<_>, _)>::new(), BTreeMap::new());
         for (id, changed) in appointments {

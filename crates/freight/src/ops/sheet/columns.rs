@@ -38,7 +38,11 @@ impl Columns {
     ) -> Result<Self, Error> {
         let known = BTreeSet::from_iter(header.into_iter().map(folded_column));
         for name in choices.share.iter().chain(choices.ignore) {
-            require!(known.contains(&folded_column(name)), "the sheet has no column {} to share or ignore", quoted(name));
+            require!(
+                known.contains(&folded_column(name)),
+                "the sheet has no column {} to share or ignore",
+                quoted(name)
+            );
         }
         let wanted = folded(choices.share);
         let (shared, left_out): (Vec<_>, Vec<_>) =

@@ -31,14 +31,23 @@ pub enum Kind {
 
 /// The headings of each kind, in lower case and without [`FILLERS`] or spaces.
 const HEADINGS: [(Kind, &str); 10] = [
-    (Kind::Zone, "timezone tz tzid zone offset utcoffset gmtoffset tzoffset timezoneoffset starttimezone starttz"),
+    (
+        Kind::Zone,
+        "timezone tz tzid zone offset utcoffset gmtoffset tzoffset timezoneoffset starttimezone starttz",
+    ),
     (Kind::Door, "door doors dockdoor dockdoors baydoor loadingdoor"),
-    (Kind::End, "end ends endtime enddatetime enddate endday finish finishtime until to timeto totime stoptime"),
+    (
+        Kind::End,
+        "end ends endtime enddatetime enddate endday finish finishtime until to timeto totime stoptime",
+    ),
     (Kind::Status, "status loadstatus orderstatus shipmentstatus stopstatus action state"),
     (Kind::Cancelled, "cancelled canceled cancel void voided deleted delete removed"),
     (Kind::Day, "date day startdate startday"),
     (Kind::Time, "time starttime"),
-    (Kind::Length, "duration durationmin durationmins durationminutes durationhours durationhrs min mins minutes"),
+    (
+        Kind::Length,
+        "duration durationmin durationmins durationminutes durationhours durationhrs min mins minutes",
+    ),
     (Kind::Dock, "dock bay dockbay loadingdock loadingbay"),
     (
         Kind::Other,
@@ -56,8 +65,7 @@ const DEAD: &str = "cancel cancl cxl cncl void delet remov reject declin withdr 
 const LIVE: &str = "new open active book confirm schedul plan tender accept cover dispatch assign ready request pending \
     approv creat add ok intransit enroute loaded";
 
-const CANCELLED: &str =
-    "says that it is cancelled, and a sheet cancels nothing. Remove the row, and cancel any appointment that it has";
+const CANCELLED: &str = "says that it is cancelled, and a sheet cancels nothing. Remove the row, and cancel any appointment that it has";
 
 /// A column of some [`Kind`].
 pub struct Bearing {
@@ -107,7 +115,9 @@ impl Bearing {
 }
 
 fn words(column: &str, why: &str) -> String {
-    format!("its column `{column}` {why}. If that column does not bear on the booking, name it in `ignore` (`--ignore`)")
+    format!(
+        "its column `{column}` {why}. If that column does not bear on the booking, name it in `ignore` (`--ignore`)"
+    )
 }
 
 /// The clocks that `cell` names, if that can be told without knowing where the facility is. `CST` is in Chicago and in Shanghai.
@@ -125,7 +135,8 @@ fn zone_in(cell: &str) -> Option<TimeZone> {
     let (hours @ ..=14, minutes @ ..60) = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?) else {
         return None;
     };
-    let seconds = (i32::from(hours) * 60 + i32::from(minutes)) * if offset.starts_with('-') { -60 } else { 60 };
+    let seconds =
+        (i32::from(hours) * 60 + i32::from(minutes)) * if offset.starts_with('-') { -60 } else { 60 };
     Offset::from_seconds(seconds).ok().map(TimeZone::fixed)
 }
 
@@ -140,12 +151,14 @@ fn is_short_for(cell: &str, zone: &TimeZone, at: Minute) -> bool {
         ("akst", "akt alaska"),
     ];
     let cell = plain(cell);
-    let cell = [" time", " standard", " daylight"].iter().fold(&*cell, |cell, end| cell.trim_end_matches(end));
+    let cell =
+        [" time", " standard", " daylight"].iter().fold(&*cell, |cell, end| cell.trim_end_matches(end));
     cell == "local"
         || [0, 91, 182, 273].iter().any(|days| {
             let info = zone.to_offset_info(at.plus(days * DAY_MINUTES).instant());
             let short = info.abbreviation().to_lowercase();
-            let is_american = |(its, names): &(&str, &str)| *its == short && is_listed(names, |it| it == cell);
+            let is_american =
+                |(its, names): &(&str, &str)| *its == short && is_listed(names, |it| it == cell);
             short == cell || info.offset().seconds() < 0 && AMERICAN.iter().any(is_american)
         })
 }
@@ -164,9 +177,14 @@ fn is_destroyed(load: &str) -> bool {
     });
     let is_month = |text| is_listed("Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec", |month| month == text);
     let is_date = load.split_once('-').is_some_and(|(one, other)| {
-        [(one, other), (other, one)].iter().any(|(day, month)| are_digits(day) && day.len() <= 2 && is_month(*month))
+        [(one, other), (other, one)]
+            .iter()
+            .any(|(day, month)| are_digits(day) && day.len() <= 2 && is_month(*month))
     });
-    is_rounded || is_date || is_listed("#N/A #REF! #VALUE! #NAME? #NUM! #DIV/0! #NULL!", |it| it == load) || load.starts_with("###")
+    is_rounded
+        || is_date
+        || is_listed("#N/A #REF! #VALUE! #NAME? #NUM! #DIV/0! #NULL!", |it| it == load)
+        || load.starts_with("###")
 }
 
 impl Meaning {
@@ -199,7 +217,9 @@ impl Meaning {
         let (start, text) = (TypedTime::parse(&request.start).ok(), plain(cell));
         // A start with an offset lends its day too, since a row has one set of clocks.
         let dated = match &start {
-            Some(start) if TypedTime::parse(cell).is_err() => on_day_of(&format!("{} 00:00", start.day()), cell),
+            Some(start) if TypedTime::parse(cell).is_err() => {
+                on_day_of(&format!("{} 00:00", start.day()), cell)
+            }
             _ => cell.into(),
         };
         let (time, day) = (TypedTime::parse(&dated).ok(), parse_day(day_in(cell)).ok());
@@ -210,13 +230,17 @@ impl Meaning {
             Kind::Zone => self.zones.push((name.clone(), cell.into())),
             Kind::Door | Kind::Dock if request.door.as_ref().is_some_and(is_door) => {}
             Kind::Door | Kind::Dock if is_listed("any tbd tba - n/a", |it| it == text) => {}
-            Kind::Door if request.door.is_some() => return wrong("names another door than the row has already"),
+            Kind::Door if request.door.is_some() => {
+                return wrong("names another door than the row has already");
+            }
             Kind::Door if Name::new("door", cell).is_err() => return wrong("names no one door"),
             Kind::Door => request.door = Some(cell.into()),
             Kind::Dock if request.door.is_some() => {}
             Kind::Dock => return unsure("may name a door. If so, call it `door`"),
             Kind::End if day.is_some() && day == start.as_ref().map(TypedTime::day) => {}
-            Kind::End if time.is_some() && !(*is_common && cell.len() < 3) => self.ends.push((name.clone(), dated)),
+            Kind::End if time.is_some() && !(*is_common && cell.len() < 3) => {
+                self.ends.push((name.clone(), dated))
+            }
             Kind::End if *is_common => {}
             Kind::End => return unsure("is not a time at which the appointment could end"),
             Kind::Status => {
@@ -240,7 +264,9 @@ impl Meaning {
             Kind::Length if cell.parse() == Ok(f64::from(request.minutes)) => {}
             Kind::Length => return unsure("may give its length. If so, put that in `minutes`"),
             Kind::Other => {
-                return unsure("may bear on its time, which goes in `start`, `latest_start`, `hold_seconds` and `weeks`");
+                return unsure(
+                    "may bear on its time, which goes in `start`, `latest_start`, `hold_seconds` and `weeks`",
+                );
             }
         }
         None
@@ -267,12 +293,14 @@ impl Meaning {
             let wrong = |why| Doubt::Wrong(words(column, why));
             let until_end = |from: &str| {
                 let (from, end) = (TypedTime::parse(from)?, TypedTime::parse(end)?);
-                let minutes = end.resolve(&from.clocks(&clocks))?.since_epoch() - from.resolve(&clocks)?.since_epoch();
+                let minutes =
+                    end.resolve(&from.clocks(&clocks))?.since_epoch() - from.resolve(&clocks)?.since_epoch();
                 // An end that is earlier on the same day is after midnight.
                 let is_overnight = minutes <= 0 && end.day() == from.day();
                 Ok::<_, Error>((minutes + i64::from(is_overnight) * i64::from(DAY_MINUTES), is_overnight))
             };
-            let mut lengths = [&request.start].into_iter().chain(&request.latest_start).flat_map(|from| until_end(from));
+            let mut lengths =
+                [&request.start].into_iter().chain(&request.latest_start).flat_map(|from| until_end(from));
             if request.minutes > 0 {
                 if !lengths.any(|(length, _)| length == i64::from(request.minutes)) {
                     return Err(wrong("does not agree with its start and its `minutes`"));
@@ -281,10 +309,11 @@ impl Meaning {
             }
             // From 8:00 to 1:00 may lack its PM.
             let most = |is_overnight| i64::from(if is_overnight { DAY_MINUTES / 2 } else { DAY_MINUTES });
-            let length = lengths.next().filter(|(length, is_overnight)| (1..=most(*is_overnight)).contains(length));
-            let (length, _) = length.filter(|_| request.latest_start.is_none()).ok_or_else(|| {
-                wrong("does not clearly give its length. Put that in `minutes`")
-            })?;
+            let length =
+                lengths.next().filter(|(length, is_overnight)| (1..=most(*is_overnight)).contains(length));
+            let (length, _) = length
+                .filter(|_| request.latest_start.is_none())
+                .ok_or_else(|| wrong("does not clearly give its length. Put that in `minutes`"))?;
             request.minutes = length as u32;
         }
         Ok(clocks)
@@ -296,7 +325,8 @@ pub fn day_in(cell: &str) -> &str {
     let is_zeros = |time: &str| {
         let time = plain(time);
         let is_midnight = ["12:00 am", "12:00:00 am"].contains(&&*time);
-        is_midnight || time.contains(':') && time.trim_end_matches('z').bytes().all(|byte| b"0:.+".contains(&byte))
+        is_midnight
+            || time.contains(':') && time.trim_end_matches('z').bytes().all(|byte| b"0:.+".contains(&byte))
     };
     let mut splits = cell.match_indices([' ', 'T']).map(|(at, _)| (&cell[..at], &cell[at + 1..]));
     splits.find(|(_, time)| is_zeros(time)).map_or(cell, |(day, _)| day)

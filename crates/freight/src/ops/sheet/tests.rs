@@ -2,20 +2,34 @@
 
 use jiff::tz::TimeZone;
 
+use super::columns::Choices;
 use super::read_sheet;
 use crate::ops::batch_row::Row;
+use crate::ops::booking::{Order, ask_of_row};
 use crate::typed::Reading;
 
 /// Each row's number and its request or its fault, or else why the sheet is refused. `@` stands for a facility and a day.
-fn sheet(text: &str) -> String {
-    let show = |row: Row| match row.typed.and_then(|typed| typed.order(0, &TimeZone::UTC)) {
+fn sheet_in(zone: &str, text: &str, share: &[&str], ignore: &[&str]) -> String {
+    let show = |row: Row| match row.typed.and_then(|typed| typed.order(0, &TimeZone::get(zone).unwrap())) {
+        Ok(Order { doubt: Some(doubt), .. }) => format!("{} {doubt:?}\n", row.number),
         Ok(order) => format!("{} {}\n", row.number, order.canonical()),
         Err(why) => format!("{} invalid: {why}\n", row.number),
     };
-    match read_sheet(&text.replace('@', "F,2027-02-01"), Reading::Present) {
-        Ok(rows) => rows.into_iter().map(show).collect(),
+    let [share, ignore] = &[share, ignore].map(|names| Vec::from_iter(names.iter().map(ToString::to_string)));
+    match read_sheet(&text.replace('@', "F,2027-02-01"), Reading::Present, Choices { share, ignore }) {
+        Ok(sheet) => sheet.rows.into_iter().map(show).collect(),
         Err(why) => format!("refused: {why}"),
     }
+}
+
+fn sheet(text: &str) -> String {
+    sheet_in("UTC", text, &[], &[])
+}
+
+/// A row from 8:00 for an hour at a facility in Chicago, with more `columns` and their `cells`.
+fn row_with(columns: &str, cells: &str) -> String {
+    let text = format!("facility,day,start,minutes,load,{columns}\n@,8:00,60,L1,{cells}");
+    sheet_in("America/Chicago", &text, &[], &[])
 }
 
 #[track_caller]
@@ -34,14 +48,15 @@ fn a_column_is_known_in_any_spelling_and_a_near_miss_is_refused() {
     assert_says(&with("hold_second"), "may mean `hold_seconds`");
     assert_says(&with("LoadType,load-type"), "both named");
     for detail in ["Load #", "Load Time", "Door %"] {
-        assert_says(&with(detail), &format!("\"{detail}\":\"600\""));
+        assert!(sheet_in("UTC", &with(detail), &[detail], &[]).contains(&format!("\"{detail}\":\"600\"")));
     }
 }
 
 #[test]
 fn a_header_may_wrap_but_a_second_one_may_not_differ() {
     let wrapped = "\"Carrier\nCode\",facility,day,\"Seal\nNo\",start,load\nX,@,7,8:00,L1";
-    assert!(sheet(wrapped).starts_with("2 [") && sheet(wrapped).contains(r#""Carrier\nCode":"X""#));
+    let read = sheet_in("UTC", wrapped, &["Carrier\nCode"], &[]);
+    assert!(read.starts_with("2 [") && read.contains(r#""Carrier\nCode":"X""#));
     for second in ["trailer,load", "trailer,order"] {
         let both = format!(
             "facility,day,start,load,trailer\n@,8:00,L1,T7\nfacility,day,start,{second}\n@,9:00,T8,L2"
@@ -105,9 +120,112 @@ fn the_former_reading_refuses_what_release_9647447a_did() {
     for cells in ["8:00,,60.0", "2027-02-01 8:00,,60", "8:00,2027-02-01 9:00,60"] {
         let text = format!("facility,day,load,start,latest_start,minutes\nF,2027-02-01,L1,{cells}");
         let is_taken = |reading| {
-            let row = read_sheet(&text, reading).unwrap().remove(0);
+            let row = read_sheet(&text, reading, Choices::default()).unwrap().rows.remove(0);
             row.typed.and_then(|it| it.order(0, &TimeZone::UTC)).is_ok()
         };
         assert_eq!([Reading::Present, Reading::Former].map(is_taken), [true, false], "{cells}");
     }
+}
+
+#[test]
+fn only_the_columns_that_are_named_go_into_the_details() {
+    let text = "facility,day,start,load,Customer Rate,Driver\n@,8:00,L1,2300,Sam";
+    assert_says(text, r#""details":{},"#);
+    assert!(sheet_in("UTC", text, &["driver"], &[]).contains(r#""details":{"Driver":"Sam"},"#));
+    assert!(sheet_in("UTC", text, &["drivr"], &[]).contains(r#"no column "drivr""#));
+}
+
+#[test]
+fn a_row_is_read_by_the_clocks_that_it_names() {
+    let at = |start: &str| sheet(&format!("facility,start,minutes,load\nF,2027-02-01T{start}:00Z,60,L1"));
+    for (column, cell, start) in [
+        ("Time Zone", "America/New_York", "13:00"),
+        ("Appt TZ", "america/los angeles", "16:00"),
+        ("timeZone", "UTC", "08:00"),
+        ("UTC Offset", "-5", "13:00"),
+        ("Zone", "GMT+05:30", "02:30"),
+        ("TZ", "CST", "14:00"),
+        ("TZ", "Central Time", "14:00"),
+        ("TZ", "", "14:00"),
+        ("Zone", "B", "14:00"),
+    ] {
+        assert_eq!(row_with(column, cell), at(start), "{column}: {cell}");
+    }
+    for (column, cell) in [("TZ", "EST"), ("Zone", "PT"), ("Time Zone", "Mars/Olympus"), ("TZ", "+25")] {
+        assert!(row_with(column, cell).contains(&format!("Wrong(\"its column `{column}`")), "{cell}");
+    }
+}
+
+#[test]
+fn a_door_and_an_end_are_obeyed_under_any_heading() {
+    for column in ["Door No", "Dock Door", "doors", "Assigned Door #", "doorNumber"] {
+        assert_eq!(row_with(column, "3"), row_with("door", "3"), "{column}");
+    }
+    let until = |start, end| sheet(&format!("facility,day,start,End Time,load\n@,{start},{end},L1"));
+    let lasting = |start, minutes| sheet(&format!("facility,day,start,minutes,load\n@,{start},{minutes},L1"));
+    assert_eq!(until("8:00", "9:30 AM"), lasting("8:00", 90));
+    assert_eq!(until("23:00", "01:00"), lasting("23:00", 120));
+    assert_eq!(until("8:00", "2027-02-01 10:00"), lasting("8:00", 120));
+    assert!(until("8:00", "1:00").contains("`End Time` does not clearly"));
+}
+
+#[test]
+fn a_column_that_may_change_a_rows_meaning_is_refused_by_name_unless_it_agrees() {
+    for (column, agrees, differs, doubt) in [
+        ("door,Dock Door", "3,3", "3,4", "Wrong"),
+        ("End", "9:00", "10:00", "Wrong"),
+        ("Status", "Confirmed", "CANCELLED", "Wrong"),
+        ("Load Status", "tendered", "Carrier cancelled", "Wrong"),
+        ("Cancelled?", "no", "Y", "Wrong"),
+        ("State", "IL", "void", "Wrong"),
+        ("Status", "", "On hold", "Unsure"),
+        ("Duration (min)", "60", "90", "Unsure"),
+        ("Appt Date", "2027-02-01", "2027-02-02", "Unsure"),
+        ("Appt Time", "08:00", "14:00", "Unsure"),
+        ("Bay", "any", "7", "Unsure"),
+        ("AM/PM", "", "PM", "Unsure"),
+    ] {
+        assert!(row_with(column, agrees).starts_with("2 ["), "{column}: {}", row_with(column, agrees));
+        let name = column.rsplit(',').next().unwrap();
+        let said = row_with(column, differs);
+        assert!(said.starts_with(&format!("2 {doubt}(\"its column `{name}`")), "{said}");
+        let text = format!("facility,day,start,minutes,load,{column}\n@,8:00,60,L1,{differs}");
+        assert!(sheet_in("UTC", &text, &[], &[name]).starts_with("2 ["), "{column}");
+    }
+    assert_says("facility,day,start,Load (#),Load ID\n@,8:00,4,L1", "may be in the column `Load ID`");
+}
+
+#[test]
+fn a_load_that_a_spreadsheet_has_destroyed_is_refused() {
+    for load in ["7.30042E+11", "\"7,3E+11\"", "2-Jan", "#N/A"] {
+        assert_says(&format!("facility,day,start,load\n@,8:00,{load}"), "the real one is lost");
+    }
+    for load in ["12E4", "JAN-27", "A1E+2"] {
+        assert_says(&format!("facility,day,start,load\n@,8:00,{load}"), "2 [");
+    }
+}
+
+#[test]
+fn an_export_with_one_meaning_is_read_as_the_clean_sheet() {
+    for text in [
+        "facility,day,start,minutes,load\nF,2027-02-01 00:00:00,14:00,120,L1",
+        "facility,day,start,minutes,load\nF,2027-02-01T00:00:00.000Z,2027-02-01 14:00,120,L1",
+        "facility,Date,start,minutes,load\n@,14:00,120,L1",
+        "facility,day,start,minutes,load\n@,14:00,1.20E+02,L1",
+        ",facility,day,start,minutes,load\n0,@,14:00,120,L1",
+    ] {
+        assert_eq!(sheet(text), sheet("facility,day,start,minutes,load\n@,14:00,120,L1"), "{text}");
+    }
+}
+
+/// That form names the row's marker and its id.
+#[test]
+fn a_row_is_marked_as_release_0_2_0_read_it() {
+    let text = "facility,start,minutes,load,Rate,TZ,Door No\nF,1970-01-02 8:00,60,L1,2300,+01:00,3";
+    let row = read_sheet(text, Reading::Present, Choices::default()).unwrap().rows.remove(0);
+    let order = row.typed.unwrap().order(0, &TimeZone::UTC).unwrap();
+    assert_eq!(
+        ask_of_row(&order, None).unwrap().as_marked(),
+        r#"["book","f",[1920,60,null],{"details":{"Door No":"3","Rate":"2300","TZ":"+01:00"},"load":"L1"}]"#
+    );
 }

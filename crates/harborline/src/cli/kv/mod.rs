@@ -148,7 +148,13 @@ impl How {
         ran.or_else(unsettled).unwrap_or_else(|error| {
             if self.json {
                 let repeat = error.downcast_ref::<operator::remote::Refused>().is_some_and(|it| it.repeat);
-                say!("{}", serde_json::json!(Problem { repeat, ..Problem::new(kind_of(&error), format!("{error:#}")) }));
+                say!(
+                    "{}",
+                    serde_json::json!(Problem {
+                        repeat,
+                        ..Problem::new(kind_of(&error), format!("{error:#}"))
+                    })
+                );
             }
             crate::fail(&error)
         })

@@ -42,7 +42,11 @@ impl Import {
         how.run(|gateway| {
             let (csv, dry_run) = (Some(file.read(table::decode)?), file.dry_run);
             let (share, ignore) = (names(&share)?, names(&ignore)?);
-            send(gateway, BatchRequest { csv, weeks, dry_run, share, ignore, second_door, ..BatchRequest::default() }, &how)
+            send(
+                gateway,
+                BatchRequest { csv, weeks, dry_run, share, ignore, second_door, ..BatchRequest::default() },
+                &how,
+            )
         })
     }
 }
@@ -91,8 +95,11 @@ fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<Ex
         match gateway.send::<Batch>("POST", "/v1/appointment-batches", how.request_key.as_deref(), &request) {
             Ok(Ok(batch)) => {
                 if rows.is_empty() && !batch.left_out.is_empty() {
-                    let names = Vec::from_iter(batch.left_out.iter().map(|name| format!("{name:?}"))).join(", ");
-                    warn!("These columns are left out: {names}. To show one to the facility's owner, name it in --share.");
+                    let names =
+                        Vec::from_iter(batch.left_out.iter().map(|name| format!("{name:?}"))).join(", ");
+                    warn!(
+                        "These columns are left out: {names}. To show one to the facility's owner, name it in --share."
+                    );
                 }
                 rows.extend(batch.rows);
                 if rows.len() >= batch.total {
