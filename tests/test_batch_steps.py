@@ -18,7 +18,7 @@ class FailsAt:
         if json.loads(request)["offset"] == self.offset:
             raise Unavailable("Nothing changed: no peer gave an answer.")
         row = {"row": 1, "week": 1, "load": "L1", "result": "booked", "message": "", "appointment": None}
-        return json.dumps({"total": 2, "rows": [row]})
+        return json.dumps({"total": 2, "rows": [row], "shared": [], "left_out": []})
 
 
 @pytest.mark.parametrize(("offset", "ending"), [(0, Unavailable), (1, Undecided)])

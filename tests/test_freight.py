@@ -175,3 +175,25 @@ def test_a_time_that_its_zone_skips_is_refused(brokers):
         start = datetime(2100, 3, 14, 2, 30, tzinfo=ZoneInfo("America/Chicago"), fold=fold)
         with pytest.raises(harborline.Invalid, match="clocks skip"):
             acme.book("NIGHT", start, 30, "L1")
+
+
+def test_a_sheet_shares_only_the_columns_that_are_named(brokers):
+    owner, acme = (broker.freight for broker in brokers[:2])
+    owner.put_facility("Shared", **PLAN)
+    sheet = f"facility,day,start,minutes,load,Rate,Driver\nShared,{DAY},8:00,30,L1,2300,Sam"
+    with pytest.warns(UserWarning, match="left out: Rate, Driver"):
+        acme.book_batch(sheet, dry_run=True)
+    assert acme.book_batch(sheet, share=["driver"]).left_out == ["Rate"]
+    assert [each.details for each in owner.day("Shared", DAY)] == [{"Driver": "Sam"}]
+    later = sheet.replace("8:00", "8:30")
+    results = [acme.book_batch(later, share=[], second_door=is_asked)[0].result for is_asked in (False, True)]
+    assert results == ["invalid", "booked"]
+
+
+def test_a_replayed_refusal_says_that_it_is_one(brokers):
+    owner, acme = (broker.freight for broker in brokers[:2])
+    for repeat in (False, True):
+        with pytest.raises(harborline.NotFound) as raised:
+            acme.book("Later", at(8), 60, "L1", request_key="too early")
+        assert (raised.value.repeat, "new request key" in str(raised.value)) == (repeat, repeat)
+        owner.put_facility("Later", **PLAN)

@@ -41,6 +41,14 @@ describe("real peers", { timeout: 600_000 }, () => {
     assert(isCurrent, "src/schema.ts is stale: run `npm run generate` in clients/typescript");
   });
 
+  test("a replayed refusal says that it is one, and a sheet names the columns that it leaves out", async () => {
+    const early = { body: { ...wish("L1"), facility: "Nowhere" }, headers: { "Idempotency-Key": "too early" } };
+    const [first, again] = [await owner.POST("/v1/appointments", early), await owner.POST("/v1/appointments", early)];
+    assert.deepEqual([first.error?.repeat, again.error?.repeat], [undefined, true]);
+    const body = { csv: `facility,start,load,Rate,Driver\nNowhere,${day} 8:00,L1,2300,Sam`, share: ["driver"] };
+    assert.deepEqual((await ok(owner.POST("/v1/appointment-batches", { body }))).left_out, ["Rate"]);
+  });
+
   test("any text is a request key, and names the same request as its UTF-8 does", async () => {
     const body = { add: { "dock/keys/count": 1 } };
     for (const key of ["é", "货物 7", "🚚 à"]) {

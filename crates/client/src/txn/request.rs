@@ -296,9 +296,6 @@ impl<'a> Request<'a> {
             if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();
             }
-            if losses > 0 {
-                tx.note_loss();
-            }
             if self.is_fresh {
                 tx.note_fresh();
             } else if self.must_be_fresh {

@@ -90,7 +90,6 @@ struct Draft {
     needs_certifying: bool,
     needs_fresh_reads: bool,
     is_fresh: bool,
-    has_lost: bool,
     /// How long its request has waited for room, if the request has yet to pass a shard's admission.
     admission_wait: Option<std::time::Duration>,
     /// Whether it has read through a snapshot, which names nothing as read.
@@ -203,15 +202,6 @@ impl Tx {
 
     pub(crate) fn began(&self) -> Clocks {
         self.0.began
-    }
-
-    /// Whether an earlier attempt of its request was not saved.
-    pub fn has_lost(&self) -> bool {
-        self.0.draft.lock().has_lost
-    }
-
-    pub(crate) fn note_loss(&self) {
-        self.0.draft.lock().has_lost = true;
     }
 
     pub(crate) fn note_fresh(&self) {

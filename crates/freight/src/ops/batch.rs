@@ -56,7 +56,8 @@ pub struct BatchRequest {
     /// `latest_start` and `hold_seconds`. Another column goes into the details only if it is in `share`.
     pub csv: Option<String>,
     /// The columns of `csv` that go into the details, which the facility's owner can read. Any other stays with this gateway.
-    #[serde(deserialize_with = "or_default", skip_serializing_if = "Vec::is_empty")]
+    /// Send it even if it is empty: a gateway of release 0.2.0, which would share every column, then refuses the request.
+    #[serde(deserialize_with = "or_default")]
     pub share: Vec<String>,
     /// The columns of `csv` that do not bear on a booking, though their names suggest a time zone, a door, an end or a status.
     #[serde(deserialize_with = "or_default", skip_serializing_if = "Vec::is_empty")]

@@ -48,6 +48,13 @@ impl<'a> Limited<'a> {
             let turn = &Vec::from_iter(left.drain(..left.len().min(TAKES_MAX)));
             match outwait_overload(self.gives_up_at, || self.book_together(turn).boxed()).await {
                 Ok(booked) => outcomes.extend(booked),
+                // The batch's patience is over, and these rows would each read everything again only to meet the same overload.
+                Err(trouble @ Error::Client(client::Error::Overloaded { .. })) => {
+                    let trouble = trouble.under_key(self.request_key);
+                    outcomes
+                        .extend(turn.iter().chain(&left).map(|(number, _)| (*number, Err(trouble.clone()))));
+                    break;
+                }
                 Err(Error::Client(trouble)) => match trouble.ending() {
                     Ending::Failed => break,
                     // It may yet commit, so no later try could give these rows a definite failure.

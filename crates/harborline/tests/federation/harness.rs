@@ -111,6 +111,14 @@ pub fn has(found: &Value, wanted: Value) {
     }
 }
 
+/// What a request key answers again, if it `first` gave this refusal.
+pub fn replayed(mut first: Value) -> Value {
+    let words = if first["error"].is_string() { "error" } else { "message" };
+    first[words] = format!("{} {}", first[words].as_str().unwrap(), client::REPLAY_WORDS).into();
+    first["repeat"] = true.into();
+    first
+}
+
 impl Ran {
     /// The last line, which is JSON.
     #[track_caller]

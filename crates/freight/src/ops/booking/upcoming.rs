@@ -116,10 +116,7 @@ impl<T: Clone + Default> Upcoming<T> {
 
 impl Freight {
     /// `appointments` by the fingerprints of their present loads. Only an edit changes a load, and that is a later position.
-    async fn sort_by_load<T>(
-        &self,
-        appointments: &[(Id, Option<Position>)],
-    ) -> Result<ByLoad<T>, Error> {
+    async fn sort_by_load<T>(&self, appointments: &[(Id, Option<Position>)]) -> Result<ByLoad<T>, Error> {
         let (known, mut by_load, mut unread) =
             (&self.known().present_loads, HashMap::<_, (Vec<_>, _)>::new(), BTreeMap::new());
         for (id, changed) in appointments {

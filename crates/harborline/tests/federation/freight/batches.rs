@@ -34,7 +34,7 @@ fn each_row_of_a_sheet_gets_its_result_and_a_second_run_books_only_what_is_missi
         results("free", "free", "taken")
     );
     assert_eq!(acme.lists(&format!("/v1/appointments?day={DAY}&cancelled=true"), &["id"]), json!([]));
-    let first = federation.import(&sheet, "", 6);
+    let first = federation.import(&sheet, "--share driver", 6);
     assert_eq!(columns(&first, &["row", "result"]), results("booked", "booked", "taken"));
     let booked = acme.lists(&format!("/v1/appointments?day={DAY}"), &["door", "load", "details"]);
     assert_eq!(booked, json!([["A", "L2", {}], ["B", "L1", {"Driver": "Sam"}]]));

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{DAY, at, plan, wish, with};
-use crate::harness::{Federation, Peer, SLOT, eventually, has, signal};
+use crate::harness::{Federation, Peer, SLOT, eventually, has, replayed, signal};
 
 const KEYED: &[(&str, &str)] = &[("idempotency-key", "L1 in")];
 
@@ -177,7 +177,7 @@ fn each_kind_of_refusal_is_stored_under_its_key_and_shows_no_load() {
     owner.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
     owner.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
     federation.settle();
-    assert_eq!(ask_all(), first);
+    assert_eq!(ask_all(), Vec::from_iter(first.into_iter().map(|(status, it)| (status, replayed(it)))));
 
     let markers = (0..=u8::MAX).map(|folder| owner.get(&format!("/v1/folders/@b0/.requests/{folder:02x}/")));
     let [marker] =

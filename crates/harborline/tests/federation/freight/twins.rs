@@ -176,17 +176,18 @@ fn a_time_that_a_load_has_left_can_be_booked_for_it_anew() {
 }
 
 #[test]
-fn a_rows_window_may_span_its_loads_other_visit_but_gets_no_second_door_then() {
+fn a_rows_window_gets_a_door_beside_its_loads_other_visit_only_if_the_batch_has_both() {
     let federation = federation();
     let acme = &federation.peers[1];
-    acme.row(with(wish("F", "12:00", 60, "L1"), json!({"details": {"leg": "out"}})));
+    let out = with(wish("F", "12:00", 60, "L1"), json!({"details": {"leg": "out"}}));
+    acme.row(out.clone());
     let leg = |clock| {
         with(wish("F", clock, 60, "L1"), json!({"latest_start": at("16:00"), "details": {"leg": "in"}}))
     };
-    assert_eq!(
-        ["12:00", "08:00", "08:00"].map(|clock| acme.row(leg(clock)).0),
-        ["invalid", "booked", "already"]
-    );
+    assert_eq!(["12:00", "08:00"].map(|clock| acme.row(leg(clock)).0), ["invalid"; 2]);
+    let both = acme.expect(200, BATCH, json!({"appointments": [out, leg("08:00")]}));
+    assert_eq!(columns(&both["rows"], &["result"]), json!([["already"], ["booked"]]));
+    assert_eq!(acme.row(leg("08:00")).0, "already");
 }
 
 #[test]
@@ -295,14 +296,14 @@ fn a_repeated_edit_lists_what_it_stranded_though_that_has_been_swept() {
 }
 
 #[test]
-fn a_row_whose_type_gives_its_length_gets_no_overlapping_door() {
+fn a_row_whose_type_gives_its_length_gets_no_second_door() {
     let federation = federation();
     let [owner, acme] = &federation.peers[..] else { panic!() };
     owner.expect(200, "PATCH /v1/facilities/F", json!({"load_types": {"frozen": {"minutes": 90}}}));
     let row = |clock| json!({"facility": "F", "start": at(clock), "load": "L1", "load_type": "frozen"});
     assert_eq!(
         ["08:30", "08:00", "07:00"].map(|clock| acme.row(row(clock)).0),
-        ["booked", "invalid", "booked"]
+        ["booked", "invalid", "invalid"]
     );
 }
 
