@@ -69,6 +69,7 @@ pub use rpc::meter::{
 pub use rpc::transport::Transport;
 pub use state::host::{Host, HostView};
 pub use state::lease::Lease;
+pub use state::stages::Stages;
 pub use ticket::{BadTicket, Fate, Ticket};
 pub use txn::attempt::{Attempt, Outcome};
 pub use txn::booking::{Booked, Booking, Won};
