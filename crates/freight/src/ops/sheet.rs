@@ -45,6 +45,7 @@ struct Reader<'a> {
 /// to find what was saved.
 pub fn read_sheet(text: &str, reading: Reading, choices: Choices) -> Result<Sheet, Error> {
     let is_present = reading == Reading::Present;
+    let choices = if is_present { choices } else { Choices::default() };
     let is_booking = |cells: &[&str], line: &[&str]| {
         !cells.contains(&"")
             && if is_present { looks_like_a_time(cells[1], line) } else { cells[1].contains(':') }

@@ -179,7 +179,8 @@ fn a_batch_is_the_same_request_after_a_step_that_misread_it() {
     misread["details"] = json!({"Door #": "2"});
     let steps = [(0, "csv", json!(csv)), (1, "appointments", json!([misread])), (2, "csv", json!(csv))];
     let doors = steps.map(|(offset, field, rows)| {
-        let step = json!({field: rows, "weeks": 3, "offset": offset, "limit": 1});
+        // The two readings describe different appointments, so each would be in the other's way.
+        let step = json!({field: rows, "weeks": 3, "offset": offset, "limit": 1, "second_door": true});
         keyed(&federation.peers[0], "k", BATCH, step).1["rows"][0]["appointment"]["door"].clone()
     });
     assert_eq!(doors, ["2", "1", "2"]);
