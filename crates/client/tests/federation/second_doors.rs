@@ -79,6 +79,44 @@ async fn a_series_grows_in_steps_and_a_shifted_one_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_series_takes_few_blocks_and_one_that_races_itself_books_nothing_twice() {
+    let dock = dock().await;
+    let desks = [dock.desks[1].clone(), desk_of(&dock.federation.client().0, 1).await];
+    let series = |load: &str, weeks| BatchRequest { weeks: Some(weeks), ..sheet(&[stop(0, 8, load)]) };
+    let height = || dock.brokers[1].client().tip().height.0;
+    let before = height();
+    assert_eq!(run(&desks[0], series("L1", 200)).await, [Booked; 200]);
+    assert!(height() < before + 30, "from {before} to {}", height());
+
+    let (one, other) = tokio::join!(run(&desks[0], series("L2", 40)), run(&desks[1], series("L2", 40)));
+    assert!(
+        one.iter().zip(&other).all(|pair| matches!(pair, (Booked, Already) | (Already, Booked))),
+        "{one:?} {other:?}"
+    );
+}
+
+/// Both versions have the first row. Whichever books a later one, the other must then book no more.
+#[tokio::test(start_paused = true)]
+async fn of_two_versions_of_a_loads_stops_that_race_only_one_is_booked() {
+    let dock = dock().await;
+    let desks = [dock.desks[1].clone(), desk_of(&dock.federation.client().0, 1).await];
+    for nth in 0..24 {
+        let load = format!("L{nth}");
+        let version =
+            |hour| sheet(&[(0, 8), (1, hour), (2, hour)].map(|(day, hour)| stop(3 * nth + day, hour, &load)));
+        let late = async {
+            tokio::time::sleep(Duration::from_millis(40 * u64::from(nth))).await;
+            run(&desks[1], version(12)).await
+        };
+        let (one, other) = tokio::join!(run(&desks[0], version(10)), late);
+        assert!(
+            !(one[1..].contains(&Booked) && other[1..].contains(&Booked)),
+            "{nth}: {one:?} and {other:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_form_is_held_to_the_doors_that_its_load_has_now() {
     let mut dock = dock().await;
     let desk = &dock.desks[1].clone();

@@ -182,25 +182,16 @@ fn window(sites: &Sites, order: &Order) -> Span {
     order.wanted.sized(site_of(sites, order).and_then(|site| site.published.as_ref())).window()
 }
 
-/// Numbers `orders`, and splits them so that the transactions of different groups cannot conflict by a guard or a lock.
+/// Numbers `orders`, and splits them so that the transactions of different groups cannot conflict by a guard, or more than once by a lock.
 fn conflicting<'a>(orders: &[&'a Order], sites: &Sites) -> Vec<Vec<(usize, &'a Order)>> {
     let mut by_load = BTreeMap::<_, Vec<_>>::new();
     for row @ (_, order) in orders.iter().copied().enumerate() {
         by_load.entry((!is_limited(sites, order)).then(|| order.load.identity())).or_default().push(row);
     }
-    let own_reach = |order: &Order| match is_limited(sites, order) {
+    let reach = |order: &Order| match is_limited(sites, order) {
         true => limited_reach(order),
         false => whole_pages(window(sites, order)),
     };
-    // A row that has looked for its load's other doors conflicts with that load's rows on any day.
-    let (load_of, mut reaches) =
-        (|order: &Order| (order.facility.label(), order.load.identity()), HashMap::new());
-    for order in orders.iter().filter(|order| order.other_doors.is_some()) {
-        let own = own_reach(order);
-        let all = reaches.entry(load_of(order)).or_insert(own);
-        *all = Span { start: all.start.min(own.start), end: all.end.max(own.end) };
-    }
-    let reach = |order: &Order| reaches.get(&load_of(order)).copied().unwrap_or_else(|| own_reach(order));
     by_load.into_values().flat_map(|rows| neighbours(rows, reach)).collect()
 }
 

@@ -355,7 +355,7 @@ impl Freight {
             self.place(tx, survey, (id, order), planned, guards).await?
         };
         if looks_for_twin || search.is_some() {
-            lock.take(tx, order.starts(), search.map(OtherDoors::name));
+            Box::pin(lock.take(tx, order.starts(), search.map(OtherDoors::name))).await?;
         }
         tx.claim(placing.claims.clone());
         let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;

@@ -1,7 +1,7 @@
 //! The rows of a batch that conflict with each other: at a facility that has a daily limit, or for one load.
 //!
-//! Such a booking conflicts with any other of its broker's in the same pages, or of its load's at that facility, so only one commits in
-//! each block. Such rows therefore share transactions, and those go in turn. Each row still has its own id,
+//! Such a booking conflicts with any other of its broker's, or of its load's, in the same pages, so only one commits in each
+//! block. Rows for neighbouring days therefore share transactions, and those go in turn. Each row still has its own id,
 //! record and marker, exactly as if it had been booked by itself.
 
 use std::collections::BTreeMap;
@@ -48,13 +48,6 @@ impl<'a> Limited<'a> {
             let turn = &Vec::from_iter(left.drain(..left.len().min(TAKES_MAX)));
             match outwait_overload(self.gives_up_at, || self.book_together(turn).boxed()).await {
                 Ok(booked) => outcomes.extend(booked),
-                // The batch's patience is over, and these rows would each read everything again only to meet the same overload.
-                Err(trouble @ Error::Client(client::Error::Overloaded { .. })) => {
-                    let trouble = trouble.under_key(self.request_key);
-                    outcomes
-                        .extend(turn.iter().chain(&left).map(|(number, _)| (*number, Err(trouble.clone()))));
-                    break;
-                }
                 Err(Error::Client(trouble)) => match trouble.ending() {
                     Ending::Failed => break,
                     // It may yet commit, so no later try could give these rows a definite failure.

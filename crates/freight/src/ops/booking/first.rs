@@ -60,7 +60,7 @@ impl Freight {
             let (secret, doors) = (&self.present_key(tx, ask).await?, OtherDoors::default());
             let lock = &Lock { freight: self, secret, resource, load };
             self.check_no_second_door(tx, lock, &doors, wish).await?;
-            lock.take(tx, [start; 2], Some(doors.name()));
+            lock.take(tx, [start; 2], Some(doors.name())).await?;
         }
         Ok(())
     }

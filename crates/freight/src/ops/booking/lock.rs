@@ -4,25 +4,27 @@
 //! reads those that cover what it has looked for. Of two that race, the later then conflicts if the earlier could have changed its
 //! answer, and it looks again. The keys are rows in the broker's namespace, named by a keyed hash:
 //!
-//! | key | written by | read by |
+//! | request | reads | writes |
 //! | --- | --- | --- |
-//! | the load's | every request | one that has looked at more than one start |
-//! | its windows' | one that has a window | one that has looked at a single start |
-//! | that of its start and details | every request | every request |
+//! | one start, with no search of its load's other doors | wide | load |
+//! | a window, a form, or a batch's first row for the load | load, wide | load, and wide if it has a window |
+//! | a batch's further rows, while the load's key still has that batch's name | load | wide |
 //!
-//! The load's key alone would be as safe, but a program that books many times under one load's name would get one booking in each
-//! block. A booking under its caller's own request key looks for nothing. It can always count as the later, so it takes no lock.
+//! Each also reads and writes a key for its start and details. The load's key alone would be as safe, but a weekly series, or a
+//! program that books many times under one load's name, would then get one booking in each block.
+//!
+//! A booking under its caller's own request key looks for nothing. It can always count as the later, so it takes no lock.
 
 use client::Tx;
 use proofs::claims::{Page, Resource};
-use proofs::{Key, Value};
+use proofs::{Height, Key, Value};
 use serde::Serialize;
 
 use crate::json::json;
 use crate::model::keys;
 use crate::model::time::Minute;
 use crate::ops::load::Load;
-use crate::{Freight, SealingKey};
+use crate::{Error, Freight, SealingKey};
 
 /// The keys of one load at one facility or trailer. A new sealing key renames them, and conflicts with the transaction.
 pub struct Lock<'a> {
@@ -30,6 +32,14 @@ pub struct Lock<'a> {
     pub secret: &'a SealingKey,
     pub resource: &'a Resource,
     pub load: &'a Load,
+}
+
+#[derive(PartialEq)]
+pub enum Taker {
+    /// The request itself, whose search was then up to date. No other has taken it since.
+    Own,
+    /// No other request has taken it after this height.
+    Other(Height),
 }
 
 fn put(tx: &Tx, key: Key, writer: &[u8]) {
@@ -45,24 +55,47 @@ impl Lock<'_> {
         self.key(&("lock", self.resource.name.deed_key().as_str(), part, self.load.identity()))
     }
 
-    pub fn key_of_load(&self) -> Key {
-        self.key_of("load")
+    fn load_and_wide(&self) -> [Key; 2] {
+        ["load", "wide"].map(|part| self.key_of(part))
+    }
+
+    /// Who has taken it, as far as that bears on the request that names its `search` so.
+    pub async fn taker(&self, tx: &Tx, search: &[u8]) -> Result<Taker, Error> {
+        let rows = tx.snapshot().rows(&self.load_and_wide()).await?;
+        let is_own = rows[0].iter().flat_map(|row| &row.value).any(|value| value.as_bytes() == search);
+        let last = rows.iter().flatten().map(|row| row.position.height).max();
+        Ok(if is_own { Taker::Own } else { Taker::Other(last.unwrap_or_default()) })
     }
 
     /// For a request that may get any start from `first` to `last`, and has looked for its twin there. One that has also looked at
-    /// all of the load's appointments names its `search`, by which it will know its own write.
-    pub fn take(&self, tx: &Tx, [first, last]: [Minute; 2], search: Option<&[u8]>) {
+    /// all of the load's appointments names its `search`.
+    pub async fn take(
+        &self,
+        tx: &Tx,
+        [first, last]: [Minute; 2],
+        search: Option<&[u8]>,
+    ) -> Result<(), Error> {
         // Twins may differ in whether they name their door or their length. Release 0.2.0 takes this key too.
         let (facility, likeness) = (self.resource.name.label.as_str(), self.load.likeness().to_string());
-        let of_start = self.key(&("twins", facility, first.since_epoch(), likeness));
-        let (of_load, of_windows) = (self.key_of_load(), self.key_of("windows"));
+        let (of_start, [of_load, wide]) =
+            (self.key(&("twins", facility, first.since_epoch(), likeness)), self.load_and_wide());
         tx.depend_on_key(&of_start);
-        tx.depend_on_key(if first < last || search.is_some() { &of_load } else { &of_windows });
         put(tx, of_start, &[]);
+        if first < last || search.is_some() {
+            tx.depend_on_key(&of_load);
+        }
+        if let Some(search) = search
+            && self.taker(tx, search).await? == Taker::Own
+        {
+            put(tx, wide, &[]);
+            return Ok(());
+        }
+        tx.depend_on_key(&wide);
         put(tx, of_load, search.unwrap_or_default());
         if first < last {
-            put(tx, of_windows, &[]);
+            put(tx, wide, &[]);
         }
+        Ok(())
     }
 
     /// For a request that has looked at all of the load's pallets on the run of `page`.

@@ -14,7 +14,7 @@ use tokio::sync::{Mutex, OnceCell};
 
 use crate::model::name::Id;
 use crate::model::time::DAY_MINUTES;
-use crate::ops::booking::lock::Lock;
+use crate::ops::booking::lock::{Lock, Taker};
 use crate::ops::load::Load;
 use crate::ops::story::Story;
 use crate::ops::survey::header_of;
@@ -88,12 +88,10 @@ impl<T: Clone + Default> Upcoming<T> {
 
     async fn listing(&self, tx: &Tx, lock: &Lock<'_>) -> Result<Arc<Listing<T>>, Error> {
         let (freight, sealing_key, snapshot) = (lock.freight, lock.secret.public(), &tx.snapshot());
-        // A transaction of this request's own read the lock too, so it has written over nothing that the listing lacks.
-        let taken = snapshot.rows(&[lock.key_of_load()]).await?.remove(0);
-        let taken = taken.filter(|row| row.value.as_ref().is_none_or(|value| value.as_bytes() != self.name));
+        let taker = lock.taker(tx, &self.name).await?;
         let is_current = |listing: &&Arc<Listing<T>>| {
             listing.sealing_key == sealing_key
-                && taken.iter().all(|row| row.position.height <= listing.height)
+                && !matches!(taker, Taker::Other(last) if last > listing.height)
         };
         let mut kept = self.listing.lock().await;
         if let Some(listing) = kept.as_ref().filter(is_current) {
