@@ -1018,7 +1018,10 @@ export interface components {
             /** @description Whether it was saved, why, and what to do next, in words. */
             message: string;
             outcome: components["schemas"]["Outcome"];
-            /** @description Whether an earlier request had done it already: one with the same `Idempotency-Key`, or the same booking. */
+            /**
+             * @description Whether an earlier request had done it already: one with the same `Idempotency-Key`, or the same booking.
+             *     For a refusal, whether it is that key's first answer, which may no longer be true.
+             */
             repeat: boolean;
             result: components["schemas"]["Ending"];
             root?: string | null;
@@ -1210,8 +1213,12 @@ export interface components {
         };
         /** @description What became of each booking of a batch. */
         Batch: {
+            /** @description Its other columns, which the facility's owner is not shown. */
+            left_out?: string[];
             /** @description By row, and then by week. */
             rows: components["schemas"]["BatchRow"][];
+            /** @description The columns of `csv` that go into the details. */
+            shared?: string[];
             /** @description How many bookings the whole batch has. */
             total: number;
         };
@@ -1229,7 +1236,7 @@ export interface components {
             appointments?: components["schemas"]["AppointmentRequest"][];
             /**
              * @description A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type`,
-             *     `latest_start` and `hold_seconds`. Every other column goes into the details.
+             *     `latest_start` and `hold_seconds`. Another column goes into the details only if it is in `share`.
              * @default null
              */
             csv?: string | null;
@@ -1238,6 +1245,11 @@ export interface components {
              * @default false
              */
             dry_run?: boolean;
+            /**
+             * @description The columns of `csv` that do not bear on a booking, though their names suggest a time zone, a door, an end or a status.
+             * @default []
+             */
+            ignore?: string[];
             /**
              * @description Make only this many of the bookings, so that a caller can show progress.
              * @default null
@@ -1248,6 +1260,17 @@ export interface components {
              * @default 0
              */
             offset?: number;
+            /**
+             * @description Book a row even if its load has an appointment at that facility that no row describes.
+             * @default false
+             */
+            second_door?: boolean;
+            /**
+             * @description The columns of `csv` that go into the details, which the facility's owner can read. Any other stays with this gateway.
+             *     Send it even if it is empty: a gateway of release 0.2.0, which would share every column, then refuses the request.
+             * @default []
+             */
+            share?: string[];
             /**
              * Format: int32
              * @description Book each in this many weeks running, at the same time by its facility's clocks.
@@ -1262,6 +1285,10 @@ export interface components {
             load: string;
             /** @description Why it was not booked. Empty if it was. */
             message: string;
+            /** @description The id of another appointment of its load, if it is refused because of that. */
+            other?: string;
+            /** @description Whether it is refused since that was its request key's first answer, which may no longer be true. */
+            repeat?: boolean;
             result: components["schemas"]["RowResult"];
             /** @description From 1, or as a spreadsheet counts its rows. */
             row: number;
@@ -1518,7 +1545,10 @@ export interface components {
             message: string;
             /** @description How many that broker still has that are neither over nor marked. */
             remaining?: number | null;
-            /** @description Whether an earlier request had done it already: one with the same `Idempotency-Key`, or else an identical booking. */
+            /**
+             * @description Whether an earlier request had done it already: one with the same `Idempotency-Key`, or else an identical booking.
+             *     For a refusal, whether it is that key's first answer, which may no longer be true.
+             */
             repeat: boolean;
             result: components["schemas"]["Ending"];
             space?: components["schemas"]["Space"] | null;
@@ -1885,6 +1915,10 @@ export interface components {
             error: string;
             /** @description What a program should go by, since the words may change. A stream's `notice` has none. */
             kind?: components["schemas"]["ProblemKind"];
+            /** @description The id of another appointment of the same load, if the request is refused because of that. */
+            other?: string;
+            /** @description Whether this is the first answer to the request's `Idempotency-Key`, given again. It may no longer be true. */
+            repeat?: boolean;
             /**
              * Format: int32
              * @description In a stream's `error` event, the status that goes with its `kind`.

@@ -1,0 +1,43 @@
+# One rule and one lock for a load's second door
+
+**The problem.** In release 0.2.0 one load got two doors in six ways, each shown on real peers.
+
+| way | cause |
+| --- | --- |
+| a row with a window raced a booking, in 4 to 9 of 36 tries | they shared none of three devices: a lock of the start, a lock of the load's day, and a guard on the broker's rows |
+| `1200.0`, and then `1200` | details were compared as text. Under a request key the repeat got 409 |
+| Excel saved `0048213` as `48213` | leading zeros counted |
+| a row's time was corrected | only an appointment at an overlapping time barred a row |
+| the console booked a declined load again, after a colleague had | the same, for a form |
+| the console moved one of a load's appointments onto another | a move made no check |
+
+Each earlier fix had added a device for one pair of requests ([two consoles](../bugs/gateway/two-consoles-one-load.md), [two kinds](../bugs/freight/twins-of-two-kinds.md)).
+
+**The rule.** A row or a form that has no twin is refused if its load has any appointment at the facility that is still to be kept, and that no other row describes. `ops/same.rs` compares loads, and `ops/booking/twin.rs` applies the rule.
+That replaced four special cases about windows and overlaps. A stranded appointment now counts, since a later plan may restore it. A program's own booking is exempt: programs book many trucks under one name, and the manual promises them that.
+
+**Finding the other appointment.** The keyed booking must not write an index, so nothing leads from a load to its appointments.
+
+| option | why or why not |
+| --- | --- |
+| keep the ids in the lock's row | it would miss every keyed booking |
+| read all of the facility's future pages | a rival can fill any number of pages, and so stop every form |
+| list the broker's own claims from yesterday on, once for each request | chosen. Only the broker decides that size. A handle remembers each load by the position of its last claim or edit |
+
+With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.40 s in 0.2.0. That was two peers on a busy machine, one run, with the loads remembered. A broker with hundreds of thousands would notice the listing, and that was not measured.
+
+**The lock** is in `ops/booking/lock.rs`.
+
+| option | a series of 260 weeks | why or why not |
+| --- | --- | --- |
+| release 0.2.0's locks, one for each day | 1.0 s | two days of one load do not conflict |
+| one key for the load, which every request reads and writes | not run | bookings under one name, such as `TBD`, would go one to a block |
+| single bookings only write that key, and a batch's rows go ten at a time | 11.0 s | it also made a long overload take over 20 s to end a batch, which its test forbids |
+| a batch's first row takes the key, and the rest only read it | SERIES | chosen |
+
+**A wrong guess** was that those further rows need write nothing. Another version of the sheet could then match the first row, and book beside a later row that committed after its read. So they write a second key, which everyone else reads.
+
+**Numbers.** A marker holds a digest of its request's text, so old spellings must still be found. A request now has both digests. A new marker gets the one without fractions only under protocol version 4, since a gateway of 0.2.0 would refuse the repeat.
+A key that was stored before then with `1200.0` is known only by that spelling: to try every spelling of n numbers takes 2^n digests.
+
+**Tests.** `second_doors.rs` in the client's tests draws 300 pairs from twelve kinds of request, races each pair through two gateways, and compares the doors with both orders in turn. `tests/test_sheets.py` has the rest against real peers.
