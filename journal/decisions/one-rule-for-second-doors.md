@@ -33,7 +33,7 @@ With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.4
 | release 0.2.0's locks, one for each day | 1.0 s | two days of one load do not conflict |
 | one key for the load, which every request reads and writes | not run | bookings under one name, such as `TBD`, would go one to a block |
 | single bookings only write that key, and a batch's rows go ten at a time | 11.0 s | it also made a long overload take over 20 s to end a batch, which its test forbids |
-| a batch's first row takes the key, and the rest only read it | SERIES | chosen |
+| a batch's first row takes the key, and the rest only read it | 1.6 s, in an unoptimized build | chosen |
 
 **A wrong guess** was that those further rows need write nothing. Another version of the sheet could then match the first row, and book beside a later row that committed after its read. So they write a second key, which everyone else reads.
 
