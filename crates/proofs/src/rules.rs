@@ -65,8 +65,8 @@ rules! {
         CutNotes,
         /// An archivist that fails two audits counts only for what it reports again.
         DoubtedArchivists,
-        /// Every gateway takes a batch's rows in one order.
-        FixedBatchOrder,
+        /// This program writes freight, since no gateway older than 0.2.0 can follow the log.
+        FreightWrites,
         /// The id of a facility's webhook has the change's height.
         HeightsInWebhookIds,
         /// A proposal fails as soon as another resolution makes it impossible.
@@ -75,8 +75,6 @@ rules! {
         LastCopiesStay,
         /// A receipt or an export may leap over epochs.
         Leaps,
-        /// A mark ends a visit's stranding.
-        MarksEndStrandings,
         /// A new laptop stands by even if its firm has no regular voter.
         NewcomersStandBy,
         /// A firm's regular voters keep its shards and its part of the archive, before laptops and kiosks.
