@@ -133,7 +133,7 @@ impl<'a> Limited<'a> {
             }
         }
         match self.freight.decide_booking(tx, ask, order, planned).boxed().await {
-            Ok(Decision { value: Booking::New(placing, _), stored }) => {
+            Ok(Decision { value: Booking::New(placing), stored }) => {
                 marker.map(|marker| marker.store(tx, &stored)).transpose()?;
                 Ok(Some(*placing))
             }

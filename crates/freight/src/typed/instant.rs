@@ -16,6 +16,7 @@ const RANGE: &str = "may mean from one time to another. Give one time alone: an 
     If that is an offset, give the seconds too, as in 04:00:00-05:00";
 
 /// A time as it was typed: RFC 3339, or any day that [`parse_day`] reads and then `8:00`, `0800` or `2:00 PM`.
+#[derive(Clone, Copy)]
 pub struct TypedTime<'a> {
     text: &'a str,
     wall: DateTime,
@@ -90,6 +91,15 @@ impl<'a> TypedTime<'a> {
 
     pub fn day(&self) -> Date {
         self.wall.date()
+    }
+
+    pub fn wall(&self) -> DateTime {
+        self.wall
+    }
+
+    /// Those of its own offset, or else `zone`.
+    pub fn clocks(&self, zone: &TimeZone) -> TimeZone {
+        self.offset.map_or_else(|| zone.clone(), TimeZone::fixed)
     }
 
     /// Whether the time can be read only by some facility's clocks.
