@@ -97,6 +97,12 @@ def book(page, clock, door, load):
     button(page, "Book").click()
 
 
+def confirm(page, words):
+    """Answers yes to the question that has this button."""
+    page.locator(".question", has=button(page, words)).get_by_label("Yes, I am sure").check()
+    button(page, words).click()
+
+
 def result(page):
     return page.locator("#result")
 
@@ -233,7 +239,7 @@ def work_a_day(federation, page, size):
     button(page, "Save").click()
     expect(result(page)).to_contain_text("would strand b0's appointment at door 3A")
     look("6-strand")
-    button(page, "Save, and strand them").click()
+    confirm(page, "Save, and strand them")
     expect(result(page)).to_contain_text("Saved ORD-17")
     go("Doors")
     expect(cell(page, "06:30", "3A")).to_have_attribute("aria-label", re.compile("stranded"))
@@ -241,7 +247,7 @@ def work_a_day(federation, page, size):
     go("Our day")
     button(page, re.compile("L119.*Must be moved")).click()
     button(page, "Cancel appointment…").click()
-    button(page, "Cancel it").click()
+    confirm(page, "Cancel it")
     expect(panel.locator("h2")).to_contain_text("Cancelled")
     expect(view.locator("li")).to_contain_text(["L123", "L124"])
     expect(view.locator("li")).to_have_count(2)
@@ -261,7 +267,7 @@ def work_a_day(federation, page, size):
     expect(panel).to_contain_text("Yours: 6 pallets")
     look("8-trailer")
     button(page, "Give back…").click()
-    button(page, "Give them back").click()
+    confirm(page, "Give them back")
     expect(panel).to_contain_text("8 of 26 pallets free")
     field(page, "Pallets in all").fill("20")
     button(page, "Resize").click()
@@ -342,7 +348,7 @@ def test_a_day_by_keyboard_alone_as_a_rival_sees_it(desk):
     expect(cell(rival, "07:30", "2")).to_contain_text("b0")
 
     tab_to(button(page, "Cancel appointment…"))
-    press("Enter Tab Enter")
+    press("Enter Tab Space Enter")
     expect(rival.locator(".board .rival")).to_have_count(0)
     press("Escape ]")
     expect(page.get_by_label("Day", exact=True)).to_have_value("2100-01-05")

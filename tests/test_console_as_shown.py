@@ -8,7 +8,7 @@ import pytest
 import test_console
 from console import close_door, edit, go, hold, ours
 from playwright.sync_api import expect
-from test_console import DAY, SIZES, at, book, button, cell, field, result
+from test_console import DAY, SIZES, at, book, button, cell, confirm, field, result
 
 browser, size, visit = test_console.browser, test_console.size, test_console.visit
 desk, facility = test_console.desk, test_console.facility
@@ -173,6 +173,8 @@ def test_a_second_click_that_the_browser_does_not_count_confirms_nothing_and_a_l
     sent, devtools = writes(page), page.context.new_cdp_session(page)
     cell(page, "08:00", "1").click()
     button(page, "Cancel appointment…").press("Space")
+    page.get_by_label("Yes, I am sure").press("Space")
+    button(page, "Cancel it").scroll_into_view_if_needed()
     box = button(page, "Cancel it").bounding_box()
     began = time.time()
 
@@ -238,7 +240,7 @@ def test_a_question_about_pallets_outlasts_a_rivals_booking(federation, desk):
     button(page, "Give back…").click()
     federation.ask("b1", f"POST {run}/space", {"pallets": 2, "load": "THEIRS"})
     expect(panel(page)).to_contain_text("5 of 8 pallets free")
-    button(page, "Give them back").click()
+    confirm(page, "Give them back")
     expect(panel(page)).to_contain_text("6 of 8 pallets free")
 
 
@@ -259,13 +261,15 @@ def test_a_bar_is_sent_as_typed_and_shown_under_the_firms_own_name(federation, d
     go(page, "Brokers")
     button(page, "Bar or evict a broker…").click()
     page.keyboard.type("B2\n")
+    button(page, "Bar B2…").click()
     with page.expect_request("**/v1/barred/B2"):
-        button(page, "Bar B2").click()
+        confirm(page, "Bar B2")
     expect(panel(page)).to_contain_text("b2 is barred")
     sent = writes(page)
+    button(page, "Lift the bar on b2…").press("Enter")
     click_again(page, button(page, "Lift the bar on b2"))
     assert (federation.ask("b3", "GET /v1/barred")["barred"], sent) == (["b2"], set())
-    button(page, "Lift the bar on b2").press("Enter")
+    confirm(page, "Lift the bar on b2")
     expect(result(page)).to_contain_text("Lifted the bar on b2")
 
 
@@ -330,7 +334,7 @@ def test_typed_work_is_not_discarded_unasked(federation, desk, facility):
     expect(panel(page)).to_contain_text("AFTER")
     expect(field(page, "Reason")).to_have_value("Flooded")
     button(page, "The day after").click()
-    button(page, "Discard it").click()
+    confirm(page, "Discard it")
     edit(page, facility)
     field(page, "Approve each").check()
     page.keyboard.press("Escape")
@@ -381,7 +385,7 @@ def test_a_gate_that_may_not_ask_does_not_settle_a_lost_eviction(federation, des
     for letter, fits in [("é", False), ("e", True)]:
         field(page, "Reason").fill(letter * 200)
         assert field(page, "Reason").evaluate("reason => reason.checkValidity()") == fits
-    button(page, "Evict it").click()
+    confirm(page, "Evict it")
     expect(result(page)).to_contain_text("Not confirmed yet")
     page.close()
     federation.run("token", "create", "booth", "--scope", "gate", "--broker", "b3")

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from console import LAG_MS, close_door, edit, go, hold, ours, settled
 from playwright.sync_api import expect
-from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, field, result, size, visit  # noqa: F401
+from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, confirm, desk, facility, field, result, size, visit  # noqa: F401
 
 HIDE = """hidden => {
     Object.defineProperty(document, "hidden", { value: hidden, configurable: true });
@@ -77,6 +77,8 @@ def test_racing_loads_refuse_a_write(federation, visit, write):
     if write == "edit":
         field(page, "Notes").fill("Fragile")
     request = hold(page, f"**/appointments/{id}**", {"edit": "PATCH", "cancel": "DELETE"}.get(write, "POST"))
+    if write in ["cancel", "evict"]:
+        page.get_by_label("Yes, I am sure").check()
     button(page, last).click()
     request()
     federation.ask("b0", f"PATCH /v1/appointments/{id}", {"load": f"NEW-{write}"})
@@ -104,7 +106,7 @@ def test_a_cancellation_keeps_an_appointment_that_a_colleague_has_moved(federati
 
     def cancel():
         button(page, "Cancel appointment…").click()
-        button(page, "Cancel it").click()
+        confirm(page, "Cancel it")
 
     cell(page, "08:00", "1").click()
     request = hold(page, f"**/v1/appointments/{id}*", "DELETE")
@@ -284,8 +286,8 @@ def test_a_door_that_a_colleague_books_for_the_same_load_at_that_moment_is_asked
     request().continue_()
     settled(page)
     assert [each["door"] for each in ours(federation, "b0", facility)] == ["2"]
-    expect(page.locator("#panel .wary")).to_contain_text(re.compile("already has appointment .* at door 2, 08:30"))
-    button(page, "Book it all the same").click()
+    expect(page.locator("#panel .wary")).to_contain_text(re.compile("already has an appointment at 08:30.*door 2"))
+    confirm(page, "Book it all the same")
     expect(result(page)).to_contain_text("Booked Raced")
     assert len(ours(federation, "b0", facility)) == 2
 
@@ -308,7 +310,7 @@ def test_pallets_that_are_entered_again_in_another_browser_are_asked_about(feder
         ann.unroute_all(behavior="wait")
         assert federation.ask("b0", f"GET {run}")["free"] == 17
         expect(bob.locator("#panel .wary")).to_contain_text("already has 3 pallets")
-        button(bob, "Book 3 pallets for AGAIN all the same").click()
+        confirm(bob, "Book 3 pallets for AGAIN all the same")
         expect(result(bob)).to_contain_text("Booked 3 pallets for AGAIN")
     assert federation.ask("b0", f"GET {run}")["free"] == 14
 
@@ -327,14 +329,14 @@ def test_a_trip_asks_about_pallets_that_a_colleague_books_at_that_moment(federat
     # To accept another doubt is not to accept this one.
     expect(page.locator("#panel .wary")).to_contain_text("Stop 2 may start before")
     request = hold(page, "**/v1/trips")
-    button(page, "Book it all the same").press("Space")
+    confirm(page, "Book it all the same")
     request()
     federation.ask("b0", f"POST {run}/space", {"pallets": 2, "load": "tour"})
     request().continue_()
     settled(page)
     assert ours(federation, "b0", facility) == []
     expect(page.locator("#panel .wary")).to_contain_text("already has 2 pallets")
-    button(page, "Book it all the same").press("Space")
+    confirm(page, "Book it all the same")
     expect(result(page)).to_contain_text("Booked 2 stops and 1 pallet")
 
 
@@ -351,7 +353,7 @@ def test_an_edit_asks_about_a_door_that_a_colleague_books_at_that_moment(federat
     request().continue_()
     settled(page)
     assert sorted(each["load"] for each in ours(federation, "b0", facility)) == ["AFTER", "BEFORE"]
-    button(page, "Save it all the same").click()
+    confirm(page, "Save it all the same")
     expect(result(page)).to_contain_text("Saved AFTER")
 
 
@@ -381,7 +383,7 @@ def test_only_those_named_are_stranded(federation, desk, facility):
     button(page, "Save").click()
     expect(result(page)).to_contain_text("would strand b0's appointment")
     federation.book("b1", facility, at("12:00"), "L2", door="1")
-    button(page, "Save, and strand them").click()
+    confirm(page, "Save, and strand them")
     settled(page)
     assert not ours(federation, "b1", facility)[0]["stranded"] or "b1" in result(page).inner_text(), result(page).inner_text()
 

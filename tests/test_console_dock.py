@@ -11,6 +11,7 @@ from test_console import (  # noqa: F401
     browser,
     button,
     cell,
+    confirm,
     desk,
     facility,
     field,
@@ -47,19 +48,22 @@ def test_an_owner_ends_a_hoard_and_its_holder_is_told(federation, desk, facility
     notices = holder.locator("#notices .note")
     cell(owner, "10:00", "1").click()
     button(owner, "Evict…").click()
-    owner.keyboard.type(f"{MARKUP}\n")
+    owner.keyboard.type(MARKUP)
+    confirm(owner, "Evict it")
     expect(owner.locator("#panel h2")).to_contain_text("Evicted")
     expect(notices).to_contain_text(f"saying “{MARKUP}”")
 
     go(owner, "Our dock")
     go(owner, "Brokers")
     button(owner, "b2").click()
-    button(owner, "Bar b2").click()
+    button(owner, "Bar b2…").click()
+    confirm(owner, "Bar b2")
     expect(owner.locator("#view")).to_contain_text("Barred from all")
     keys = lose_an_answer(owner, "**/evictions")
     button(owner, "Evict all of its appointments…").click()
     look_over(owner, "brokers")
-    owner.keyboard.type("No loads\n")
+    owner.keyboard.type("No loads")
+    confirm(owner, "Evict them all")
     expect(result(owner)).to_contain_text("5 appointments")
     assert len(keys) > 1 and keys[0] and len(set(keys)) == 1
     expect(notices).to_have_text([re.compile("6 appointments no longer stand.*No loads")])
@@ -70,8 +74,9 @@ def test_an_owner_ends_a_hoard_and_its_holder_is_told(federation, desk, facility
     holder.get_by_text("History and receipt").click()
     expect(holder.locator("details li").first).to_contain_text("Evicted by the facility's owner: “No loads”")
     look_over(holder, "evicted")
-    button(owner, "Lift the bar").click()
-    expect(button(owner, "Bar b2")).to_be_visible()
+    button(owner, "Lift the bar…").click()
+    confirm(owner, "Lift the bar")
+    expect(button(owner, "Bar b2…")).to_be_visible()
 
 
 def test_a_gate_finds_a_load_and_marks_it_and_the_report_counts_that(federation, visit, desk, facility):
@@ -86,7 +91,7 @@ def test_a_gate_finds_a_load_and_marks_it_and_the_report_counts_that(federation,
     gate.keyboard.type("G-9\n")
     expect(view).to_contain_text("no appointment for the load G-9")
     lose_an_answer(gate, "**/state")
-    for load, mark in [("G-1", "Arrived"), ("G-2", "No-show"), ("G-1", "Completed")]:
+    for load, mark in [("G-1", "Arrived"), ("G-2", "Arrived"), ("G-1", "Completed")]:
         gate.keyboard.type(f"{load.lower()}\n")
         expect(view.locator("h2")).to_contain_text(load)
         button(gate, mark).click()
@@ -98,10 +103,11 @@ def test_a_gate_finds_a_load_and_marks_it_and_the_report_counts_that(federation,
 
     owner = desk("b3")
     go(owner, "Our dock")
-    expect(owner.locator("#view li")).to_have_text([re.compile("G-1 b1.*Completed"), re.compile("G-2 b1.*No-show")])
+    expect(owner.locator("#view li")).to_have_text([re.compile("G-1 b1.*Completed"), re.compile("G-2 b1.*Arrived")])
     button(owner, re.compile("G-2")).click()
     look_over(owner, "visitors")
-    button(owner, "Take the mark back").click()
+    button(owner, "Take the mark back…").click()
+    confirm(owner, "Take the mark back")
     expect(owner.locator("#panel .tag")).to_have_text("Booked")
     go(owner, "Brokers")
     expect(owner.locator("td")).to_have_text(["b1", "2", "1", "1", "0", "0", "0", "0", re.compile(r"\d"), re.compile(r"\d")])
@@ -182,7 +188,7 @@ def test_a_hold_in_a_window_is_confirmed_edited_cancelled_and_found(federation, 
     go(page, "Our day")
     button(page, re.compile("W-2")).click()
     button(page, "Cancel appointment…").click()
-    button(page, "Cancel it").click()
+    confirm(page, "Cancel it")
     expect(lines.filter(has_text="W-2")).to_have_count(0)
     page.get_by_label("Show cancelled").click()
     expect(lines.filter(has_text="W-2")).to_contain_text("Cancelled")
@@ -217,7 +223,10 @@ def test_a_trip_is_booked_whole_or_not_at_all(federation, desk, facility):
     field(page, "Time").last.select_option(label="06:30")
     expect(page.locator("#panel")).to_contain_text("Free at 06:00")
     button(page, "Book the trip").click()
-    expect(page.locator("#panel .wary")).to_contain_text(re.compile("TRIP already has an appointment.*Stop 2 may start before"))
+    expect(page.locator("#panel .wary")).to_contain_text("Stop 2 may start before")
+    confirm(page, "Book it all the same")
+    expect(page.locator("#panel .wary")).to_contain_text("TRIP already has an appointment")
+    assert len(ours(federation, "b0", facility)) == 2
 
 
 def test_a_sheet_and_a_series_book_only_what_is_missing(federation, desk, facility):

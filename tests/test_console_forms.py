@@ -15,6 +15,7 @@ from test_console import (  # noqa: F401
     browser,
     button,
     cell,
+    confirm,
     desk,
     facility,
     field,
@@ -52,7 +53,8 @@ def test_a_form_that_was_left_gives_nothing_to_the_next(federation, desk, facili
     page.keyboard.press("Escape")
     expect(page.locator("#panel")).to_contain_text("Discard what you typed?")
     expect(field(page, "Load")).to_have_value("OLD-1")
-    page.keyboard.press("Escape")
+    for key in ["Tab", "Space", "Enter"]:
+        page.keyboard.press(key)
     enter(page, "X-2")
     expect(result(page)).to_contain_text("Booked")
     assert loads(federation, facility) == [("X-2", None)]
@@ -116,7 +118,7 @@ def test_one_load_is_booked_twice_for_one_time_only_on_purpose(federation, desk,
     book(page, "08:30", "2", "twice ")
     expect(page.locator("#panel")).to_contain_text("TWICE already has an appointment at 08:00", timeout=LAG_MS)
     assert len(loads(federation, facility)) == 1
-    button(page, "Book it all the same").click()
+    confirm(page, "Book it all the same")
     expect(result(page)).to_contain_text("Booked twice")
 
     federation.add_facility("b3", "elsewhere")
@@ -163,7 +165,7 @@ def test_a_new_time_zone_is_warned_of_and_its_holders_are_told(federation, desk,
     expect(owner.locator("#panel")).to_contain_text("other times than were agreed", timeout=LAG_MS)
     button(owner, "Save").click()
     expect(result(owner)).to_contain_text("would strand b0's appointment")
-    button(owner, "Save, and strand them").click()
+    confirm(owner, "Save, and strand them")
     expect(notices(holder, "ZONED")).to_contain_text("60 minutes later")
 
 

@@ -7,7 +7,7 @@ import pytest
 import test_console
 from console import edit, go, hold, ours
 from playwright.sync_api import expect
-from test_console import DAY, at, book, button, cell, field, look_over, result
+from test_console import DAY, at, book, button, cell, confirm, field, look_over, result
 from test_console_as_shown import at_each_size, panel, writes
 
 browser, size, visit = test_console.browser, test_console.size, test_console.visit
@@ -191,7 +191,7 @@ def test_an_edit_asks_before_it_gives_a_load_two_doors_and_the_history_has_the_o
     page.keyboard.press("Enter")
     expect(panel(page)).to_contain_text("EDIT-1 already has an appointment")
     assert sorted(each["load"] for each in ours(federation, "b0", facility)) == ["EDIT-1", "EDIT-2"]
-    button(page, "Save it all the same").click()
+    confirm(page, "Save it all the same")
     expect(result(page)).to_contain_text("Saved edit-1")
     page.get_by_text("History and receipt").click()
     expect(page.locator("details li").first).to_contain_text("edit-1, which was EDIT-2")
@@ -256,7 +256,7 @@ def test_a_save_does_not_claim_an_earlier_closures_stranding(federation, desk, f
     button(page, "Block it").press("Space")
     expect(result(page)).to_contain_text("would strand")
     expect(result(page)).not_to_contain_text("door 1")
-    button(page, "Save, and strand them").press("Space")
+    confirm(page, "Save, and strand them")
     expect(result(page)).to_contain_text(re.compile("door 1.*door 2.*this edit or an earlier one"))
 
 

@@ -4,7 +4,7 @@ import pytest
 import test_console
 from console import go, hold, ours, settled
 from playwright.sync_api import expect
-from test_console import SIZES, at, button, cell, result
+from test_console import SIZES, at, button, cell, confirm, result
 
 browser, size, visit = test_console.browser, test_console.size, test_console.visit
 desk, facility = test_console.desk, test_console.facility
@@ -34,19 +34,20 @@ def test_a_mark_follows_the_gates_own_and_undoes_no_colleagues(federation, visit
     federation.run("token", "create", "gate", "--scope", "gate", "--broker", "b3")
     page = visit(federation.run("console", "--broker", "b3", "--as", "gate", "--facility", facility) + "&load=L2")
     ruling = hold(page, "**/state")
-    for mark in ["No-show", "Arrived"]:
+    for mark in ["Arrived", "Completed"]:
         button(page, mark).click()
     ruling().continue_()
-    expect(result(page)).to_contain_text("Marked L2 as arrived")
-    expect(page.locator("#view .tag")).to_have_text("Arrived")
+    expect(result(page)).to_contain_text("Marked L2 as completed")
+    expect(page.locator("#view .tag")).to_have_text("Completed")
 
     ruling = hold(page, "**/state")
-    button(page, "No-show").click()
+    button(page, "Arrived").click()
+    confirm(page, "Mark it as arrived")
     ruling()
-    federation.ask("b3", f"POST /v1/facilities/{facility}/appointments/{id}/state", {"state": "completed"})
+    federation.ask("b3", f"POST /v1/facilities/{facility}/appointments/{id}/state", {"state": "booked"})
     ruling().continue_()
     settled(page)
-    assert [each["state"] for each in ours(federation, "b0", facility)] == ["completed"]
+    assert [each["state"] for each in ours(federation, "b0", facility)] == ["booked"]
 
 
 def test_a_hold_and_its_lapse_are_in_the_news_and_the_history(federation, desk, facility):

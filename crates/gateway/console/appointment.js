@@ -1,15 +1,18 @@
 // One of the firm's appointments as it stands now, and what may be done with it.
 
 import { openMove } from "./booking.js";
-import { button, facts, fill, form, h } from "./dom.js";
+import { button, facts, fill, h } from "./dom.js";
 import { openEdit } from "./edit.js";
 import { get, url } from "./gateway.js";
 import { follow, onChange } from "./live.js";
+import { palletsBox } from "./pallets.js";
 import { heading, openPanel } from "./panel.js";
 import { address } from "./place.js";
+import { askingBox } from "./question.js";
+import { rebooking } from "./rebooking.js";
 import { request } from "./request.js";
-import { actButton, session, writeButton } from "./session.js";
-import { capital, condition, isLive, remedy, stateTag } from "./states.js";
+import { actButton, session } from "./session.js";
+import { capital, condition, holdsDoor, isLive, remedy, stateTag } from "./states.js";
 import { story } from "./story.js";
 import { dayInWords, dayOf, exactClock, length, when } from "./time.js";
 
@@ -19,7 +22,7 @@ export const looksAlike = (one, other) => SHOWN.every((name) => JSON.stringify(o
 
 export function openAppointment(first, how) {
   const box = h("div.stack");
-  let [shown, isRefused] = [null, false];
+  let [shown, isRefused, drawn] = [null, false, new AbortController()];
   function show(appointment) {
     // A read may be overtaken by news of a later change.
     const isSame = shown && !isRefused && looksAlike(shown, appointment);
@@ -27,11 +30,14 @@ export function openAppointment(first, how) {
     [shown, isRefused] = [appointment, false];
     if (isSame) return;
     const hadFocus = box.contains(document.activeElement);
-    fill(box, describe(appointment, () => shown.version), story(appointment));
+    drawn.abort();
+    drawn = new AbortController();
+    fill(box, describe(appointment, () => shown.version, drawn.signal), story(appointment));
     if (hadFocus) box.parentElement.focus();
   }
   show(first);
   const run = (signal) => {
+    signal.addEventListener("abort", () => box.isConnected || drawn.abort());
     onChange(({ appointment }) => appointment?.id === first.id && appointment.sequence > shown.sequence && show(appointment), signal);
     function refused(why) {
       isRefused = true;
@@ -42,20 +48,21 @@ export function openAppointment(first, how) {
   openPanel(box, run, how);
 }
 
-/** `version` gives the newest at which the appointment was as it is described. */
-function describe(appointment, version) {
+/** `version` gives the newest at which the appointment was as it is described. `signal` aborts once the description is gone. */
+function describe(appointment, version, signal) {
   const { load, facility, door, start, minutes, stranded, id } = appointment;
   const doors = h("a", { href: address({ view: "doors", facility, door, day: dayOf(start) }) }, facility);
   return [
     heading([load ?? "(sealed)", " ", stateTag(appointment)]),
     facts([
-      [isLive(appointment) ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}`],
+      [isLive(appointment) ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}, by the facility's clocks`],
       ["Where", [doors, `, door ${door}`]],
       ...detailsIn(appointment),
       ["Id", h("code", id)],
     ]),
-    stranded && h("p.note.bad", `This appointment no longer stands: ${remedy(appointment)}`),
+    stranded && h("p.note.bad", h("span", `This appointment no longer stands: ${remedy(appointment)}`, rebooking(appointment, signal))),
     condition(appointment) && h("p.note.wary", condition(appointment)),
+    !holdsDoor(appointment) && palletsBox(appointment),
     isLive(appointment) && session.mayWrite && actions(appointment, version),
   ];
 }
@@ -73,25 +80,20 @@ const detailsIn = (appointment) => [
 export const detailsOf = (holding) => facts(detailsIn(holding));
 
 function actions(appointment, version) {
-  const box = h("div");
-  const show = (content) => fill(box, content).querySelector("button").focus();
-  const buttons = () =>
+  const { id, load, state } = appointment;
+  const path = url`/v1/appointments/${id}`;
+  // A confirmation names no version, so only the log can say which load and time it has made permanent.
+  const keepHold = () => request("POST", `${path}/confirm`, undefined, { doing: `Confirming ${load}`, done: "Confirmed the hold", readBack: { path, verb: "Confirmed" } });
+  // The board gives no version, as for a move.
+  const cancel = (_, asking) => request("DELETE", `${path}?replaces=${version() ?? 0}`, undefined, { doing: `Cancelling ${load}`, done: `Cancelled ${load}` }, asking);
+  const warning = "Any broker may then take the door. The load keeps its other stops, and any pallets on a trailer.";
+  return askingBox((ask) =>
     h(
       "div.row",
-      appointment.state === "held" && actButton("Confirm the hold", keepHold),
+      state === "held" && actButton("Confirm the hold", keepHold),
       button("Move…", () => openMove(appointment)),
       button("Edit load…", () => openEdit({ ...appointment, version: version() })),
-      button("Cancel appointment…", confirm),
-    );
-  // A confirmation names no version, so only the log can say which load and time it has made permanent.
-  const path = url`/v1/appointments/${appointment.id}`;
-  const keepHold = () => request("POST", `${path}/confirm`, undefined, { doing: `Confirming ${appointment.load}`, done: "Confirmed the hold", readBack: { path, verb: "Confirmed" } });
-  function confirm() {
-    const words = { doing: `Cancelling ${appointment.load}`, done: `Cancelled ${appointment.load}` };
-    // The board gives none, as for a move.
-    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}?replaces=${version() ?? 0}`, undefined, words, keep.form);
-    const keep = h("button", { type: "button", onclick: () => show(buttons()) }, "Keep it");
-    show(form(cancel, h("p", "Any broker may then take the door."), h("div.row", keep, writeButton("Cancel it"))));
-  }
-  return fill(box, buttons());
+      button("Cancel appointment…", () => ask(warning, { yes: ["Cancel it", cancel], no: "Keep it", fields: palletsBox(appointment) })),
+    ),
+  );
 }

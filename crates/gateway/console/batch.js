@@ -1,10 +1,13 @@
 // Books a spreadsheet or a weekly series: first a dry run, and then the bookings, with a result for each.
 
+import { openAppointment } from "./appointment.js";
+import { columnChoices } from "./columns.js";
 import { button, count, field, fill, h, number, table } from "./dom.js";
-import { explain, withoutLead, write } from "./gateway.js";
+import { explain, get, url, withoutLead, write } from "./gateway.js";
 import { announce, drawView } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { drawTools } from "./place.js";
+import { askingBox } from "./question.js";
 import { clearResult, request } from "./request.js";
 import { actButton, session } from "./session.js";
 import { isProvisional } from "./states.js";
@@ -32,37 +35,58 @@ const RESULTS = {
 /** The gateway's result for a hold or a request is that of a firm booking. */
 const byState = (row) => (["booked", "already"].includes(row.result) && row.appointment && isProvisional(row.appointment) ? { ...row, result: row.appointment.state } : row);
 
+function showOther(id) {
+  const link = button("Show that appointment", () => get(url`/v1/appointments/${id}`).then(openAppointment, (error) => fill(link, `${explain(error)} Try again`)), "link");
+  return link;
+}
+
 function results(answers, unit) {
   const rows = answers.map(byState);
   const groups = Object.keys(RESULTS).map((result) => rows.filter((row) => row.result === result).sort((one, other) => one[unit] - other[unit]));
   const tag = (result, lead) => h(`span.tag.${RESULTS[result][1]}`, lead, RESULTS[result][0]);
   // The message of an invalid row may show how to write a time.
-  const what = ({ result, load, message, appointment }) =>
-    message ? [h("b", load), ` ${withoutLead(result === "invalid" ? message : withPlainTimes(message))}`] : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
+  const what = ({ result, load, message, appointment, other }) =>
+    message ? [h("b", load), ` ${withoutLead(result === "invalid" && !other ? message : withPlainTimes(message))} `, other && showOther(other)] : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
   return [
     h("div.row.totals", groups.map((group) => group.length > 0 && tag(group[0].result, `${number(group.length)} `))),
     table([unit === "row" ? "Row" : "Week", "Result", ""], groups.flat().map((row) => [row[unit], tag(row.result), what(row)])),
   ];
 }
 
-/** A box that tries `batch` out, and then offers to book it. `unit` is the field that tells its bookings apart. */
-function batchRunner(name, batch, unit) {
+/** A box that tries the `given` batch out, and then offers to book it. `unit` is the field that tells its bookings apart. */
+function batchRunner(name, given, unit) {
   const box = h("div.stack.batch");
-  const again = button("Check again", check);
+  const again = button("Check again", () => check());
+  const columns = columnChoices(() => check());
 
-  async function check() {
+  let newest = null;
+
+  /** A load gets a second door only with `isSecondWanted`, which holds for this one try and its booking. */
+  async function check(isSecondWanted) {
+    const batch = (newest = { ...given, ...columns.chosen(), ...(isSecondWanted && { second_door: true }) });
     fill(box, h("p.quiet", "Checking…"));
     try {
-      const { rows, total } = await write({ method: "POST", path: "/v1/appointment-batches", body: { ...batch, dry_run: true } });
-      const free = rows.filter((row) => row.result === "free").length;
-      const go = free > 0 && actButton(`Book ${count(free, "appointment")}`, () => book(total), { class: "primary writes" });
-      fill(box, h("p", { role: "status" }, "This is a dry run, which has booked nothing."), h("div.row", go, again), results(rows, unit));
+      const tried = await write({ method: "POST", path: "/v1/appointment-batches", body: { ...batch, dry_run: true } });
+      if (batch === newest) offer(batch, tried);
     } catch (error) {
-      fill(box, h("p.note.bad", { role: "alert" }, explain(error)), h("div.row", again));
+      if (batch === newest) fill(box, h("p.note.bad", { role: "alert" }, explain(error)), h("div.row", again));
     }
   }
 
-  async function book(total) {
+  function offer(batch, tried) {
+    const { rows, total } = tried;
+    const [free, twins] = [rows.filter((row) => row.result === "free").length, rows.filter((row) => row.other).length];
+    const go = free > 0 && actButton(`Book ${count(free, "appointment")}`, () => book(batch, total), { class: "primary writes" });
+    const warning = `${count(twins, "booking")} would give a load a second door at its facility. The first stays booked. If a time has changed, show that appointment and move it instead.`;
+    const allow = (ask) => twins > 0 && button("Allow second doors…", () => ask(warning, { yes: ["Allow them, and check again", () => check(true)], no: "Go back", isLocal: true }));
+    const allowed = batch.second_door && h("p.note.wary", "Second doors are allowed in this run. “Check again” leaves them out.");
+    columns.show(tried);
+    fill(box, h("p", { role: "status" }, "This is a dry run, which has booked nothing."), allowed, askingBox((ask) => h("div.row", go, again, allow(ask))), results(rows, unit));
+  }
+
+  /** Books `batch` just as it was tried out. */
+  async function book(batch, total) {
+    columns.lock(true);
     const [rows, running] = [[], new AbortController()];
     addEventListener("beforeunload", (event) => event.preventDefault(), { signal: running.signal });
     // A tab that takes over an unconfirmed step has only these words to show.
@@ -75,6 +99,7 @@ function batchRunner(name, batch, unit) {
       clearResult();
     }
     running.abort();
+    columns.lock(false);
     announce(session.height);
     // A facility that is made between two steps may change their order.
     const done = new Set(rows.map(({ row, week }) => `${row} ${week}`)).size;
@@ -83,12 +108,12 @@ function batchRunner(name, batch, unit) {
   }
 
   check();
-  return box;
+  return h("div.stack", columns.box, box);
 }
 
 export function openSeries(first, weeks, back) {
   const runner = batchRunner(`the series of ${first.load}`, { appointments: [first], weeks }, "week");
-  openPanel(h("div.stack", heading(`${first.load}, for ${count(weeks, "week")}`, "At the same time by the facility's clocks"), button("Back to the form", back, "link"), runner));
+  openPanel(h("div.stack", heading(`${first.load}, for ${count(weeks, "week")}`, "At the same time by the facility's clocks"), button("Back to the form", back, "link"), runner), null, { isDone: true });
 }
 
 const file = h("input", { type: "file", accept: ".csv,.tsv,.txt", onchange: readSheet });
@@ -115,6 +140,6 @@ export function showSheet() {
   drawTools(h("h2.title", "Book a spreadsheet"));
   if (!session.mayWrite) return drawView(h("p.empty", "You are signed in only to read."));
   const example = h("pre", h("code", "facility,day,start,minutes,load,door,driver\nORD-17,2027-01-04,8:00,90,L123,,Sam"));
-  const help = "A CSV file needs the columns facility, start and load, and either minutes or load_type. It may have day, door, latest_start and hold_seconds. Any other column goes into the details. Times are by each facility's clocks.";
+  const help = "A CSV file needs the columns facility, start and load, and either minutes or load_type. It may have day, door, latest_start and hold_seconds. Any other column is left out, unless you tick it for the facility's owner to read. Times are by each facility's clocks.";
   drawView(h("div.lead.stack", h("p.quiet", help), example, h("div.pair", field("Spreadsheet", file), field("Encoding", encoding)), sheet));
 }

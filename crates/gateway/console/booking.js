@@ -2,29 +2,35 @@
 
 import { openAppointment } from "./appointment.js";
 import { openSeries } from "./batch.js";
-import { $, field, fill, form, h, input, isValid } from "./dom.js";
+import { $, button, field, fill, form, h, input, isValid } from "./dom.js";
 import { doorFinder } from "./finder.js";
 import { explain, get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
 import { notify } from "./notices.js";
 import { heading, openPanel } from "./panel.js";
+import { objections } from "./question.js";
 import { inTurn, request } from "./request.js";
-import { actButton, writeButton } from "./session.js";
+import { writeButton } from "./session.js";
 import { isSame } from "./states.js";
 import { addDays, dayOf, length, overlap, where } from "./time.js";
 
 const HOLD_MINUTES = [5, 15, 30, 60, 240, 1440];
+/** A warning holds a booking up no longer than this. */
+const WARNING_MS_MAX = 5000;
 
 /** The length that was last asked for. */
 let usualMinutes = 60;
-/** Gives what was typed and chosen, but for the door and the start, in the newest form, if that form is open and has not been sent. */
-let unsent = () => null;
+/** For each booking form, gives what was typed and chosen, but for the door and the start, unless the form has been sent. */
+const drafts = new WeakMap();
 
 /** Opens the form for another door or time. One who has lost a race need not type the load again. */
-export const chooseSlot = (wish) => openBooking({ ...wish, ...unsent() });
+export function chooseSlot(wish) {
+  const draft = drafts.get($("panel").firstChild)?.();
+  openBooking({ ...wish, ...draft }, { isDone: Boolean(draft) });
+}
 
-export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, weeks: firstWeeks = 1, ...wish }) {
-  const [finder, asked] = [doorFinder({ minutes: usualMinutes, ...wish }), h("div.stack", { role: "alert" })];
+export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, weeks: firstWeeks = 1, ...wish }, how) {
+  const finder = doorFinder({ minutes: usualMinutes, ...wish });
   const load = h("input", { autocomplete: "off", required: "", autofocus: "" });
   const notes = h("input", { autocomplete: "off" });
   const holdOption = (minutes) => h("option", { value: minutes * 60, selected: minutes * 60 === firstHold && "" }, `Only for ${length(minutes)}`);
@@ -56,12 +62,12 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
 
   const draft = () => ({ ...finder.draft(), load: load.value, notes: notes.value, hold_seconds: Number(hold.value), weeks: weeks.value });
 
-  /** Only to have `accepted` a door that the load has `here` lets it have a second. */
-  async function book(accepted) {
+  /** Unless a second door `isWanted`, the gateway refuses one. */
+  async function book(isWanted) {
     const isEarly = !finder.isReady() && load.value && weeks.value === "1";
     if (isSent || !(isEarly || content.reportValidity())) return;
     let body = isEarly ? null : entered();
-    if (weeks.value > 1) return openSeries(body, Number(weeks.value), () => openPanel(content, finder.run));
+    if (weeks.value > 1) return openSeries(body, Number(weeks.value), () => openPanel([content, asked], finder.run));
     const fillLists = finder.postpone();
     async function attempt(send) {
       if (!body) {
@@ -70,17 +76,16 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
         body = entered();
       }
       usualMinutes = body.minutes;
-      const { doubt, here, warning } = accepted ? {} : await findTwin(body);
-      if (doubt) return { doubt, here };
+      const warning = await findElsewhere(body);
       const words = { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning, load: body.load, hasNotice: true };
-      const answer = await send("POST", "/v1/appointments", body, { ...words, mustBeFirst: !accepted?.here });
-      return { answer, doubt: answer?.twin, here: answer?.twin };
+      const answer = await send("POST", "/v1/appointments", body, { ...words, mustBeFirst: !isWanted });
+      return { answer, doubt: answer?.twin };
     }
     // Keys that are pressed from here on are for the next booking.
     isSent = true;
     $("panel").focus();
     fill(asked);
-    const { answer, doubt, here } = await inTurn(`Booking ${load.value}`, attempt, content);
+    const { answer, doubt } = await inTurn(`Booking ${load.value}`, attempt, content);
     if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
 
     isSent = false;
@@ -89,7 +94,7 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
       const words = answer || doubt ? " was not booked. " : " is not confirmed. Look for it before you book it again.";
       return notify("wary", [h("b", load.value), words, doubt], { open });
     }
-    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), body && h("div.row", actButton("Book it all the same", () => book({ here }))));
+    if (doubt) asked.say(`Not booked yet. ${doubt}`, answer?.twin && ["Book it all the same", () => book(true)]);
     if (document.activeElement === $("panel")) offerAgain();
     asked.scrollIntoView({ block: "nearest" });
   }
@@ -102,30 +107,23 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     field("Notes", notes),
     h("div.pair", field("Hold until confirmed", hold), field("Weeks in a row", weeks)),
     h("div.row", writeButton("Book")),
-    asked,
     h("p.quiet", "Only your firm and the facility's owner can read the load and the notes."),
   );
   content.noValidate = true;
-  content.addEventListener("input", () => fill(asked));
-  unsent = () => (content.isConnected && !isSent ? draft() : null);
-  openPanel(content, finder.run);
+  const asked = objections(content);
+  drafts.set(content, () => (isSent ? null : draft()));
+  openPanel([content, asked], finder.run, how);
   offerAgain();
 }
 
-/** Gives a `doubt` if the load has a door at that facility and time already, or a `warning` if it has one elsewhere. Two sites may use one number. */
-export async function findTwin({ id, facility, start, latest_start: latest = start, minutes, load }) {
+/** Warns if the load has a door at another facility at that time. That is no refusal, since two sites may use one number. */
+export async function findElsewhere({ facility, start, latest_start: latest = start, minutes, load }) {
   // The gateway refuses a longer window.
   const slack = Math.min(Math.max(Date.parse(latest) - Date.parse(start), 0) / 60_000, 7 * 1440);
-  let days;
-  try {
-    days = await Promise.all(Array.from({ length: 3 + Math.ceil(slack / 1440) }, (_, at) => get(url`/v1/appointments?day=${addDays(dayOf(start), at - 1)}`)));
-  } catch (error) {
-    return { doubt: `The console cannot tell whether ${load} has a door at that time already. ${explain(error)}` };
-  }
-  const twins = days.flatMap((day) => day.appointments).filter((each) => each.id !== id && !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
-  const here = twins.find((each) => isSame(each.facility, facility));
-  if (here) return { here, doubt: `${here.load} already has an appointment at ${where(here)}.` };
-  return { warning: twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.` };
+  const readDay = (_, at) => get(url`/v1/appointments?day=${addDays(dayOf(start), at - 1)}&partial=true`, AbortSignal.timeout(WARNING_MS_MAX));
+  const days = await Promise.all(Array.from({ length: 3 + Math.ceil(slack / 1440) }, readDay)).catch(() => []);
+  const other = days.flatMap((day) => day.appointments).find((each) => !isSame(each.facility, facility) && !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
+  return other && `${other.load} also has an appointment at ${where(other)}.`;
 }
 
 export function openMove(appointment) {
@@ -137,15 +135,19 @@ export function openMove(appointment) {
     if (["load", "state", "start", "minutes", "door"].every((name) => now[name] === appointment[name])) read = now;
     else openAppointment(now, { keepsResult: true });
   }
-  async function move() {
+  async function move(isWanted) {
+    if (!content.reportValidity()) return;
+    fill(asked);
     // The board does not know an appointment's version. If its sequence is not surely 0, the move is only refused.
     const replaces = read.version ?? 0;
-    const answer = await request("POST", url`/v1/appointments/${id}/move`, { ...finder.chosen(), replaces }, { doing: `Moving ${load}`, done: `Moved ${load}` }, content);
+    const answer = await request("POST", url`/v1/appointments/${id}/move`, { ...finder.chosen(), replaces }, { doing: `Moving ${load}`, done: `Moved ${load}`, mustBeFirst: !isWanted }, content);
+    if (answer?.twin) asked.say(`Not moved yet. ${answer.twin}`, ["Move it all the same", () => move(true)]);
     if (answer?.isSaved && content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
   }
-  const back = h("button", { type: "button", onclick: () => openAppointment(appointment) }, "Leave it");
-  const content = form(move, heading(`Move ${load}`, `From ${where(appointment)}`), finder.fields, h("div.row", writeButton("Move it"), back), h("p.quiet", "If the new time is taken first, you keep the old one."));
-  openPanel(content, (signal) => {
+  const back = button("Leave it", () => openAppointment(appointment));
+  const content = form(() => move(), heading(`Move ${load}`, `From ${where(appointment)}`), finder.fields, h("div.row", writeButton("Move it"), back), h("p.quiet", "If the new time is taken first, you keep the old one."));
+  const asked = objections(content);
+  openPanel([content, asked], (signal) => {
     follow(signal, { read: (signal) => get(url`/v1/appointments/${id}`, signal), draw, everyMs: POLLED_MS });
     finder.run(signal);
   });

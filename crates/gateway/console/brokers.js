@@ -6,8 +6,9 @@ import { POLLED_MS, drawRefusal, drawView, follow } from "./live.js";
 import { atOwnFacility } from "./owner.js";
 import { heading, openPanel } from "./panel.js";
 import { go, place } from "./place.js";
+import { askingBox } from "./question.js";
 import { request } from "./request.js";
-import { actButton, session, writeButton } from "./session.js";
+import { session } from "./session.js";
 import { addDays } from "./time.js";
 import { reasonField } from "./visit.js";
 
@@ -63,30 +64,31 @@ function draw(id, { from, to, brokers, barred }, csvPath) {
 
 function askForBroker(id) {
   const name = input("broker", "", { required: "", autofocus: "" });
-  openPanel(form(() => openBroker(id, name.value.trim()), heading("Bar or evict a broker"), field("Broker", name), h("div.row", h("button.primary", "Next"))));
+  openPanel(form(() => openBroker(id, name.value.trim(), { isDone: true }), heading("Bar or evict a broker"), field("Broker", name), h("div.row", h("button.primary", "Next"))));
 }
 
-function openBroker(id, broker) {
-  const [bar, eviction] = [h("div.stack", h("p.quiet", "Reading…")), h("div")];
+function openBroker(id, broker, how) {
+  const [bar, eviction] = [h("div.stack", h("p.quiet", "Reading…")), askingBox(offerEviction)];
   function draw({ barred }) {
-    const act = (words, method, name, [doing, done]) => h("div.row", actButton(words, () => request(method, url`/v1/barred/${name}`, undefined, { doing: `${doing} ${name}`, done: `${done} ${name}` })));
-    const lift = (name) => [h("p", `${name} is barred from all of your facilities and trailers.`), act(name === broker ? "Lift the bar" : `Lift the bar on ${name}`, "DELETE", name, ["Lifting the bar on", "Lifted the bar on"])];
+    function act(words, warning, method, name, [doing, done]) {
+      const send = (_, asking) => request(method, url`/v1/barred/${name}`, undefined, { doing: `${doing} ${name}`, done: `${done} ${name}` }, asking);
+      return askingBox((ask) => h("div.row", button(`${words}…`, () => ask(warning, { yes: [words, send], no: "Go back" }))));
+    }
+    const lift = (name) => [h("p", `${name} is barred from all of your facilities and trailers.`), act(name === broker ? "Lift the bar" : `Lift the bar on ${name}`, `${name} can then book again.`, "DELETE", name, ["Lifting the bar on", "Lifted the bar on"])];
     // Two firms' names may differ only in case, and only the gateway knows whether they do. So each bar is shown under its firm's own name.
     const alike = barred.filter((name) => name.toLowerCase() === broker.toLowerCase());
     const words = alike.length ? `If ${broker} is another firm, it is not barred.` : "A bar stops its bookings, moves and cancellations at all of your facilities and trailers. What it has booked stands.";
     if (bar.contains(document.activeElement)) bar.closest("#panel").focus();
-    fill(bar, barred.includes(broker) ? lift(broker) : [alike.map(lift), h("p", words), act(`Bar ${broker}`, "PUT", broker, ["Barring", "Barred"])]);
+    fill(bar, barred.includes(broker) ? lift(broker) : [alike.map(lift), h("p", words), act(`Bar ${broker}`, `${broker} can then book nothing with you, until you lift the bar.`, "PUT", broker, ["Barring", "Barred"])]);
   }
-  const offer = () => fill(eviction, button("Evict all of its appointments…", confirm));
-  async function evict({ reason }) {
+  async function evict({ reason }, asking) {
     const body = { broker, ...(reason.value.trim() && { reason: reason.value.trim() }) };
-    const answer = await request("POST", url`/v1/facilities/${id}/evictions`, body, { doing: `Evicting ${broker} from ${id}`, done: `Evicted ${broker} from ${id}` }, reason.form);
-    if (answer?.isSaved) offer();
+    const answer = await request("POST", url`/v1/facilities/${id}/evictions`, body, { doing: `Evicting ${broker} from ${id}`, done: `Evicted ${broker} from ${id}` }, asking);
+    if (answer?.isSaved) eviction.restore();
   }
-  function confirm() {
-    const warning = h("p.note.wary", `${broker} loses every appointment at ${id} that is not over or marked, on any day. That cannot be undone. Bar it first, or it can book again.`);
-    fill(eviction, form(evict, warning, reasonField(), h("div.row", button("Keep them", () => offer().firstChild.focus()), writeButton("Evict them all"))));
-    eviction.querySelector("input").focus();
+  function offerEviction(ask) {
+    const warning = `${broker} loses every appointment at ${id} that is not over or marked, on any day. That cannot be undone. Bar it first, or it can book again.`;
+    return h("div.row", button("Evict all of its appointments…", () => ask(warning, { yes: ["Evict them all", evict], no: "Keep them", fields: reasonField() })));
   }
-  openPanel(h("div.stack", heading(broker, `At ${id}`), bar, offer()), (signal) => follow(signal, { read: (signal) => get("/v1/barred", signal), draw, everyMs: POLLED_MS }));
+  openPanel(h("div.stack", heading(broker, `At ${id}`), bar, eviction), (signal) => follow(signal, { read: (signal) => get("/v1/barred", signal), draw, everyMs: POLLED_MS }), how);
 }

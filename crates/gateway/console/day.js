@@ -5,6 +5,7 @@ import { openBooking } from "./booking.js";
 import { arrowKeys, button, checkbox, count, h, number } from "./dom.js";
 import { get } from "./gateway.js";
 import { drawRefusal, drawView, follow } from "./live.js";
+import { palletsInWords, palletsOf } from "./pallets.js";
 import { address, dayTools, drawTools, go, loadSearch, newButton, place } from "./place.js";
 import { session } from "./session.js";
 import { stateTag } from "./states.js";
@@ -16,11 +17,18 @@ const LINES_MAX = 2000;
 const unreadNote = (unread) => unread && h("p.note.bad", { role: "alert" }, `This list is not complete, since ${unread.join(", ")} cannot be read.`);
 
 export function showDay(signal) {
-  const { day, facility } = place();
+  const { day, facility, load } = place();
   drawTools(dayTools, loadSearch, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
   const more = session.mayWrite && [button("Book a trip…", () => openTrip({ facility, day }), "link"), h("a", { href: address({ view: "sheet" }) }, "Book a spreadsheet")];
-  const draw = ({ appointments, unread }) => drawView(unreadNote(unread), searchLead(appointments, "by each facility's own clocks", more), lines(appointments, openAppointment, Boolean(place().load)));
-  follow(signal, { read: (signal) => get(`/v1/appointments?${searchQuery()}&partial=true`, signal), draw, refused: drawRefusal });
+  async function read(signal) {
+    const found = await get(`/v1/appointments?${searchQuery()}&partial=true`, signal);
+    return { ...found, pallets: load && (await palletsOf(load, found.appointments, signal)) };
+  }
+  function draw({ appointments, unread, pallets }) {
+    const space = pallets && palletsInWords(pallets).flat().filter(Boolean);
+    drawView(unreadNote(unread), searchLead(appointments, "by each facility's own clocks", more), lines(appointments, openAppointment, Boolean(load)), space?.length > 0 && h("div.lead.stack", space));
+  }
+  follow(signal, { read, draw, refused: drawRefusal });
 }
 
 export function showStranded(signal) {

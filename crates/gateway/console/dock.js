@@ -9,7 +9,7 @@ import { POLLED_MS, announce, drawRefusal, drawView, follow } from "./live.js";
 import { atOwnFacility } from "./owner.js";
 import { awaitLoad, dayTools, loadSearch, place } from "./place.js";
 import { session } from "./session.js";
-import { dateWarning, describeVisit, hoursOff, markButtons, openVisit } from "./visit.js";
+import { dateWarning, describeVisit, hoursOff, marks, openVisit } from "./visit.js";
 
 const SEARCH_REACH = " Those that ended over 24 hours ago are found only by their day.";
 
@@ -56,8 +56,8 @@ addEventListener("keydown", ({ key, target, ctrlKey, metaKey }) => {
   if (isLetter && (isScanOver || !isInField)) awaitLoad();
   else if (isInField && /^(Arrow|Home|End)/.test(key)) isScanOver = false;
 });
-// A scanner's Enter must search, and not press the last button again.
-addEventListener("click", ({ target }) => isAtGate() && !target.closest("select, #panel") && awaitLoad());
+// A scanner's Enter must search, and not press the last button again. A question keeps the keyboard until a scan begins.
+addEventListener("click", ({ target }) => isAtGate() && !target.closest("select, #panel, .question label") && !document.activeElement.matches(".question") && awaitLoad());
 loadSearch.addEventListener("input", () => (isScanOver = false));
 loadSearch.addEventListener("submit", () => {
   isScanOver = true;
@@ -65,4 +65,4 @@ loadSearch.addEventListener("submit", () => {
   if (isAtGate()) announce(session.height);
 });
 
-const card = (visit) => h("div.stack.visit", describeVisit(visit), dateWarning(visit), h("div.row", markButtons(() => visit)), detailsOf(visit));
+const card = (visit) => h("div.stack.visit", describeVisit(visit), dateWarning(visit), marks(visit), detailsOf(visit));

@@ -29,8 +29,6 @@ export const number = (value, digits = 0) => value.toLocaleString("en", { maximu
 
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
-export const moment = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
-
 export const field = (words, control) => h("label", words, control);
 
 export const input = (name, value, more) => h("input", { name, value, autocomplete: "off", ...more });
@@ -94,7 +92,7 @@ export function removeRow(row) {
 /** Two presses are one double press if they are this near. Not every touch screen counts its taps. */
 const [DOUBLE_MS, DOUBLE_PX] = [600, 8];
 
-/** The second half of a double click, tap or Enter writes nothing and answers no question, whatever has appeared under it. */
+/** The second half of a double click, tap or Enter presses nothing that has appeared under it. No question relies on this. */
 export function ignoreSecondPresses() {
   let last = null;
   function press(event, isSecond) {

@@ -1,13 +1,14 @@
 // The form that changes an appointment's load and details.
 
 import { openAppointment } from "./appointment.js";
-import { findTwin } from "./booking.js";
+import { findElsewhere } from "./booking.js";
 import { button, field, fill, form, h, input } from "./dom.js";
 import { url } from "./gateway.js";
 import { notify } from "./notices.js";
 import { heading, openPanel } from "./panel.js";
+import { objections } from "./question.js";
 import { inTurn } from "./request.js";
-import { actButton, writeButton } from "./session.js";
+import { writeButton } from "./session.js";
 import { capital, isSame } from "./states.js";
 import { where } from "./time.js";
 
@@ -18,22 +19,18 @@ export function openEdit(appointment) {
   // Details that are not text are a program's, and go back as they came. Without `rawJSON` a long number could not.
   const texts = Object.entries(JSON.rawJSON ? { ...(!hasNotes && { notes: "" }), ...details } : {}).filter(([, value]) => typeof value === "string");
   const fields = texts.map(([, value]) => input(null, value)).map((control, at) => ({ name: texts[at][0], control, first: control.value }));
-  const asked = h("div.stack", { role: "alert" });
 
-  async function save(accepted) {
+  async function save(isWanted) {
     const changed = new Map(fields.filter(({ control, first }) => control.value !== first).map(({ name, control }) => [name, control.value]));
     const kept = [...Object.entries(details ?? {}), ...changed].filter(([name]) => changed.get(name) !== "");
     const changes = { load: load.value, ...(changed.size && { details: Object.fromEntries(kept) }) };
     const words = { doing: `Saving ${load.value}`, done: `Saved ${load.value}` };
     async function attempt(send) {
-      let { doubt, here, warning } = accepted || isSame(appointment.load, changes.load) ? {} : await findTwin({ ...appointment, ...changes });
-      if (!doubt) {
-        const answer = await send("PATCH", url`/v1/appointments/${id}`, { ...changes, replaces: version ?? 0 }, { ...words, warning, mustBeFirst: !accepted?.here });
-        if (!answer?.twin) return answer;
-        doubt = here = answer.twin;
-      }
-      if (content.isConnected) fill(asked, h("p.note.wary", `Not saved yet. ${doubt}`), h("div.row", actButton("Save it all the same", () => save({ here })))).scrollIntoView({ block: "nearest" });
-      else notify("wary", `${appointment.load} was not changed to ${changes.load}. ${doubt}`, {});
+      const warning = !isSame(appointment.load, changes.load) && (await findElsewhere({ ...appointment, ...changes }));
+      const answer = await send("PATCH", url`/v1/appointments/${id}`, { ...changes, replaces: version ?? 0 }, { ...words, warning, mustBeFirst: !isWanted });
+      if (answer?.twin && content.isConnected) asked.say(`Not saved yet. ${answer.twin}`, ["Save it all the same", () => save(true)]);
+      else if (answer?.twin) notify("wary", `${appointment.load} was not changed to ${changes.load}. ${answer.twin}`, {});
+      return answer;
     }
     fill(asked);
     const answer = await inTurn(words.doing, attempt, content);
@@ -45,9 +42,8 @@ export function openEdit(appointment) {
     field("Load", load),
     fields.map(({ name, control }) => field(capital(name), control)),
     h("div.row", writeButton("Save"), button("Leave it", () => openAppointment(appointment))),
-    asked,
   );
-  content.addEventListener("input", () => fill(asked));
-  openPanel(content);
+  const asked = objections(content);
+  openPanel([content, asked]);
   load.select();
 }

@@ -3,11 +3,12 @@
 import { arrowKeys, button, facts, field, fill, form, h, removeRow } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, drawView, follow } from "./live.js";
-import { closePanel, heading, openPanel } from "./panel.js";
+import { heading, leavePanel, openPanel } from "./panel.js";
 import { address, drawTools, newButton, place } from "./place.js";
+import { objections } from "./question.js";
 import { request } from "./request.js";
 import { limitsInWords, listed, namesIn, ruleFields, typeFacts } from "./rules.js";
-import { actButton, session, writeButton } from "./session.js";
+import { session, writeButton } from "./session.js";
 import { clock, dayOf, exactClock, length } from "./time.js";
 
 const DAYS = { mon: "Monday", tue: "Tuesday", wed: "Wednesday", thu: "Thursday", fri: "Friday", sat: "Saturday", sun: "Sunday" };
@@ -66,14 +67,12 @@ function closureRow({ start = "", end = "", door = "" } = {}) {
 }
 
 function offerToStrand(answer, box, insist) {
-  if (answer?.kind !== "would_strand") return;
-  fill(box, h("p", "Stranded appointments keep their doors, and their holders are shown that they must move."), h("div.row", actButton("Save, and strand them", insist)));
-  box.scrollIntoView({ block: "nearest" });
+  if (answer?.kind === "would_strand") box.say("Stranded appointments keep their doors, and their holders are shown that they must move.", ["Save, and strand them", insist]);
 }
 
 /** Closes one door for a while. It sends nothing else of the plan, so it undoes no colleague's edit. */
 export function openBlock(id) {
-  const [door, asked] = [h("select", { required: "", autofocus: "" }), h("div.stack")];
+  const door = h("select", { required: "", autofocus: "" });
   const [from, until] = ["00:00", "23:59"].map((time) => h("input", { type: "datetime-local", value: `${place().day}T${time}`, required: "" }));
   async function save(strands) {
     if (!content.reportValidity()) return;
@@ -84,17 +83,17 @@ export function openBlock(id) {
     offerToStrand(answer, asked, () => save(true));
   }
   const fields = [field("Door", door), field("From", from), field("Until", until)];
-  const content = form(() => save(false), heading("Block a door", `At ${id}, by its clocks. To open it again, edit the facility and remove the closure.`), fields, h("div.row", writeButton("Block it")), asked);
-  content.addEventListener("input", () => fill(asked));
+  const content = form(() => save(false), heading("Block a door", `At ${id}, by its clocks. To open it again, edit the facility and remove the closure.`), fields, h("div.row", writeButton("Block it")));
+  const asked = objections(content);
   const draw = ({ doors }) => fill(door, ["", ...doors].map((value) => h("option", { value, selected: value === door.value && "" }, value || "Choose a door")));
-  openPanel(content, (signal) => follow(signal, { read: (signal) => get(url`/v1/facilities/${id}`, signal), draw }));
+  openPanel([content, asked], (signal) => follow(signal, { read: (signal) => get(url`/v1/facilities/${id}`, signal), draw }));
 }
 
 function openEditor(old) {
   const weekdays = Object.fromEntries(Object.keys(DAYS).slice(0, 5).map((day) => [day, ["06:00", "18:00"]]));
   const plan = old ?? { name: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, slot_minutes: 30, doors: [], hours: weekdays, closures: [] };
   const input = (name, value, more) => h("input", { name, value, autocomplete: "off", required: "", ...more });
-  const [closures, asked] = [h("div.stack", plan.closures.map(closureRow)), h("div.stack")];
+  const closures = h("div.stack", plan.closures.map(closureRow));
   const rules = ruleFields(plan);
   const addClosure = () => closures.appendChild(closureRow()).querySelector("input").focus();
 
@@ -121,7 +120,7 @@ function openEditor(old) {
     };
     const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` }, content);
     if (answer?.isSaved && content.isConnected) openFacility(answer.id, { keepsResult: true });
-    if (answer?.message?.includes(" has no door ")) fill(asked, h("p.note.wary", "A type of door or a closure still names a door that is not among the doors. Remove it there too."));
+    if (answer?.message?.includes(" has no door ")) asked.say("A type of door or a closure still names a door that is not among the doors. Remove it there too.");
     offerToStrand(answer, asked, () => save(fields, true));
   }
 
@@ -139,10 +138,9 @@ function openEditor(old) {
     closures,
     h("button.link", { type: "button", onclick: addClosure }, "Add a closure"),
     rules.fields,
-    h("div.row", writeButton("Save"), h("button", { type: "button", onclick: () => (old ? openFacility(old.id) : closePanel()) }, "Discard")),
-    asked,
+    h("div.row", writeButton("Save"), button("Discard", () => (old ? openFacility(old.id) : leavePanel()))),
   );
   // Those who were named are stranded by the plan as it was sent, and another may strand others.
-  content.addEventListener("input", () => fill(asked));
-  openPanel(content);
+  const asked = objections(content);
+  openPanel([content, asked]);
 }

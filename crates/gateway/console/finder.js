@@ -21,7 +21,13 @@ export function doorFinder(wish) {
     search({ door: "", load_type: "" });
   }
   const facility = select(changeFacility, { required: "" });
-  const day = h("input", { type: "date", value: wish.day, required: "", onchange: () => day.value && search() });
+  const day = h("input", { type: "date", value: wish.day, required: "", onchange: changeDay });
+  function changeDay() {
+    if (!day.value) return;
+    // The time of day stays, if it is free on the new day.
+    wanted &&= `${day.value}T${clock(wanted)}`;
+    search();
+  }
   const [minutes, door] = [select(() => search({ minutes: Number(minutes.value) })), select(() => search({ door: door.value }))];
   const time = select(() => choose(time.value), { required: "", autofocus: wish.moving && "" });
   const type = select(() => search({ load_type: type.value }));
@@ -55,6 +61,12 @@ export function doorFinder(wish) {
     return { plan, slots, isClosed: board && board.closed.length === board.slots.length * plan.doors.length, ...found };
   }
 
+  /** A reason that no time is chosen stands out, and is what the browser says of the field if the form is sent. */
+  function tell(words, isObstacle = Boolean(words)) {
+    Object.assign(said, { textContent: words, className: isObstacle ? "note bad" : "quiet" });
+    time.setCustomValidity(isObstacle ? words : "");
+  }
+
   let choose = () => {};
   function draw({ plan, slots, free, isClosed, refusal }) {
     shown = plan;
@@ -80,7 +92,8 @@ export function doorFinder(wish) {
       const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);
       const more = doors && byStart.get(start).length - doors.length;
       const lacking = start && dayOf(start) === day.value ? `${clock(start)} is not free for that long. Choose another time or door.` : "";
-      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}${more ? `, and ${more} more` : ""}.` : byStart.size ? lacking : nothing;
+      if (doors) tell(`Free at ${exactClock(start)}: door ${doors.join(" or ")}${more ? `, and ${more} more` : ""}.`, false);
+      else tell(byStart.size ? lacking : nothing);
     };
     choose(wanted);
   }
@@ -97,14 +110,14 @@ export function doorFinder(wish) {
     reading.abort();
     reading = new AbortController();
     if (!wish.facility || !page) return;
-    const refused = (why) => (said.textContent = why);
+    const refused = (why) => tell(why);
     follow(AbortSignal.any([page, reading.signal]), { read, draw, refused, everyMs: POLLED_MS });
   }
 
   function drawFacilities({ facilities }) {
     const chosen = facilities.find(({ id }) => id.toLowerCase() === wish.facility?.toLowerCase())?.id;
     options(facility, facilities.map(({ id, name }) => [id, `${id}: ${name}`]), chosen);
-    if (!facilities.length) said.textContent = "No one has added a facility yet.";
+    if (!facilities.length) tell("No one has added a facility yet.");
     else if (!chosen) search();
   }
 

@@ -1,5 +1,7 @@
 // The peer's gateway, which verifies every answer before the page sees it. The token goes only in a header.
 
+import { troubleInWords } from "./words.js";
+
 /** A connection may go silent for good. A gateway answers within its patience of a minute, and speaks on a stream every 15 s. */
 export const ANSWER_MS_MAX = 70_000;
 const SILENCE_MS_MAX = 40_000;
@@ -19,7 +21,7 @@ export const token = {
 /** An answer that is no success. Unless its body's `result` is "unknown", nothing changed. */
 export class Refusal extends Error {
   constructor(status, body) {
-    super(body.error);
+    super(troubleInWords(body.error ?? ""));
     Object.assign(this, { status, body });
   }
 }

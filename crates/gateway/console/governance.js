@@ -1,7 +1,8 @@
 // What the brokers have to decide: the switch to the next protocol version, and resolutions.
 
-import { $, facts, fill, h, moment, number } from "./dom.js";
+import { $, facts, fill, h, number } from "./dom.js";
 import { get } from "./gateway.js";
+import { atZone } from "./time.js";
 
 /** A peer outside the pool asks a member each time. */
 const ASK_GAP_MS = 5000;
@@ -47,7 +48,7 @@ function resolutions({ resolutions: open, has_more: hasMore }) {
     h("h3", `Resolution ${each.number}, by ${each.proposer}`),
     h("ul", each.changes.map((change) => h("li", change))),
     h("progress", { max: each.needed_stake, value: each.approved_stake, "aria-label": `Approvals of resolution ${each.number}` }),
-    h("p", `Stake ${number(each.approved_stake)} approves, of ${number(each.needed_stake)} needed. It is open until ${moment(each.expires)}.`),
+    h("p", `Stake ${number(each.approved_stake)} approves, of ${number(each.needed_stake)} needed. It is open until ${atZone(each.expires)}.`),
     h("p.quiet", each.approved_by_us ? "Your firm has approved it." : ["To approve it: ", h("code", `harborline resolution approve ${each.number} --root FILE`)]),
   ];
   if (hasMore) return [open.map(one), h("p.quiet", h("code", "harborline resolution list"), " shows the older ones.")];

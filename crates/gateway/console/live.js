@@ -17,8 +17,8 @@ const STREAMS_MAX = 4;
 
 const bus = new EventTarget();
 
-/** Says that block `height` changed something, and which of the firm's appointments if any. */
-export const announce = (height, appointment) => bus.dispatchEvent(new CustomEvent("changed", { detail: { height, appointment } }));
+/** Says that block `height` changed something, and which of the firm's appointments if any. If the change `isMissed`, it may be of any. */
+export const announce = (height, appointment, isMissed) => bus.dispatchEvent(new CustomEvent("changed", { detail: { height, appointment, isMissed } }));
 
 export const onChange = (listener, signal) => bus.addEventListener("changed", ({ detail }) => listener(detail), { signal });
 

@@ -89,7 +89,10 @@ $("sign-out").addEventListener("click", async () => {
 });
 addEventListener("hashchange", () => {
   // What was said of one day or facility must not be read as being about the next. What was out of sight is yet to be read.
+  const { activeElement } = document;
   leavePanel();
+  // A date may be half typed.
+  if ($("tools").contains(activeElement)) activeElement.focus();
   if (!$("work").hidden) clearResult();
   route();
 });

@@ -11,7 +11,8 @@ import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { notify } from "./notices.js";
 import { actButton, session } from "./session.js";
 import { changeInWords, condition, holdsDoor, isSame, remedy } from "./states.js";
-import { dayOf, exactClock, where, withPlainTimes } from "./time.js";
+import { dayOf, exactClock, where } from "./time.js";
+import { firstAnswer, inFormsWords } from "./words.js";
 
 const RETRY_MS = 2000;
 /** Longer than a try can take, with the wait that follows it in a hidden tab. */
@@ -85,7 +86,7 @@ export function request(method, path, body, words, form) {
  * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. With `hasNotice`, the caller gives notice of a
  * failure. A booking names its `load`. Returns the answer, with `isSaved`, or nothing if the result is not known.
  * With `readBack`, the result names the appointment as its `path` gives it once the write is saved, after that `verb`.
- * One that `mustBeFirst` is not saved if its load has a door then or pallets there, and the answer's `twin` says what it has.
+ * One that `mustBeFirst` is not saved if the gateway finds that its load has a door or pallets there. The answer's `twin` then says what it has.
  */
 async function send(method, path, body, words) {
   const sent = { method, path, body, words, scope: session.scope, name: (words.mustBeFirst ? "harborline-first:" : "") + crypto.randomUUID() };
@@ -161,7 +162,10 @@ async function settle(sent, isFirst) {
       continue;
     }
     if (isPending(sent)) noteTry();
+    // A try may take over a minute to fail. The page knows sooner that nothing can be saved.
+    const watch = setInterval(() => session.isHalted && isWanted(sent) && doubt(sent), 250);
     const answer = await tryWrite(sent, bearer);
+    clearInterval(watch);
     if (sending !== sent) return;
     // Under a name, any other answer is the request's own, whichever try gets it.
     if (answer.result !== "unknown") {
@@ -172,8 +176,7 @@ async function settle(sent, isFirst) {
       sending = null;
       return conclude(answer, sent);
     }
-    if (isPending(sent) && !pending().isUnconfirmed) remember({ ...sent, isUnconfirmed: true });
-    sayUnconfirmed(sent);
+    doubt(sent);
     fill($("result").querySelector(".why"), ` ${causeIn(answer.message)}`);
     // The write itself may be the next change, and must not be shown beside "not confirmed".
     const waiting = new AbortController();
@@ -183,19 +186,29 @@ async function settle(sent, isFirst) {
   if (sending === sent) abandon(sent);
 }
 
+/** Says here and in every tab that the result of a write is not known. */
+function doubt(sent) {
+  if (isPending(sent) && !pending().isUnconfirmed) remember({ ...sent, isUnconfirmed: true });
+  sayUnconfirmed(sent);
+}
+
+const readSoon = (path) => get(path, AbortSignal.timeout(RETRY_MS * 5)).catch(() => null);
+
 async function tryWrite(sent, bearer) {
   try {
     const answer = await write(sent, bearer);
     if (sent.words.readBack && answer.result === "done") {
-      const now = await get(sent.words.readBack.path, AbortSignal.timeout(RETRY_MS * 5)).catch(() => null);
-      if (now?.state === "booked" && !now.stranded) return { ...answer, appointment: now };
+      const now = await readSoon(sent.words.readBack.path);
+      if (!now) return { ...answer, isUnread: true };
+      return { ...answer, [now.state === "booked" && !now.stranded ? "appointment" : "current"]: now };
     }
     // A batch is settled only once every row is.
     return answer.rows?.find((row) => row.result === "unknown") ?? { result: "done", ...answer };
   } catch (error) {
     // That this token may not make the write says nothing of the try that another token made.
     if (error.status === 403 && sent.scope !== session.scope) return { result: "unknown", message: "This token may not ask. Sign in as before to find out." };
-    return { result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status, kind: error.body?.kind };
+    const { result = "failed", kind, repeat, other } = error instanceof Refusal ? error.body : { result: "unknown" };
+    return { result, message: explain(error), kind, repeat, other, otherNow: other && (await readSoon(url`/v1/appointments/${other}`)) };
   }
 }
 
@@ -223,9 +236,12 @@ function conclude(answer, { path, words }) {
     announce(height ?? 0);
   } else if (answer.rows) {
     say("wary", words.done);
-  } else if (isSaved && (answer.current || answer.current_space)) {
-    // A repeat gives the first answer, which is no longer true.
-    say("wary", `${words.done}, but ${answer.current ? since(answer.current) : "the space has since been given back."}`);
+  } else if (isSaved && answer.isUnread) {
+    say("wary", `${words.done}, but the console could not read whether it still stands. Look at the appointment.`);
+    announce(height ?? 0);
+  } else if (isSaved && (answer.current || answer.current_space || appointment?.stranded)) {
+    // What was saved is no longer true, as when a repeat gives the first answer, or it was saved and cannot be kept.
+    say("wary", `${words.done}, but ${answer.current_space ? "the space has since been given back." : since(answer.current ?? appointment)}`);
     announce(height ?? 0);
   } else if (isSaved) {
     // A door may have been booked since the owner was told whom the edit would strand.
@@ -244,23 +260,21 @@ function conclude(answer, { path, words }) {
     if (stops) speakOf({ outdated, path: url`/v1/appointments/${stops[0].id}`, isPast });
     else if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });
     announce(height ?? 0, appointment);
+  } else if (answer.repeat) {
+    say("wary", [h("b", `${words.doing} was refused when it was first sent, and that may no longer hold.`), ` Enter it again to ask anew. The answer then: ${inFormsWords(firstAnswer(answer.message))}`]);
   } else {
-    const twin = words.mustBeFirst && answer.message.includes("this load already has") ? withoutLead(inFormsWords(answer.message)) : undefined;
-    say(result === "taken" || twin ? "wary" : "bad", inFormsWords(answer.message));
+    const twin = words.mustBeFirst && twinInWords(answer);
+    say(result === "taken" || twin ? "wary" : "bad", twin ? `Nothing changed. ${twin}` : inFormsWords(answer.message));
     answer = { ...answer, twin };
   }
   return { ...answer, appointment: answer.current ?? appointment, isSaved };
 }
 
-/** The gateway's names for what a form has under another. */
-const FORMS_WORDS = [
-  ["with `strand`", "all the same"],
-  ["Leave out hold_seconds", "Under “Hold until confirmed”, choose “No, book it”"],
-  ["latest_start is no earlier than start", "“Not after” must be no earlier than “Not before”"],
-  [/for appointment (\d+) of the trip/, "for stop $1 of the trip"],
-];
-
-const inFormsWords = (message) => FORMS_WORDS.reduce((words, pair) => words.replace(...pair), withPlainTimes(message));
+/** What a load has already, if that is why it was refused. Of pallets the gateway tells only in words. */
+function twinInWords({ message, other, otherNow }) {
+  if (otherNow && holdsDoor(otherNow)) return `${otherNow.load} already has an appointment at ${where(otherNow)}${otherNow.stranded ? ", which must be moved" : ""}.`;
+  return (other || message.includes("this load already has")) && withoutLead(inFormsWords(message));
+}
 
 function since(now) {
   if (now.state === "lapsed") return "it has since lapsed, and has no door.";

@@ -33,9 +33,9 @@ export function condition({ state, lapses_at: lapse }) {
   return unless && lapse && `It lapses at ${when(lapse)}, by the facility's clocks, unless ${unless}.`;
 }
 
-/** Why a stranded appointment cannot be kept, and what to do. */
+/** Why a stranded appointment cannot be kept, and what to do. What to do about one that has lost its door is for `rebooking` to say. */
 export const remedy = (appointment) =>
-  `${withPlainTimes(appointment.stranded)}${appointment.state === "evicted" && appointment.reason ? `, saying “${appointment.reason}”` : ""}. ${isLive(appointment) ? "Move or cancel it" : "Book it again"}.`;
+  `${withPlainTimes(appointment.stranded)}${appointment.state === "evicted" && appointment.reason ? `, saying “${appointment.reason}”` : ""}.${isLive(appointment) ? " Move or cancel it." : ""}`;
 
 /** Whether it has its door only until it lapses. */
 export const isProvisional = ({ state }) => state === "held" || state === "requested";

@@ -1,10 +1,10 @@
 // An appointment's history and proof, in a dispatcher's words. The peer has checked each thing that this says.
 
-import { fill, h, moment, number, saveFile } from "./dom.js";
+import { fill, h, number, saveFile } from "./dom.js";
 import { explain, get, read, url } from "./gateway.js";
 import { QUORUM, seatDots } from "./seats.js";
 import { capital, changeInWords } from "./states.js";
-import { where, withPlainTimes } from "./time.js";
+import { atZone, where, withPlainTimes } from "./time.js";
 
 const RULINGS = ["evicted", "approved", "arrived", "completed", "no_show", "unmarked"];
 
@@ -22,6 +22,7 @@ export function story({ id }) {
 async function tell(id) {
   const { revisions, height } = await get(url`/v1/appointments/${id}/history`);
   if (!revisions.length) return h("p.quiet", "It has not changed since the federation was founded.");
+  const { time_zone: zone } = await get(url`/v1/facilities/${revisions.at(-1).appointment.facility}`).catch(() => ({}));
   // The seats that signed a block from before a recovery are not on record.
   const signing = ({ height }) => get(`/v1/blocks/${height}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
   // No transaction makes a lapse, so no one signed that.
@@ -32,11 +33,11 @@ async function tell(id) {
     const lapsed = `: it was not ${before?.state === "requested" ? "approved" : "confirmed"} in time`;
     const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}${before && before.load !== load ? `, which was ${before.load ?? "(sealed)"}` : ""}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
     const deed = [h("b", capital(changeInWords(appointment))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
-    return h("li", h("div", deed), h("div.quiet", `${moment(time)}, block ${number(height)}`));
+    return h("li", h("div", deed), h("div.quiet", `${atZone(time, zone)}, block ${number(height)}`));
   };
   return [
     h("ul.plain", revisions.map(line).reverse()),
-    h("p.quiet", `Nothing is left out: that is proved up to block ${number(height)}.`),
+    h("p.quiet", zone && "Times are by the facility's clocks. ", `Nothing is left out: that is proved up to block ${number(height)}.`),
     block && h("p", `${block.signed_seats} of the ${block.seats.length} seats drawn from all the brokers signed the last change. It takes ${QUORUM}, and then it cannot be erased.`),
     block && seatDots(block),
     receipt(id),

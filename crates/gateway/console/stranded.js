@@ -6,6 +6,7 @@ import { explain, get, repeat } from "./gateway.js";
 import { onChange } from "./live.js";
 import { notify } from "./notices.js";
 import { go } from "./place.js";
+import { rebooking } from "./rebooking.js";
 import { doubt, session } from "./session.js";
 import { isDeclined, remedy } from "./states.js";
 import { when, where } from "./time.js";
@@ -47,7 +48,7 @@ function show(group) {
   const reasons = [...new Set(group.map((each) => each.reason).filter(Boolean))].slice(0, APART_MAX).map((reason) => `, saying “${reason}”`);
   const words =
     group.length === 1
-      ? [h("b", `${first.load ?? first.id} no longer stands`), ` at ${where(first)}: ${remedy(first)}`]
+      ? [h("b", `${first.load ?? first.id} no longer stands`), ` at ${where(first)}: ${remedy(first)}`, rebooking(first, ends.signal)]
       : [h("b", `${count(group.length, "appointment")} no longer stand`), ` at ${first.facility}, from ${when(first.start)} on`, first.state === "evicted" && [`: its owner has ${isDeclined(first) ? "declined" : "evicted"} them`, reasons], "."];
   const open = () => (group.length === 1 ? openAppointment(first) : go({ view: "stranded" }));
   notify("bad", words, { open, until: ends.signal, onHide: () => keepHidden([...hidden(), ...group.map(nameOf)]) });

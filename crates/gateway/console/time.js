@@ -46,6 +46,16 @@ export function exactClock(start) {
 
 export const when = (time) => `${exactClock(time)} on ${dayInWords(dayOf(time))}`;
 
+/** An instant by the clocks of `timeZone`, which it names. Without one, or if this browser lacks that one, it is by the browser's. */
+export function atZone(time, timeZone) {
+  try {
+    return new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "long", hourCycle: "h23", timeZone });
+  } catch (error) {
+    if (!timeZone) throw error;
+    return atZone(time);
+  }
+}
+
 /** Gives a time that a field holds, such as `2027-01-04T08:00`, the offset that it has in `timeZone`. One that the clocks skip gets none, so the gateway refuses it. */
 export function inZone(local, timeZone) {
   const format = new Intl.DateTimeFormat("en", { timeZone, timeZoneName: "longOffset" });

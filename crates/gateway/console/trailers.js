@@ -5,8 +5,9 @@ import { get, url } from "./gateway.js";
 import { POLLED_MS, drawView, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { dayTools, drawTools, newButton, place } from "./place.js";
+import { askingBox, question } from "./question.js";
 import { request } from "./request.js";
-import { actButton, session, writeButton } from "./session.js";
+import { session, writeButton } from "./session.js";
 import { dayInWords } from "./time.js";
 
 /** The space that is left takes a read for each run, so the list shows it only for this many. */
@@ -54,7 +55,7 @@ function openOffer(day) {
   openPanel(content);
 }
 
-function openRun(trailer, day, how) {
+export function openRun(trailer, day, how) {
   const path = url`/v1/trailers/${trailer}/${day}`;
   const [standing, owners] = [h("div.stack", h("p.quiet", "Reading…")), h("div")];
 
@@ -77,8 +78,7 @@ function openRun(trailer, day, how) {
     if (answer?.isSaved && load.value === body.load) load.value = "";
     if (!answer?.twin) return;
     withdraw();
-    const choices = h("div.row", button("Leave it", withdraw), actButton(`Book ${what} all the same`, () => send(body, false)));
-    questions.set(body.load, asked.appendChild(h("div.stack", h("p.note.wary", `Not booked yet. ${answer.twin}`), choices)));
+    questions.set(body.load, asked.appendChild(question(`Not booked yet. ${answer.twin}`, { yes: [`Book ${what} all the same`, () => send(body, false)], no: ["Leave it", withdraw] })));
     asked.scrollIntoView({ block: "nearest" });
   }
 
@@ -95,10 +95,9 @@ function openRun(trailer, day, how) {
 
   function booking({ id, holder, pallets, load, stranded }) {
     const [what, isOwn] = [`${count(pallets, "pallet")}${load ? ` for ${load}` : ""}`, holder === session.broker];
-    const giveBack = () => request("DELETE", path + url`/space/${id}`, undefined, { doing: `Giving back ${what}`, done: `Gave back ${what}` }, keep.form);
-    const keep = h("button", { type: "button", onclick: () => fill(action, ask).firstChild.focus() }, "Keep them");
-    const ask = h("button.link", { onclick: () => fill(action, form(giveBack, h("div.row", keep, writeButton("Give them back")))).querySelector("button").focus() }, "Give back…");
-    const action = h("div", isOwn && id && session.mayWrite && ask);
+    const giveBack = (_, asking) => request("DELETE", path + url`/space/${id}`, undefined, { doing: `Giving back ${what}`, done: `Gave back ${what}` }, asking);
+    const offer = (ask) => button("Give back…", () => ask("Any broker may then take the space.", { yes: ["Give them back", giveBack], no: "Keep them" }), "link");
+    const action = isOwn && id && session.mayWrite && askingBox(offer);
     return h("li.booking", h("span", h("b", isOwn ? "Yours" : holder), `: ${what}`, stranded && [" ", h("span.tag.bad", "Stranded"), ` since ${stranded}`]), action);
   }
 

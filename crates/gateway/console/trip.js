@@ -1,30 +1,22 @@
 // The form that books a load's stops and its trailer space, all or nothing.
 
-import { findTwin } from "./booking.js";
+import { findElsewhere } from "./booking.js";
 import { button, count, edited, field, fill, form, h, input } from "./dom.js";
 import { doorFinder } from "./finder.js";
 import { get, url } from "./gateway.js";
 import { follow } from "./live.js";
 import { notify } from "./notices.js";
 import { closePanel, heading, openPanel, rerunPanel } from "./panel.js";
+import { objections } from "./question.js";
 import { inTurn } from "./request.js";
-import { actButton, session, writeButton } from "./session.js";
-import { isSame } from "./states.js";
+import { writeButton } from "./session.js";
 import { dayInWords, ends } from "./time.js";
 
 const STOPS_MAX = 10;
 
-/** As `findTwin`, for pallets. A run that cannot be read is left to the gateway's own check. */
-async function findPallets({ trailer, day }, load) {
-  const { bookings } = await get(url`/v1/trailers/${trailer}/${day}`).catch(() => ({ bookings: [] }));
-  const own = bookings.filter((each) => each.holder === session.broker && !each.stranded && isSame(each.load, load));
-  const pallets = own.reduce((sum, each) => sum + each.pallets, 0);
-  return pallets ? { here: own[0], doubt: `${load} already has ${count(pallets, "pallet")} on ${trailer}.` } : {};
-}
-
 export function openTrip({ facility, day }) {
   const [load, notes] = [input(null, "", { required: "", autofocus: "" }), input(null, "")];
-  const [finders, stops, asked] = [new Set(), h("div.stack"), h("div.stack", { role: "alert" })];
+  const [finders, stops] = [new Set(), h("div.stack")];
   const more = button("Add a stop", addStop, "link");
   const runDay = input(null, day, { type: "date", required: "", onchange: rerunPanel });
   const trailer = h("select", { oninput: () => (pallets.value = trailer.value && (pallets.value || 1)) });
@@ -66,8 +58,8 @@ export function openTrip({ facility, day }) {
     fill(trailer, [...names].map((value) => h("option", { value, selected: value === trailer.value && "" }, value || "None")));
   }
 
-  function object(why, choice) {
-    if (content.isConnected) fill(asked, h("p.note.wary", `Not booked yet. ${why}`), h("div.row", choice)).scrollIntoView({ block: "nearest" });
+  function object(why, insist) {
+    if (content.isConnected) asked.say(`Not booked yet. ${why}`, insist && ["Book it all the same", insist]);
     else notify("wary", `The trip of ${load.value} was not booked. ${why}`, {});
   }
 
@@ -79,18 +71,15 @@ export function openTrip({ facility, day }) {
     const space = trailer.value ? { trailer: trailer.value, day: runDay.value, pallets: Number(pallets.value) } : undefined;
     const what = `${count(appointments.length, "stop")}${space ? ` and ${count(space.pallets, "pallet")} on ${space.trailer}` : ""} for ${load.value}`;
     const words = { doing: `Booking ${what}`, done: `Booked ${what}${space ? `, on the run of ${dayInWords(space.day)}` : ""}`, load: load.value };
-    async function attempt(send, refusal) {
-      const found = await Promise.all([...appointments.map(findTwin), space ? findPallets(space, load.value) : {}]);
-      const doubts = found.map(({ doubt, warning }) => doubt ?? warning).filter(Boolean);
+    async function attempt(send) {
+      const doubts = (await Promise.all(appointments.map(findElsewhere))).filter(Boolean);
       const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
       if (early > 0) doubts.push(`Stop ${early + 1} may start before stop ${early} has ended.`);
-      if (!refusal && doubts.every((doubt) => accepted.includes(doubt))) {
-        const answer = await send("POST", "/v1/trips", { appointments, space }, { ...words, mustBeFirst: !mayRepeat });
-        // The gateway names only the first twin that it finds.
-        return answer?.twin ? attempt(send, answer.twin) : answer;
-      }
-      const isNamed = found.some(({ here }) => here);
-      object([!isNamed && refusal, ...doubts].filter(Boolean).join(" "), actButton("Book it all the same", () => book(doubts, isNamed || Boolean(refusal))));
+      if (!doubts.every((doubt) => accepted.includes(doubt))) return object(doubts.join(" "), () => book(doubts, mayRepeat));
+      const answer = await send("POST", "/v1/trips", { appointments, space }, { ...words, mustBeFirst: !mayRepeat });
+      // The gateway names only the first twin that it finds.
+      if (answer?.twin) object(`${answer.twin} It may have other parts of this trip too. To go on books all of the trip, beside whatever the load has.`, () => book(doubts, true));
+      return answer;
     }
     fill(asked);
     const answer = await inTurn(words.doing, attempt, content);
@@ -100,10 +89,10 @@ export function openTrip({ facility, day }) {
   addStop();
   addStop();
   const space = h("div.pair", field("Trailer", trailer), field("Pallets", pallets), field("Runs on", runDay));
-  const content = form(() => book(), heading("Book a trip", "All of it is booked, or none of it."), field("Load", load), field("Notes", notes), stops, more, h("h3", "Trailer space"), space, h("div.row", writeButton("Book the trip")), asked);
-  content.addEventListener("input", () => fill(asked));
+  const content = form(() => book(), heading("Book a trip", "All of it is booked, or none of it."), field("Load", load), field("Notes", notes), stops, more, h("h3", "Trailer space"), space, h("div.row", writeButton("Book the trip")));
+  const asked = objections(content);
   content.addEventListener("input", alignSpace);
-  openPanel(content, (signal) => {
+  openPanel([content, asked], (signal) => {
     finders.forEach((finder) => finder.run(signal));
     if (runDay.value) follow(signal, { read: (signal) => get(url`/v1/trailers?day=${runDay.value}`, signal), draw: drawTrailers, refused() {} });
   });

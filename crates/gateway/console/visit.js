@@ -1,14 +1,15 @@
 // An appointment as its facility's owner sees it, and the owner's rulings on it.
 
 import { detailsOf, looksAlike } from "./appointment.js";
-import { button, field, fill, form, h, input } from "./dom.js";
+import { button, field, fill, h, input } from "./dom.js";
 import { get, send as ask, url, withoutLead } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
+import { askingBox } from "./question.js";
 import { inTurn } from "./request.js";
-import { actButton, session, writeButton } from "./session.js";
+import { actButton, session } from "./session.js";
 import { MARKS, condition, holdsDoor, stateTag } from "./states.js";
-import { dayOf, ends, length, where, withPlainTimes } from "./time.js";
+import { dayOf, ends, length, when, where, withPlainTimes } from "./time.js";
 
 const pathOf = ({ facility, id }) => url`/v1/facilities/${facility}/appointments/${id}`;
 const nameOf = ({ load, holder }) => load ?? `${holder}'s appointment`;
@@ -23,13 +24,16 @@ export function reasonField() {
 /** This tab's last ruling: the `visit` that was on screen, the `state` that was asked for, and its `outcome`. */
 let last = null;
 
+/** That ruling, if it is of `visit` and has not been refused. The screen may not show it yet. */
+const lastOn = ({ id, version }) => (last?.visit.id === id && last.visit.version === version && !last.isRefused ? last : null);
+
 /**
  * Rules on `visit` as it was on screen, and is refused if anyone else has changed it since. `doing` and `done` are the verbs that go
  * before the appointment's name, and `rest` goes after it.
  */
 function rule(visit, state, [doing, done, rest = ""], reason, form) {
   const words = { doing: `${doing} ${nameOf(visit)}${rest}`, done: `${done} ${nameOf(visit)}${rest}` };
-  const before = last?.visit.id === visit.id && last.visit.version === visit.version ? last : null;
+  const before = lastOn(visit);
   async function attempt(send) {
     const earlier = await before?.outcome;
     if (earlier?.isSaved && before.state === state) return earlier;
@@ -37,7 +41,8 @@ function rule(visit, state, [doing, done, rest = ""], reason, form) {
     const body = { state, holder: visit.holder, day: dayOf(visit.start), replaces: seen.version, ...(reason && { reason }) };
     return { ...(await send("POST", `${pathOf(visit)}/state`, body, words)), seen };
   }
-  last = { visit, state, outcome: inTurn(words.doing, attempt, form) };
+  const ruling = (last = { visit, state, outcome: inTurn(words.doing, attempt, form) });
+  ruling.outcome.then((answer) => (ruling.isRefused = !answer?.isSaved));
 }
 
 /** The visit as a saved ruling left it, if nothing else has changed it. A second mark may be entered before the first is on screen. */
@@ -62,32 +67,53 @@ export const dateWarning = (visit) => hoursOff(visit) > NEAR_HOURS && h("p.note.
 
 const mayMark = ({ state }) => session.mayMark && (state === "booked" || state in MARKS);
 
-export function markButtons(shown) {
-  const visit = shown();
-  if (!mayMark(visit)) return null;
-  const mark = ([state, words]) => actButton(words, () => rule(shown(), state, ["Marking", "Marked", ` as ${words.toLowerCase()}`]), { "aria-pressed": String(state === visit.state) });
-  return Object.entries(MARKS).map(mark);
+/** Whether a mark only adds to what is on record. Any other overrides a mark, or takes one back. */
+const isNextStep = (from, to) => from === "booked" || (from === "arrived" && to === "completed");
+
+/** What a visit loses if its mark gives way to `state`. */
+function loss({ arrived_at: arrived, completed_at: completed }, state) {
+  const times = [arrived && state !== "arrived" && `its arrival at ${when(arrived)}`, completed && `its completion at ${when(completed)}`].filter(Boolean).join(" and ");
+  if (state === "no_show") return `A no-show counts against its broker${times && `, and takes ${times} off the record`}.`;
+  if (times) return `This erases ${times}.`;
+  return state === "booked" ? "This erases any times that it had." : "This replaces that mark.";
 }
+
+/** No one has failed to come before the start. The button appears then, with no new drawing that would withdraw a question. */
+const showIfDue = (control) => Object.assign(control, { hidden: Date.now() < Date.parse(control.dataset.due) });
+setInterval(() => document.querySelectorAll("button[data-due]").forEach(showIfDue), 1000);
+
+function markButtons(shown, ask) {
+  const visit = shown();
+  function mark(state, verbs, yes) {
+    const [from, now] = [lastOn(shown())?.state ?? shown().state, shown()];
+    const send = (_, asking) => rule(now, state, verbs, undefined, asking);
+    if (from === state) return;
+    if (isNextStep(from, state)) return send();
+    ask(`${nameOf(now)} is marked “${MARKS[from]}”. ${loss(now, state)}`, { yes: [yes, send], no: "Keep the mark" });
+  }
+  function offer([state, words]) {
+    const how = ` as ${words.toLowerCase()}`;
+    const control = actButton(words, () => mark(state, ["Marking", "Marked", how], `Mark it${how}`), { "aria-pressed": String(state === visit.state), "data-due": state === "no_show" && visit.start });
+    return showIfDue(control);
+  }
+  return [Object.entries(MARKS).map(offer), visit.state in MARKS && session.mayManage && button("Take the mark back…", () => mark("booked", ["Unmarking", "Unmarked"], "Take the mark back"))];
+}
+
+/** What the gate may do with a visit. */
+export const marks = (visit) => mayMark(visit) && askingBox((ask) => h("div.row", markButtons(() => visit, ask)));
 
 /** `shown` gives the visit that is on screen, whose load may be edited while a reason is typed. */
 function actions(shown) {
   const visit = shown();
-  const [box, { state }] = [h("div.stack"), visit];
+  const { state, holder } = visit;
   const [verb, ...verbs] = state === "requested" ? ["Decline", "Declining", "Declined"] : ["Evict", "Evicting", "Evicted"];
   const mayEvict = (holdsDoor(visit) || state === "queued") && state !== "completed" && ends(visit)[1] > Date.now();
-  const rulings = () => [
+  const evict = ({ reason }, asking) => rule(shown(), "evicted", verbs, reason.value.trim(), asking);
+  const rulings = (ask) => [
     state === "requested" && actButton("Approve", () => rule(shown(), "booked", ["Approving", "Approved"])),
-    state in MARKS && actButton("Take the mark back", () => rule(shown(), "booked", ["Unmarking", "Unmarked"])),
-    mayEvict && button(`${verb}…`, confirm),
+    mayEvict && button(`${verb}…`, () => ask(`${holder} loses the door for good, and is told so.`, { yes: [`${verb} it`, evict], no: "Keep it", fields: reasonField() })),
   ];
-  const buttons = () => fill(box, mayMark(visit) && dateWarning(visit), h("div.row", markButtons(shown)), session.mayManage && h("div.row", rulings()));
-  function confirm() {
-    const evict = ({ reason }) => rule(shown(), "evicted", verbs, reason.value.trim(), reason.form);
-    const keep = button("Keep it", () => buttons().querySelector("button").focus());
-    fill(box, form(evict, h("p", `${visit.holder} loses the door for good, and is told so.`), reasonField(), h("div.row", keep, writeButton(`${verb} it`))));
-    box.querySelector("input").focus();
-  }
-  return buttons();
+  return askingBox((ask) => [mayMark(visit) && [dateWarning(visit), h("div.row", markButtons(shown, ask))], session.mayManage && h("div.row", rulings(ask))]);
 }
 
 export function openVisit(first) {
