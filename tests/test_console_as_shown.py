@@ -291,6 +291,7 @@ def test_a_sheets_hold_is_tagged_so_and_has_one_field_for_its_notes(desk, facili
     go(page, "Book a spreadsheet")
     text = f"facility,start,minutes,load,hold_seconds,Notes\n{facility},{at('08:00')},60,SHEET,3600,Dry"
     page.get_by_label("Spreadsheet").set_input_files({"name": "a.csv", "mimeType": "text/csv", "buffer": text.encode()})
+    page.get_by_label("Notes", exact=True).check()
     button(page, "Book 1 appointment").click()
     expect(page.locator(".totals .tag")).to_have_text(["1 Held"])
     go(page, "Doors")

@@ -84,6 +84,7 @@ def test_a_corrected_sheet_books_a_second_door_only_on_purpose(federation, desk,
     choose_sheet(page, sheet("10:00").encode())
     expect(page.locator("#view")).to_contain_text("This is a dry run")
     assert totals.all_inner_texts() == ["1 Invalid"]
+    assert "second_door" not in page.locator("#view").inner_text()
     look_over(page, facility)
     button(page, "Show that appointment").click()
     expect(button(page, "Move…")).to_be_visible()
@@ -125,6 +126,13 @@ def test_the_owner_reads_only_the_columns_that_are_ticked(federation, desk, faci
     assert read_by_owner() == [{}, {"Driver": "Sam"}]
     choose_sheet(page, sheet("12:00").encode())
     expect(page.get_by_label("Driver", exact=True)).not_to_be_checked()
+
+
+def test_a_column_that_seems_to_bear_on_a_booking_can_be_ignored(desk, facility):
+    page = open_sheet(desk, f"facility,start,minutes,load,Status\n{facility},{at('08:00')},60,STATUS,Cancelled")
+    assert "tick it above as one to ignore" in page.locator("#view tbody").inner_text()
+    page.get_by_role("group", name=re.compile("^Tick the columns to ignore")).get_by_label("Status").check()
+    expect(page.locator(".totals .tag")).to_have_text(["1 Free"])
 
 
 @pytest.mark.parametrize("dock", ["taken", "closed"])

@@ -12,6 +12,7 @@ import { clearResult, request } from "./request.js";
 import { actButton, session } from "./session.js";
 import { isProvisional } from "./states.js";
 import { where, withPlainTimes } from "./time.js";
+import { inSheetsWords } from "./words.js";
 
 /** How many bookings go in one request. */
 const STEP = 500;
@@ -46,7 +47,7 @@ function results(answers, unit) {
   const tag = (result, lead) => h(`span.tag.${RESULTS[result][1]}`, lead, RESULTS[result][0]);
   // The message of an invalid row may show how to write a time.
   const what = ({ result, load, message, appointment, other }) =>
-    message ? [h("b", load), ` ${withoutLead(result === "invalid" && !other ? message : withPlainTimes(message))} `, other && showOther(other)] : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
+    message ? [h("b", load), ` ${withoutLead(inSheetsWords(result === "invalid" && !other ? message : withPlainTimes(message)))} `, other && showOther(other)] : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
   return [
     h("div.row.totals", groups.map((group) => group.length > 0 && tag(group[0].result, `${number(group.length)} `))),
     table([unit === "row" ? "Row" : "Week", "Result", ""], groups.flat().map((row) => [row[unit], tag(row.result), what(row)])),
@@ -75,7 +76,7 @@ function batchRunner(name, given, unit) {
 
   function offer(batch, tried) {
     const { rows, total } = tried;
-    const [free, twins] = [rows.filter((row) => row.result === "free").length, rows.filter((row) => row.other).length];
+    const [free, twins] = [rows.filter((row) => row.result === "free").length, rows.filter((row) => row.message?.includes("`second_door`")).length];
     const go = free > 0 && actButton(`Book ${count(free, "appointment")}`, () => book(batch, total), { class: "primary writes" });
     const warning = `${count(twins, "booking")} would give a load a second door at its facility. The first stays booked. If a time has changed, show that appointment and move it instead.`;
     const allow = (ask) => twins > 0 && button("Allow second doors…", () => ask(warning, { yes: ["Allow them, and check again", () => check(true)], no: "Go back", isLocal: true }));

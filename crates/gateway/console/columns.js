@@ -13,7 +13,7 @@ export function columnChoices(onchange) {
     /** Offers the columns that a dry run has named. */
     show({ left_out: others = [], rows }) {
       if (!box.hasChildNodes() && others.length) fill(box, choices("share", "Tick the columns that the facility's owner may read. The rest are not saved.", others));
-      const isNeeded = rows.some(({ message }) => message?.includes("`ignore`"));
+      const isNeeded = rows.some(({ message }) => message?.includes("name it in `ignore`"));
       if (isNeeded && box.children.length === 1) box.append(choices("ignore", "Tick the columns to ignore, which have no bearing on when or where a load is booked.", [...box.elements].map(({ value }) => value)));
     },
     lock: (isLocked) => (box.disabled = isLocked),

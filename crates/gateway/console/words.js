@@ -23,8 +23,17 @@ const REWORDED = [
 export const troubleInWords = (message) =>
   message.replace(/the peers that answered may be stale, at height \d+\. Check your connection, and whether the log has stopped\.[^.]*\./i, "your peer cannot tell whether it has the latest bookings. Check the office's connection.");
 
-/** A refusal that is given again under its request key begins by telling a program so. */
-export const firstAnswer = (message) => message.replace(/^.*?(?=Nothing changed:|Not booked:|Not saved:)/s, "");
+const REPLAY = / That is the answer that this request key first got.*/s;
+
+/** A refusal that is given again under its request key ends by telling a program so. */
+export const firstAnswer = (message) => message.replace(REPLAY, "");
+
+/** The result of a spreadsheet's row. Its times and its columns' names stay, since they may show what to write in the file. */
+export const inSheetsWords = (message) =>
+  troubleInWords(message)
+    .replace(REPLAY, " That was the answer when it was first sent, and may no longer hold. Check again.")
+    .replace(/ask for a second (door|one) \(`second_door`, `--second-door`\)/, "choose “Allow second doors…”")
+    .replace("name it in `ignore` (`--ignore`)", "tick it above as one to ignore");
 
 /** A refusal of what was entered in a form. */
 export const inFormsWords = (message) => REWORDED.reduce((words, pair) => words.replace(...pair), withPlainTimes(message));
