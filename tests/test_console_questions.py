@@ -6,7 +6,7 @@ import pytest
 import test_console
 from console import close_door, edit, go, ours
 from playwright.sync_api import expect
-from test_console import DAY, SIZES, at, button, cell, confirm, field, look_over, result
+from test_console import DAY, SIZES, at, book, button, cell, confirm, field, look_over, result
 from test_console_as_shown import panel, writes
 
 browser, size, visit = test_console.browser, test_console.size, test_console.visit
@@ -126,6 +126,22 @@ def test_a_bar_is_not_lifted_by_the_second_tap_that_made_it(federation, desk, fa
     assert not sent
     confirm(page, "Lift the bar")
     expect(result(page)).to_contain_text("Lifted the bar on b2")
+
+
+def test_a_repeated_enter_does_not_send_on_a_write_that_was_left_behind(desk):
+    page = desk("b0")
+    page.route("**/v1/appointments", lambda route: route.abort())
+    book(page, "08:00", "1", "LEFT")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    page.close()
+    page.context.add_init_script("{ const now = Date.now; Date.now = () => now() + 86_400_000 }")
+    page = desk("b0")
+    sent = writes(page)
+    expect(result(page)).to_contain_text("Never confirmed")
+    book(page, "10:00", "1", "NEXT")
+    expect(page.locator("#notices")).to_contain_text("Booking NEXT was not sent")
+    page.keyboard.press("Enter")
+    assert "Never confirmed" in result(page).inner_text() and not sent
 
 
 LEAVINGS = {

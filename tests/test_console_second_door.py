@@ -148,7 +148,7 @@ def test_a_refusal_that_is_given_again_is_called_old(federation, desk, facility)
     else:
         federation.add_facility("b3", facility, closures=[{"start": DAY, "end": DAY}])
         request().fetch(timeout=PATIENCE_MS)
-        federation.add_facility("b3", facility, closures=[])
+        federation.ask("b3", f"PATCH /v1/facilities/{facility}", {"reopen": True})
     request().abort()
     expect(result(page)).to_contain_text(re.compile("b1 has door 1|is closed"))
     said = result(page).inner_text()

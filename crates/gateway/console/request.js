@@ -56,7 +56,8 @@ export async function inTurn(doing, work, form) {
   if (pending()?.isUnconfirmed) resumeRequest();
   if ($("result").querySelector(".unconfirmed, .left")) {
     notify("bad", [h("b", doing), " was not sent, since an earlier request was not confirmed. Enter it again if it is still wanted."], {});
-    $("result").querySelector("button").focus();
+    // A repeated key must not send on a write that was left behind.
+    ($("result").querySelector(".unconfirmed button") ?? Object.assign($("result"), { tabIndex: -1 })).focus();
     return { isUnsent: true };
   }
   const waiting = new AbortController();
