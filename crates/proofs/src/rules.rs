@@ -85,6 +85,8 @@ rules! {
         Pauses,
         /// No resolution, change of seats or switch may leave the log without a quorum.
         QuorumGuards,
+        /// Every gateway that makes a name with spaces also takes the deed that stands for all of that name's spacings.
+        SpacingDeeds,
         /// A bulk eviction counts in a page that has inherited bookings.
         SweepsBesideInherited,
         /// A take is tried on every lane that it lists.
@@ -97,6 +99,8 @@ rules! {
     V4 {
         /// A request key's marker knows `1200.0` and `1200` as one number.
         RespelledNumbers,
+        /// A no-show hides a visit's times of arrival and completion, and does not erase them.
+        NoShowsKeepTimes,
     }
 }
 
