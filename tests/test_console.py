@@ -483,7 +483,7 @@ def test_an_operator_sees_open_resolutions_and_who_is_not_ready(federation, desk
     expect(page.locator("#resolutions")).to_contain_text("None is open")
     expect(page.locator("#upgrade")).to_contain_text("No upgrade is under way")
     federation.run("resolution", "propose", "--postpone-switch", "7", "--broker", "b1")
-    expect(page.locator("#resolutions")).to_contain_text("put off the switch to protocol version 4", timeout=20_000)
+    expect(page.locator("#resolutions")).to_contain_text(f"put off the switch to protocol version {federation.ask('b0', 'GET /v1/status')['protocol'] + 1}", timeout=20_000)
     expect(page.locator("#resolutions")).to_contain_text("harborline resolution approve 0")
     for broker in ["b0", "b2"]:
         federation.run("resolution", "approve", "0", "--broker", broker)

@@ -211,7 +211,8 @@ def test_no_sheet_and_no_series_gives_a_load_a_second_door(federation, desk, fac
     field(page, "Weeks").fill("2")
     expect(panel(page)).to_contain_text("Free at 08:00")
     button(page, "Book").click()
-    expect(button(page, "Book 1 appointment")).to_be_visible()
+    expect(page.locator(".totals .tag")).to_have_text(["2 Invalid"])
+    expect(button(page, "Allow second doors…")).to_be_visible()
     go(page, "Our day")
     go(page, "Book a spreadsheet")
     for column, clock, cells, tag in [
@@ -220,6 +221,7 @@ def test_no_sheet_and_no_series_gives_a_load_a_second_door(federation, desk, fac
         ("driver", "12:00", "TRIP,Sam", "Invalid"),
     ]:
         choose_sheet(page, f"facility,start,minutes,load,{column}\n{facility},{at(clock)},60,{cells}".encode())
+        page.get_by_label(column, exact=True).check()
         expect(page.locator("#view .totals .tag")).to_have_text([f"1 {tag}"])
 
 

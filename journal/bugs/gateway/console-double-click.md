@@ -11,4 +11,6 @@
 
 **Tests.** `test_a_second_click_confirms_nothing`, `test_a_second_click_that_the_browser_does_not_count_confirms_nothing_and_a_later_one_does`.
 
+That was not enough for [a slow double tap](console-slow-double-tap.md), and no question relies on it now.
+
 **The cost.** One who means to click twice on one spot must wait 600 ms.

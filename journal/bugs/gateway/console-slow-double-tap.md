@@ -4,7 +4,7 @@
 At the gate, one tap on No-show overrode a completed visit. And a click on a row discarded a filled form.
 
 **The cause.** A question took the place of the button that raised it, and one press answered it. [The guard against double clicks](console-double-click.md) covered 600 ms and 8 px.
-Each view made its own questions, seven in all, and a mark or a replaced form had none.
+Each view made its own questions, and a mark or a replaced form had none.
 
 | option | why not |
 | --- | --- |
@@ -21,6 +21,7 @@ The button that changes nothing lies between the two, at full width, so a finger
 The keyboard starts on the question and not on the tick: a scanner's `L 1` and Enter would otherwise tick and send.
 
 - A second Esc used to discard what was typed. It now withdraws the question.
+- A write that was left behind no longer takes the keyboard to "Send it again", where a second Enter pressed it.
 - `openPanel` asks before it replaces typed work, so no caller can forget to.
 - A mark asks unless it only adds to the record: any mark on a booked visit, or Completed after Arrived. A mark that is still on its way counts as made. No-show appears at the start.
 

@@ -1,6 +1,6 @@
 # Five finds that had no fix
 
-A separate attempt to break the fixes of the console, invitations and backups showed each on real peers. The causes are by reading. No fix was tried, and none has a test.
+A separate attempt to break the fixes of the console, invitations and backups showed each on real peers. The causes are by reading. No fix was tried then. [The stranded hold](console-said-too-little.md) and [Move](console-second-doors.md) have since been fixed.
 
 | how it shows | cause | what a fix needs |
 | --- | --- | --- |
