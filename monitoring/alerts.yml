@@ -63,6 +63,27 @@ groups:
         annotations:
           summary: "The loss of one peer's disk would lose part of the archive. Add peers, or bring absent ones back."
 
+      - alert: HarborlineArchiveBehind
+        expr: harborline_archive_overdue_epochs + harborline_archive_late_snapshots > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive has stopped or lags, so voters' disks grow. Run `harborline doctor` at each firm's office."
+
+      - alert: HarborlineArchiveFailing
+        expr: harborline_archive_failing > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store its part of the archive. `harborline doctor` there says why."
+
+      - alert: HarborlineArchiveNearlyFull
+        expr: harborline_archive_bytes > 0.9 * harborline_archive_limit_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used nine-tenths of its room for the archive. Raise `archive_megabytes`."
+
       - alert: HarborlineBudgetRunningOut
         # The budget refills all the time, so one that is used up stays just above 0.
         expr: predict_linear(harborline_budget_left_bytes[30m], 3600) < 65536

@@ -43,6 +43,17 @@ CASES = {
     "WebhookFailing": (12, *one('harborline_webhook_attempts_total{result="failed"}', "1+1x70", "1 2 3x70")),
     "ArchiveWeak": (10, *one("harborline_archive_weakest_places", "99x70", "134x70")),
     "ArchiveFragile": (30, *one("harborline_archive_fragile_vaults", "1x70", "1x10 0x60")),
+    "ArchiveBehind": (
+        10,
+        {"harborline_archive_overdue_epochs": "1x70", "harborline_archive_late_snapshots": "0x70"},
+        {"harborline_archive_overdue_epochs": "1x5 0x65", "harborline_archive_late_snapshots": "0x20 1x5 0x45"},
+    ),
+    "ArchiveFailing": (5, *one("harborline_archive_failing", "1x70", "1x2 0x68")),
+    "ArchiveNearlyFull": (
+        10,
+        {"harborline_archive_bytes": "91x70", "harborline_archive_limit_bytes": "100x70"},
+        {"harborline_archive_bytes": "89x70", "harborline_archive_limit_bytes": "100x70"},
+    ),
     "BudgetRunningOut": (25, *one("harborline_budget_left_bytes", "70000000-1000000x70", "200000000-1000000x70")),
     "UpgradeWaiting": (
         60,

@@ -12,7 +12,7 @@ export function drawHealth(status, health) {
   for (const shard of health.shards) shard.percent = copied[shard.shard] = Math.max(shard.percent, copied[shard.shard] ?? 0);
   drawJoining(status, health);
   drawShards(health);
-  drawArchive(status.archive);
+  drawArchive(status.archive, status.archive_warning);
   drawPeer(status, health);
 }
 
@@ -41,10 +41,11 @@ function drawShards({ shards, shards_in_all: all }) {
   );
 }
 
-function drawArchive({ archived_epoch: epoch, weakest_places: places, repairing_vaults: repairing, fragile_vaults: fragile, snapshots, bytes, filling }) {
+function drawArchive({ archived_epoch: epoch, weakest_places: places, repairing_vaults: repairing, fragile_vaults: fragile, snapshots, bytes, filling }, warning) {
   const [tone, state] =
-    places === null ? ["good", "Nothing is old enough yet"]
-    : places < PIECES_NEEDED ? ["bad", "Too few to rebuild it"]
+    places !== null && places < PIECES_NEEDED ? ["bad", "Too few to rebuild it"]
+    : warning ? ["bad", "It needs attention"]
+    : places === null ? ["good", "Nothing is old enough yet"]
     : fragile ? ["bad", `One disk's loss would end ${count(fragile, "vault")}`]
     : repairing ? ["wary", `Repairing ${count(repairing, "vault")}`]
     : ["good", `Healthy: any ${PIECES_NEEDED} rebuild it`];
@@ -54,7 +55,7 @@ function drawArchive({ archived_epoch: epoch, weakest_places: places, repairing_
     ["Kept here", `${number(bytes / 1e6, 1)} MB${filling ? ", and fetching more" : ""}`],
   ];
   const figure = places !== null && h("p.figure", h("b", `${places} of 200`), "pieces, at worst");
-  fill($("archive"), h("h2", "Archive"), figure, h(`p.pulse.${tone}`, state), facts(pairs));
+  fill($("archive"), h("h2", "Archive"), figure, h(`p.pulse.${tone}`, state), warning && h("p", `Warning: ${warning}.`), facts(pairs));
 }
 
 function drawPeer(status, { in_pool: isInPool, may_vote: mayVote, caught }) {

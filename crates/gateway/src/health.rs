@@ -25,6 +25,8 @@ pub struct Health {
     error: Option<String>,
     /// What to do about absent brokers, before they stop the log. Null while over 80% of the stake is present.
     presence_warning: Option<String>,
+    /// What to do about an archive that is behind or out of room. Bookings go on meanwhile, so the status is still 200.
+    archive_warning: Option<String>,
     /// When this peer's newest block was proposed, in Unix milliseconds by its leader's clock.
     block_time: u64,
     /// How long after that this peer had its certificate, by this machine's clock.
@@ -152,6 +154,7 @@ pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
     let health = Health {
         error,
         presence_warning: status.presence_warning,
+        archive_warning: status.archive_warning,
         block_time: node.tip.time.0,
         certified_after_ms: home::now().since(node.tip.time).saturating_sub(still_for).as_millis() as u64,
         present: node.enrolled.is_some_and(|own| own.entry.presence.is_present()),

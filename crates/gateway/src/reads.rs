@@ -186,15 +186,18 @@ pub fn status_of(gateway: &Gateway) -> Status {
                 attendance.percent()
             )
         }),
+        archive_warning: node.archive.warning(node.registry.as_deref()),
         shards: node.enrolled.iter().flat_map(|own| &own.entry.shards).map(|shard| shard.0).collect(),
         unreadable_shards: shards.all().filter(is_unreadable).map(|shard| shard.0).collect(),
         archive: shapes::Archive {
             archived_epoch: node.archive.health.archived.0,
+            overdue_epochs: node.archive.overdue_epochs,
             weakest_places: node.archive.health.weakest,
             repairing_vaults: node.archive.health.repairing,
             fragile_vaults: node.archive.health.fragile,
             snapshots: node.archive.health.snapshots,
             bytes: node.archive.bytes,
+            bytes_max: node.archive.bytes_max,
             filling: node.archive.filling,
         },
         // A peer that has stopped hears no one, and so knows nothing of the log.

@@ -75,6 +75,8 @@ pub struct Status {
     pub present_percent: Option<u8>,
     /// Null unless that share is known to be 80% or less, and so near the point at which the log may stall.
     pub presence_warning: Option<String>,
+    /// Null unless the archive is behind, or this peer cannot store its part or has used nine-tenths of its room.
+    pub archive_warning: Option<String>,
     /// The shards that it is to keep.
     pub shards: Vec<u16>,
     /// The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none.
@@ -89,6 +91,10 @@ pub struct Status {
 pub struct Archive {
     /// Every epoch up to this one is held by 134 of its 200 places.
     pub archived_epoch: u32,
+    /// How many epochs are not, though they closed over an epoch ago, and over 100 blocks ago.
+    #[serde(default)]
+    #[schema(required)]
+    pub overdue_epochs: u32,
     /// The sound places of the weakest vault: it needs 50, and is repaired at 170. Null while there is no vault.
     pub weakest_places: Option<u8>,
     pub repairing_vaults: u16,
@@ -98,6 +104,8 @@ pub struct Archive {
     pub snapshots: u16,
     /// The disk that this peer's own part takes.
     pub bytes: u64,
+    /// The most that this peer's part may take.
+    pub bytes_max: Option<u64>,
     /// How many vaults this peer has work left in. Null until it knows its duties.
     pub filling: Option<usize>,
 }

@@ -4,6 +4,7 @@
 
 mod answers;
 mod archive;
+mod archive_warnings;
 mod attacks;
 mod bad_input;
 mod bench;

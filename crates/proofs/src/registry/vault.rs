@@ -488,6 +488,11 @@ impl Registry {
         &self.rows.head.safe_epochs
     }
 
+    /// How many shards' last snapshots were not made in time, and have not been made since.
+    pub fn late_snapshots(&self) -> usize {
+        self.rows.vaults.iter().filter(|(_, vault)| vault.lapses > 0).count()
+    }
+
     pub fn rebuildable(&self) -> &Rebuildable {
         &self.rows.head.rebuildable
     }

@@ -22,6 +22,7 @@ mod read;
 mod room;
 mod serve;
 mod snapshot;
+mod status;
 mod tasks;
 mod vault_task;
 mod view;
@@ -32,7 +33,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::Catalog;
-use proofs::registry::{Bundle, Health, Report};
+use proofs::registry::{Bundle, Report};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Epoch, Height, PeerKey, Shard};
 
@@ -48,6 +49,8 @@ pub use self::pre_recovery::{
 use self::read::Reader;
 use self::room::Room;
 pub(crate) use self::serve::answer;
+pub use self::status::Status;
+pub(crate) use self::status::{grace_blocks, overdue_epochs};
 use self::tasks::{Holdings, Left};
 use self::vault_task::VaultTask;
 pub use self::view::View;
@@ -80,15 +83,6 @@ const FIRST_ASK: u64 = 1 << 61;
 pub(crate) trait Host:
     RoleHost<Done: From<Done> + From<Unarchived> + From<Vec<Rebuilt>>, KeeperInput = keeper::Input>
 {
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Status {
-    /// Of the whole archive, when this peer last read the registry.
-    pub health: Health,
-    pub bytes: u64,
-    /// How many vaults this peer has work left in, once it knows its duties.
-    pub filling: Option<usize>,
 }
 
 pub(crate) enum Done {
@@ -186,6 +180,10 @@ impl Archivist {
 
     pub fn filling(&self) -> Option<usize> {
         self.called.map(|_| self.vaults.values().filter(|standing| standing.called.is_some()).count())
+    }
+
+    pub fn failure(&self) -> Option<Arc<str>> {
+        self.vaults.values().find_map(|standing| standing.held.failure())
     }
 
     pub fn is_mending(&self) -> bool {

@@ -9,6 +9,15 @@ use proofs::codec::decode;
 use proofs::pieces::{Coded, Gathered};
 use proofs::{Hash, Key};
 
+fn makers_fault(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}
+
+/// Whether `error` is of the bundle itself, and so says nothing about this peer's disk.
+pub fn is_makers_fault(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
 /// The rows in one of a snapshot's chunks, which must be those that follow `after`.
 pub fn unpack(catalog: &Catalog, chunk: &Gathered, after: Option<&Key>) -> Option<ProvenChunk> {
     decode::<Chunk>(&chunk.rebuild()?).ok()?.check(catalog.entry()?.entry.tree, after).ok()
@@ -22,7 +31,7 @@ pub fn inspect(
     gathered: &[Gathered],
     mut after: Option<Key>,
 ) -> io::Result<Option<Key>> {
-    let wrong = || io::Error::other("it is not shown to be the shard's certified tree");
+    let wrong = || makers_fault("it is not shown to be the shard's certified tree");
     catalog.entry().and_then(|entry| entry.check(table).ok()).ok_or_else(wrong)?;
     recode(catalog, items, gathered)?;
     for (item, chunk) in items.clone().zip(gathered) {
@@ -40,5 +49,5 @@ pub fn recode(catalog: &Catalog, items: &Range<u32>, gathered: &[Gathered]) -> i
         Some(Coded::new(gathered.rebuild()?)).filter(|coded| coded.coding() == coding)
     };
     let coded: Option<_> = gathered.iter().zip(catalog.codings(items).iter().copied()).map(recode).collect();
-    coded.ok_or_else(|| io::Error::other("whoever made it coded it wrongly"))
+    coded.ok_or_else(|| makers_fault("whoever made it coded it wrongly"))
 }

@@ -16,6 +16,7 @@ use super::handover::Remnants;
 use super::job::{Outcome, Pass, Step, Work};
 use super::partial_repair::{PartialRepair, missing};
 use super::room::is_urgent;
+use super::snapshot::is_makers_fault;
 use super::view::View;
 use super::{Done, Host, STUCK, Tools};
 use crate::runtime::{Context, Tick, Urgency, ms};
@@ -94,6 +95,8 @@ pub struct Holdings {
     wasted: BTreeMap<Bundle, Duration>,
     /// The queues in which a bundle could not be stored, and until when each is left alone.
     resting: BTreeMap<Queue, Tick>,
+    /// The last bundle of each queue that this peer's disk would not take, and why, until it is stored or the queue is empty.
+    failures: BTreeMap<Queue, (Bundle, Arc<str>)>,
     /// The pre-recovery epochs of which no stripe has come since they were sought in vain, or for a whole turn.
     damaged: BTreeSet<Bundle>,
     partial_repairs: BTreeMap<Bundle, PartialRepair>,
@@ -168,6 +171,10 @@ impl Queue {
 impl Holdings {
     fn turns_wasted(&self, bundle: Bundle) -> u128 {
         self.wasted.get(&bundle).map_or(0, |wasted| wasted.as_millis() / TURN.as_millis())
+    }
+
+    pub fn failure(&self) -> Option<Arc<str>> {
+        self.failures.values().next().map(|(_, words)| words.clone())
     }
 
     pub fn has_missed(&self, bundle: Bundle) -> bool {
@@ -264,6 +271,7 @@ impl Holdings {
     fn add(&mut self, view: &View, assignment: &Assignment, bundle: Bundle) {
         self.partial_repairs.remove(&bundle);
         self.damaged.remove(&bundle);
+        self.failures.retain(|_, (failed, _)| *failed != bundle);
         let held = self.assignments.entry(assignment.since).or_default();
         match bundle {
             Bundle::Epoch(_) | Bundle::PreRecovery(_) => {
@@ -366,6 +374,8 @@ impl Tasks {
             let mut wants = Vec::from_iter(view.answered_by(me).flat_map(wants));
             if count > 0 || !wants.is_empty() {
                 left = left.max(if queue.is_backlog() { Left::Backlog } else { Left::News });
+            } else {
+                held.failures.remove(&queue);
             }
             let is_resting = held.resting.get(&queue).is_some_and(|until| !cx.is_time(*until));
             wants.retain(|bundle| {
@@ -455,11 +465,13 @@ impl Tasks {
     ) -> Option<bool> {
         let place = self.0.iter().position(|task| task.bundle == bundle)?;
         let step = step.inspect_err(|error| {
-            tracing::warn!(
-                "{bundle} cannot be archived here ({error}). No booking is lost: others hold it too"
-            );
+            tracing::warn!("{bundle} cannot be archived here: {error}");
+            let queue = self.0.remove(place).queue;
             held.partial_repairs.remove(&bundle);
-            held.resting.insert(self.0.remove(place).queue, cx.now.tick + STUCK);
+            held.resting.insert(queue, cx.now.tick + STUCK);
+            if !is_makers_fault(error) {
+                held.failures.insert(queue, (bundle, format!("{bundle} in the archive: {error}").into()));
+            }
         });
         let (step, task) = (step.ok()?, &mut self.0[place]);
         task.is_working = false;

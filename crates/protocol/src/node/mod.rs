@@ -285,8 +285,11 @@ impl Node {
             enrolled: self.roles.place.enrolled.clone(),
             archive: archive::Status {
                 health: self.roles.place.archive,
+                overdue_epochs: self.roles.place.overdue_epochs(self.chain.stored.federation.settings),
                 bytes: self.chain.stored.block_store.archive().bytes(),
+                bytes_max: self.me.options.archive_bytes_max,
                 filling: self.roles.archivist.filling(),
+                failure: self.roles.archivist.failure(),
             },
             seems_revoked: self.roles.place.seems_revoked(),
             registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(place::STALE_BLOCKS)))

@@ -1,7 +1,8 @@
 //! This peer's own place in the registry: its entry, its broker, and who else keeps its shards.
 //!
 //! A member of the pool reads that from its own state. Anyone else holds only those rows, proved, and asks for
-//! them again when the seat that feeds it says that they have changed. An older place never replaces a newer.
+//! them again when the seat that feeds it says that they have changed, and once an epoch to see how the archive stands.
+//! An older place never replaces a newer.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,8 +10,10 @@ use std::time::Duration;
 
 use proofs::registry::{EpochSet, Health, Presence, Rebuildable, Registry, RegistryProof, Topic};
 use proofs::{BrokerId, Contact, Hash, Height, PeerId, PeerKey, Rule, Shard, Shards};
+use proofs::settings::Settings;
 
 use super::Context;
+use crate::archive;
 use crate::keeper;
 use crate::ledger::State;
 use crate::runtime::{Effect, Enrolled, Tick, ms};
@@ -78,6 +81,19 @@ impl Place {
         self.omissions >= 4
     }
 
+    pub fn overdue_epochs(&self, settings: Settings) -> u32 {
+        archive::overdue_epochs(settings, &self.safe_epochs, self.as_of)
+    }
+
+    /// Whether the archive may have fallen behind, or caught up, since the registry was read. Each peer has its own moment
+    /// in the period, so that thousands do not ask at once.
+    fn is_due(&self, cx: &Context) -> bool {
+        let period = archive::grace_blocks(cx.federation().settings);
+        let moment = u64::from(cx.me.key.0[0]) * period / 256;
+        let lap = |height: Height| (height.0 + moment) / period;
+        lap(self.as_of) < lap(cx.chain.tip().height)
+    }
+
     pub fn fed(&mut self, cx: &mut Context, from: PeerKey, height: Height, changed: Height) {
         // After a feed that was missed, the next is ahead of the tip. It still shows that we are being fed.
         if height <= cx.chain.tip().height.plus(FEED_BLOCKS) && cx.chain.is_member(&from) {
@@ -143,7 +159,7 @@ impl Place {
             None => tip.since(self.as_of) <= UNFED_BLOCKS,
         };
         let has_place =
-            self.enrolled.is_some() && is_current && (self.is_fresh || fresh.is_none_or(|fresh| tip < fresh));
+            self.enrolled.is_some() && is_current && !self.is_due(cx) && (self.is_fresh || fresh.is_none_or(|fresh| tip < fresh));
         let account = self.if_standby.as_ref().map(|(broker, _)| Topic::Account(*broker));
         let wanted = if has_place { account } else { Some(Topic::Place(cx.me.key)) };
         if std::mem::replace(&mut self.wanted, wanted) != wanted {

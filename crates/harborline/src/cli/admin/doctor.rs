@@ -42,6 +42,7 @@ pub async fn run(home: &Home, json: bool) -> ExitCode {
             timeout(BLOCK_TIME_MAX, lacks_sealing_key(home))
         );
         found.extend([("peer", peer(home).await), ("port", port), ("others", others), ("clock", clock)]);
+        found.extend(archive(home).await.map(|archive| ("archive", archive)));
         found.extend(relays.transpose().map(|relays| ("relays", relays)));
         found.extend(stalled_webhooks(home).await.into_iter().map(|why| ("webhook", Err(anyhow!(why)))));
         if matches!(lacks_key, Ok(Ok(true))) {
@@ -58,7 +59,7 @@ pub async fn run(home: &Home, json: bool) -> ExitCode {
     };
     let findings: Vec<_> = found.into_iter().map(finding).collect();
     let line = |Finding { check, ok, words }: &Finding| {
-        format!("{:5} {check:6} {words}", if *ok { "ok" } else { "WRONG" })
+        format!("{:5} {check:7} {words}", if *ok { "ok" } else { "WRONG" })
     };
     match json {
         true => say!("{}", serde_json::json!(findings)),
@@ -109,6 +110,21 @@ async fn peer(home: &Home) -> Result<String> {
 }
 
 /// Nothing, if the peer does not answer, which [`peer`] reports.
+async fn archive(home: &Home) -> Option<Result<String>> {
+    let gateway = Remote::to(home).map(Remote::impatient).ok()?;
+    let Status { archive, archive_warning, .. } =
+        spawn_blocking(move || gateway.get("/v1/status", &[])).await.ok()?.ok()?;
+    // A peer of release 0.2.0 gives no limit, and does not look for a lag.
+    let words = format!(
+        "it has every epoch up to {}, and this peer's part takes {:.1} of its {} MB",
+        archive.archived_epoch,
+        archive.bytes as f64 / 1e6,
+        archive.bytes_max? / 1_000_000
+    );
+    Some(archive_warning.map_or(Ok(words), |warning| Err(anyhow!(warning))))
+}
+
+/// Likewise.
 async fn stalled_webhooks(home: &Home) -> Vec<String> {
     let gateway = Remote::to(home).map(Remote::impatient);
     let listed = spawn_blocking(|| gateway?.get::<WebhookList>("/v1/webhooks", &[])).await;

@@ -105,7 +105,7 @@ pub fn show(gateway: &Remote, how: &How) -> Result<ExitCode> {
     if let Some(height) = status.closed_at {
         words += &format!("\nA resolution closed the log at height {height}, so it takes no more writes.");
     }
-    for warning in status.presence_warning.iter().chain(&unreadable(status)) {
+    for warning in status.presence_warning.iter().chain(&status.archive_warning).chain(&unreadable(status)) {
         words += &format!("\nWarning: {warning}.");
     }
     if let Some(trouble) = trouble {
