@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use proofs::cores::{self, Cores};
-use proofs::{Genesis, Time};
+use proofs::{Genesis, Rule, Time};
 use protocol::Stored;
 use protocol::keeper::{self, Keeper};
 use protocol::liar::Liar;
@@ -171,7 +171,7 @@ impl Roles {
         let mut written = Ok(());
         thread::scope(|scope| {
             let _stop = OnExit(|| self.stop());
-            self.spawn(scope, "journal", || written = self.write(store));
+            self.spawn(scope, "journal", || written = self.write(store, &rows));
             // One worker is kept for what this round is waiting for, since the next payload can occupy any other for long.
             self.spawn(scope, "urgent worker", || {
                 self.work_for_node(|| self.node_jobs.take(Rank::Own, None))
@@ -327,13 +327,16 @@ impl Roles {
     }
 
     /// Whatever piles up during one sync shares the next.
-    fn write(&self, mut store: Store) -> io::Result<()> {
+    fn write(&self, mut store: Store, rows: &RowFile) -> io::Result<()> {
         while let Taken::Item(first) = self.writes.take(Rank::Own, None) {
             let mut group = std::iter::once(first).chain(self.writes.waiting(Rank::Own)).take(GROUP_MAX);
             let synced = self.post.metrics.wal_time.time(|| {
                 group.try_for_each(|write| store.apply(write))?;
                 store.commit()
             });
+            if store.has(Rule::RowChecksums) {
+                rows.begin_checksums();
+            }
             if let Some(id) = synced? {
                 self.post.metrics.syncs.add(1);
                 self.post.node.put(Rank::Own, node::Input::Synced(id));
@@ -410,10 +413,23 @@ impl Roles {
                 self.stored.block_store.take_stock();
                 stock_at =
                     began + (STOCK_TIME_SHARE * began.elapsed()).clamp(STOCK_PERIOD_MIN, STOCK_PERIOD_MAX);
-                if let Err(error) = rows.take_stock() {
-                    tracing::warn!(%error, "the file `rows` cannot be found in this peer's data, or put back there");
-                }
+                self.look_after(rows);
             }
+        }
+    }
+
+    fn look_after(&self, rows: &RowFile) {
+        if let Err(error) = rows.take_stock() {
+            tracing::warn!(%error, "the file `rows` cannot be found in this peer's data, or put back there");
+        }
+        if let Err(error) = rows.add_checksums() {
+            tracing::warn!(%error, "this peer's older rows cannot be given checksums yet");
+        }
+        let (archive, shards) = (self.status.lock().archive.health, self.stored.federation.settings.shards);
+        if archive.has_every_snapshot(shards)
+            && let Err(error) = rows.forget_import()
+        {
+            tracing::warn!(%error, "the file `rows.imported` is no longer needed, and cannot be deleted");
         }
     }
 

@@ -95,6 +95,10 @@ rules! {
         VersionedStamps,
     }
     V4 {
+        /// On disk, each row has a checksum.
+        RowChecksums,
+        /// On disk, each file of blocks has a state of the ledger.
+        StatesWithBlocks,
     }
 }
 

@@ -131,6 +131,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let folder = tempfile::tempdir()?;
     let file = Arc::new(RowFile::open(folder.path().join("rows"))?);
+    file.begin_checksums();
     let root = |shard: Shard| {
         let count = if usize::from(shard.0) < kept { rows } else { 0 };
         import(&[&*file as _][..count.min(1)], shard, in_order(founded(shards, shard, count))).unwrap()

@@ -1,4 +1,5 @@
-//! Spare snapshots of the ledger's state, from which the stored blocks lead to the present if every WAL is lost.
+//! Spare snapshots of the ledger's state, as release 0.2.0 keeps them. They are written until the folder leaves that release's
+//! formats, and the block store keeps the state.
 //!
 //! Two files take turns. Neither is synced, since no vote rests on them, and a power cut can tear only the newer.
 
@@ -39,6 +40,11 @@ impl Spares {
         files.write(name, 0, &sealed)?;
         files.truncate(name, sealed.len() as u64)
     }
+}
+
+/// The block store must have a state, and have synced it.
+pub fn remove(files: &dyn Files) -> io::Result<()> {
+    NAMES.into_iter().try_for_each(|name| files.remove(name))
 }
 
 /// The spares that can be read now, and the snapshots that are left in damaged WALs.

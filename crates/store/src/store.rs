@@ -13,13 +13,14 @@ use std::sync::Arc;
 
 use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, Protocol, Rule, codec, version};
 use protocol::Stored;
+use protocol::ledger::Snapshot;
 use protocol::runtime::{Disk, SyncId};
 use protocol::storage::{AbstainReason, BlockStore, BlockStoreItem, Record};
 
 use crate::block_store::{self, Title};
 use crate::entry::{Entry, protocol_of};
 use crate::note::{Found, Note, Stamp};
-use crate::spares::Spares;
+use crate::spares::{self, Spares};
 use crate::wal::Wal;
 use crate::{CannotOpen, Files};
 
@@ -171,6 +172,11 @@ impl Store {
         Ok(Stored::new(genesis, reader))
     }
 
+    /// Whether the folder may have the format that `rule` brings, since every release that lacks the rule refuses the WAL.
+    pub fn has(&self, rule: Rule) -> bool {
+        self.wal.version() >= version::wal(rule.since())
+    }
+
     pub fn block_store(&self) -> Arc<dyn BlockStore> {
         self.block_store.reader.clone()
     }
@@ -201,13 +207,11 @@ impl Store {
                     }
                 }
                 Disk::Replace(records) => {
-                    store.sync_block_store()?;
-                    let block_store::Reader { files, federation, .. } = &*store.block_store.reader;
-                    for record in &records {
-                        if let Record::Snapshot(snapshot) = record {
-                            store.spares.offer(&**files, *federation, snapshot)?;
-                        }
-                    }
+                    let snapshot = records.iter().find_map(|record| match record {
+                        Record::Snapshot(snapshot) => Some(snapshot),
+                        _ => None,
+                    });
+                    store.sync_block_store_with(snapshot.map(|snapshot| &**snapshot))?;
                     store.generation += 1;
                     let noted = [Entry::Generation(store.generation), Entry::Stamp(store.note.stamp())];
                     let noted = noted.into_iter().chain(store.owner.map(Entry::Owner));
@@ -217,6 +221,10 @@ impl Store {
                 }
                 Disk::Prune(height, epoch) => store.prune(Height(0)..height, Epoch(0)..epoch)?,
                 Disk::PruneAmong(heights, epochs) => store.prune(heights, epochs)?,
+                Disk::Ready(protocol) if protocol.has(Rule::RowChecksums) => {
+                    store.wal.raise_version(version::wal(Rule::RowChecksums.since()))?
+                }
+                Disk::Ready(_) => {}
                 Disk::Sync(id) => {
                     store.copy_to_wal();
                     store.asked = Some(id);
@@ -265,6 +273,23 @@ impl Store {
     fn sync_block_store(&mut self) -> io::Result<()> {
         (self.copies, self.copies_bytes) = (Vec::new(), 0);
         self.block_store.sync()
+    }
+
+    /// The same, with a copy of the `snapshot` that the WAL is about to take, if one is due.
+    fn sync_block_store_with(&mut self, snapshot: Option<&Snapshot>) -> io::Result<()> {
+        let (files, federation) = (self.block_store.reader.files.clone(), self.block_store.reader.federation);
+        match snapshot.filter(|snapshot| snapshot.height() > Height(0)) {
+            None => self.sync_block_store(),
+            Some(snapshot) if self.has(Rule::StatesWithBlocks) => {
+                self.block_store.offer_state(snapshot)?;
+                self.sync_block_store()?;
+                spares::remove(&*files)
+            }
+            Some(snapshot) => {
+                self.sync_block_store()?;
+                self.spares.offer(&*files, federation, snapshot)
+            }
+        }
     }
 
     /// A peer that is catching up casts no vote, so no other sync would keep the epochs that it has passed.

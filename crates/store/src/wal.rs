@@ -127,6 +127,10 @@ impl Wal {
         Ok(())
     }
 
+    pub fn version(&self) -> u16 {
+        self.version
+    }
+
     /// Gives the WAL at least `version`. After a crash it has the old label or the new, with all that was synced.
     pub fn raise_version(&mut self, version: u16) -> io::Result<()> {
         if version <= self.version {

@@ -77,10 +77,13 @@ fn a_peer_whose_disk_refuses_its_part_says_so_and_the_others_raise_no_alarm() {
     let first = eventually("an epoch is archived", || {
         work(sound);
         let names = std::fs::read_dir(&broken.data).unwrap().map(|entry| entry.unwrap().file_name());
-        names.map(|name| name.into_string().unwrap()).find(|name| name.contains("-epoch-1-") && !name.contains('.'))
+        names
+            .map(|name| name.into_string().unwrap())
+            .find(|name| name.contains("-epoch-1-") && !name.contains('.'))
     });
     // A folder cannot be written as a file.
-    let later = (2..100).map(|epoch| broken.data.join(first.replace("-epoch-1-", &format!("-epoch-{epoch}-"))));
+    let later =
+        (2..100).map(|epoch| broken.data.join(first.replace("-epoch-1-", &format!("-epoch-{epoch}-"))));
     let obstacles = Vec::from_iter(later.filter(|path| std::fs::create_dir(path).is_ok()));
     eventually("it says that it cannot store an epoch", || {
         work(sound);

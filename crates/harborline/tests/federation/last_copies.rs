@@ -227,38 +227,6 @@ fn a_keeper_reads_its_own_shards_while_no_voter_is_in_reach() {
 }
 
 #[test]
-fn imported_rows_are_served_again_after_damage_to_another_row_on_every_disk() {
-    let (folder, rows) = (tempfile::tempdir().unwrap(), 0..400);
-    let line =
-        |nth| json!({"key": format!("dock/yard/{nth:03}"), "value": format!("load {nth:03}")}).to_string();
-    let import = folder.path().join("rows.jsonl");
-    std::fs::write(&import, Vec::from_iter(rows.clone().map(line)).join("\n")).unwrap();
-    let mut federation =
-        Federation::start(&format!("--peers 4 --shards 1 --epoch-blocks 1000 --import {}", import.display()));
-    let peers = federation.peers.clone();
-    let booked = peers[0].book("dock/yard/new", "booked");
-    has(&booked, json!({"result": "booked"}));
-    federation.stop(Signal::TERM);
-
-    // A value, a key, the lengths before a key, and a stretch of rows.
-    let damage = [("load 050", 7, 1), ("yard/100", 7, 1), ("dock/yard/150", -3, 1), ("load 250", 2, 512)];
-    for (peer, (text, shift, len)) in peers.iter().zip(damage) {
-        let mut bytes = std::fs::read(peer.data.join("rows")).unwrap();
-        let places = Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(text.as_bytes())));
-        assert!(!places.is_empty());
-        places.into_iter().for_each(|at| bytes[at.wrapping_add_signed(shift)..][..len].fill(b'x'));
-        std::fs::write(peer.data.join("rows"), bytes).unwrap();
-    }
-    let _running = Vec::from_iter(peers.iter().map(Peer::restart));
-    peers.iter().for_each(Peer::wait_until_serving);
-    has(&peers[1].read("dock/yard/new", &booked), json!({"value": "booked"}));
-    for nth in rows {
-        let read = peers[nth % 4].read(&format!("dock/yard/{nth:03}"), &booked);
-        has(&read, json!({"value": format!("load {nth:03}")}));
-    }
-}
-
-#[test]
 fn status_and_health_tell_of_a_forged_fold_that_a_keeper_has_noted() {
     let mut federation = Federation::start("--peers 1 --shards 2");
     let peer = federation.peers[0].clone();

@@ -17,10 +17,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use proofs::row::{Kept, Row};
-use proofs::{BrokerId, Hash, Key, Shard, Shards, Value, Writer};
+use proofs::{BrokerId, Hash, Key, Protocol, Rule, Shard, Shards, Value, Writer};
 use protocol::keeper::{self, Disk};
 use rayon::prelude::*;
-use store::rows::RowFile;
+use store::rows::{RowFile, import_beside};
 
 use self::listed::Listed;
 use self::made::Made;
@@ -60,6 +60,8 @@ fn is_resource(key: &Key) -> bool {
 pub struct Founder<'a> {
     pub data: PathBuf,
     pub shards: &'a [Shard],
+    /// The version that its log starts on.
+    pub protocol: Protocol,
 }
 
 impl Source {
@@ -90,7 +92,11 @@ impl Source {
         let open = |(kept, files): (_, &Vec<PathBuf>)| {
             let file =
                 RowFile::open(&files[0]).with_context(|| format!("cannot make {}", files[0].display()));
-            Ok((kept, file?))
+            let file = file?;
+            if founders.iter().all(|peer| peer.protocol.has(Rule::RowChecksums)) {
+                file.begin_checksums();
+            }
+            Ok((kept, file))
         };
         let files: Vec<(&&[Shard], RowFile)> = alike.iter().map(open).collect::<Result<_>>()?;
         let build = |shard: Shard| {
@@ -110,7 +116,10 @@ impl Source {
             let copy = |to: &PathBuf| {
                 fs::copy(&files[0], to).and_then(|_| fs::File::options().write(true).open(to)?.sync_all())
             };
-            files[1..].par_iter().try_for_each(copy).context("cannot store the rows")?;
+            // Made-up rows are not worth a second copy.
+            let kept_apart = files.iter().filter(|_| self.import.is_some()).map(|file| import_beside(file));
+            let copies = Vec::from_iter(files[1..].iter().cloned().chain(kept_apart));
+            copies.par_iter().try_for_each(copy).context("cannot store the rows")?;
         }
         Ok(roots)
     }

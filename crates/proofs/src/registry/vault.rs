@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::bundle::Bundle;
 use super::{EpochSet, Lacks, Missing, Registry};
 use crate::codec::List;
-use crate::seats::{SEATS, Seats};
+use crate::seats::{QUORUM, SEATS, Seats};
 use crate::version::extended;
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
@@ -254,6 +254,14 @@ pub struct Health {
     pub(super) renewals: u16,
     /// Whether there are rows that no block wrote.
     pub began_with_rows: bool,
+}
+
+impl Health {
+    /// Whether a quorum of sound places holds a snapshot of each shard.
+    pub fn has_every_snapshot(&self, shards: Shards) -> bool {
+        usize::from(self.snapshots) == shards.count()
+            && self.weakest.is_some_and(|it| usize::from(it) >= QUORUM)
+    }
 }
 
 /// The shards whose vaults can rebuild them, a bit for each. Every registry proof shows it, since a keeper frees no

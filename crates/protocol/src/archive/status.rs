@@ -49,7 +49,8 @@ impl Status {
             .map(|count| format!("the archive's snapshots of {count} of the shards are late"));
         let own = self.own_fault();
         let elsewhere = (own.is_none() && (behind.is_some() || late.is_some())).then(|| {
-            "some peers are down, slow or out of room, so run `harborline doctor` at each firm's office".into()
+            "some peers are down, slow or out of room, so run `harborline doctor` at each firm's office"
+                .into()
         });
         let all = Vec::from_iter([behind, late, own, elsewhere].into_iter().flatten());
         (!all.is_empty()).then(|| all.join("; "))

@@ -74,8 +74,10 @@ pub struct Remains {
     pub runs: Vec<Run>,
     /// The rows that passed the disk's own checks.
     pub rows: SharedRows,
-    /// What looks like rows among the rest, in any order.
+    /// What looks like rows where the disk has no checksum for each, in any order.
     pub doubtful: Vec<Kept>,
+    /// How much failed the disk's checks.
+    pub lost_bytes: usize,
 }
 
 pub trait Disk: Send + Sync {
@@ -94,7 +96,12 @@ pub trait Disk: Send + Sync {
             .ok()?
             .scan(Span::ALL, &mut |kept| rows.insert(kept.path.clone(), kept).is_none())
             .ok()?;
-        Some(Remains { mark, runs, rows: Arc::new(rows), doubtful: Vec::new() })
+        Some(Remains { mark, runs, rows: Arc::new(rows), doubtful: Vec::new(), lost_bytes: 0 })
+    }
+
+    /// What passes for the shard's rows as of genesis, if a copy was kept apart and can be read.
+    fn imported(&self, _shard: Shard) -> Option<SharedRows> {
+        None
     }
 
     /// Makes all of the changes durable, in order, or none. Reads do not wait for it.

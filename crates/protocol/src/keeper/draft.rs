@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use proofs::mend::{Differences, Patched, SharedRows, find_patch};
+use proofs::mend::{Differences, Patched, SharedRows, find_patch, is_newer, join, row_at};
 use proofs::row::{Kept, Path};
 use proofs::run::Run;
-use proofs::tree::{self, BadRows, Rows, Tree};
+use proofs::tree::{self, BadRows, Tree};
 use proofs::trie::Span;
 use proofs::{Hash, Key};
 
@@ -15,13 +15,19 @@ use crate::wire::keeper::UnprovedRows;
 
 /// Every page of a draft but its last is larger than this, so that no one can draw a comparison out.
 const PAGE_BYTES: usize = 512 << 10;
-/// How much memory the differences from one fellow's draft may take.
-pub const DIFFERENCES_BYTES_MAX: usize = 32 << 20;
+/// How much memory the differences from one fellow's draft may take, besides that for the rows which the disk has lost.
+const DIFFERENCES_BYTES: usize = 32 << 20;
+/// The smallest row takes under this many times as much memory in a difference as it does of the disk.
+const MEMORY_FOR_A_LOST_BYTE: usize = 16;
 
 #[derive(Clone)]
 pub struct Draft {
     pub tree: Tree,
     pub rows: SharedRows,
+    /// Whether checksums have found the damage and left it out, so that each row is true or merely old.
+    is_sifted: bool,
+    /// How much memory the differences from one fellow's draft may take.
+    pub differences_bytes_max: usize,
 }
 
 /// What a job of mending found.
@@ -38,18 +44,11 @@ pub fn bytes_of(kept: Option<&Kept>) -> usize {
     256 + kept.map_or(0, Kept::bytes)
 }
 
-fn row_at(rows: &dyn Rows, path: &[u8]) -> Result<Option<Kept>, BadRows> {
-    let mut found = None;
-    rows.scan(Span::only(path), &mut |kept| found.replace(kept).is_some()).map(|()| found)
-}
-
 impl Draft {
-    fn over(rows: Patched) -> Result<Self, BadRows> {
-        Ok(Self { tree: Tree::over(&rows)?, rows: Arc::new(rows) })
-    }
-
     /// `runs` lead from the start of the `remains` to the tree that is wanted.
     pub fn of(remains: Remains, runs: &[Run]) -> Result<Self, BadRows> {
+        let is_sifted = remains.lost_bytes > 0 && remains.doubtful.is_empty();
+        let differences_bytes_max = DIFFERENCES_BYTES + MEMORY_FOR_A_LOST_BYTE * remains.lost_bytes;
         let mut rows = Patched { rows: remains.rows, patch: Differences::new() };
         for kept in remains.doubtful {
             if row_at(&rows, &kept.path)?.is_none_or(|old| old.row.position.height < kept.row.position.height)
@@ -62,7 +61,7 @@ impl Draft {
             let new = tree::written(old.as_ref().map(Kept::lend), key, |lent| lent.to_kept());
             rows.patch.extend(new.map(|kept| (kept.path.clone(), Some(kept))));
         }
-        Self::over(rows)
+        Ok(Self { tree: Tree::over(&rows)?, rows: Arc::new(rows), is_sifted, differences_bytes_max })
     }
 
     pub fn page(&self, after: Option<&Key>) -> Result<UnprovedRows, BadRows> {
@@ -89,21 +88,30 @@ impl Draft {
         let (last, mut bytes) =
             (differences.values().flatten().next_back().filter(|_| page.more).cloned(), 0);
         let mut visit = |own: Kept| {
-            if differences.entry(own.path.clone()).or_default().as_ref() == Some(&own) {
+            let theirs = differences.entry(own.path.clone()).or_default().as_ref();
+            let is_no_help = || theirs.is_none_or(|theirs| !is_newer(theirs, Some(&own)));
+            if theirs == Some(&own) || self.is_sifted && is_no_help() {
                 differences.remove(&own.path);
             } else {
                 bytes += bytes_of(None);
             }
-            bytes <= DIFFERENCES_BYTES_MAX
+            bytes <= self.differences_bytes_max
         };
         let span = Span { first, last: last.as_ref().map_or(Span::ALL.last, |kept| &kept.path) };
         self.rows.scan(span, &mut visit).ok()?;
-        (bytes <= DIFFERENCES_BYTES_MAX).then(|| Mended::Compared(differences, last.map(|kept| kept.row.key)))
+        (bytes <= self.differences_bytes_max)
+            .then(|| Mended::Compared(differences, last.map(|kept| kept.row.key)))
     }
 
     /// The tree with this `root`, if this draft and the fellows' have it between them.
     pub fn mend(&self, fellows: &[Differences], root: Hash) -> Option<Self> {
-        let patch = find_patch(&self.tree, &*self.rows, fellows, root).ok()??;
-        Self::over(Patched { rows: self.rows.clone(), patch }).ok()
+        let search = || {
+            let patch = find_patch(&self.tree, &*self.rows, fellows, root).ok()??;
+            let rows = Patched { rows: self.rows.clone(), patch };
+            Some((Tree::over(&rows).ok()?, rows))
+        };
+        let (tree, rows) =
+            join(&self.rows, fellows, root).ok()?.or_else(|| (!self.is_sifted).then(search)?)?;
+        Some(Self { tree, rows: Arc::new(rows), ..*self })
     }
 }

@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use proofs::row::{Kept, Packed, Past, Row};
-use proofs::tree::Planter;
-use proofs::trie::start_of;
+use proofs::row::{Kept, Packed, Past, Path, Row};
+use proofs::tree::{BadRows, Planter, Rows, Tree};
+use proofs::trie::{Span, start_of};
 use proofs::{Hash, Height, Shard};
 
+use super::aside;
 use super::disk::{Change, Disk, Mark, Save};
 
 /// Each write costs two syncs, and its rows are all that is in memory.
@@ -37,6 +38,37 @@ pub fn import(disks: &[&dyn Disk], shard: Shard, rows: impl IntoIterator<Item = 
             return Ok(planter.finish().root());
         }
     }
+}
+
+/// Takes `shard` back to genesis, when its tree had this `root`, if the disk has kept a true copy of those rows. The blocks
+/// can then fill the shard, as they do one that began empty. Returns whether it did.
+///
+/// With `moves_aside`, what is stored is first set aside. Otherwise it is cleared.
+pub(super) fn import_again(
+    disk: &dyn Disk,
+    shard: Shard,
+    root: Hash,
+    moves_aside: bool,
+) -> Result<bool, BadRows> {
+    let is_true = |rows: &dyn Rows| Tree::over(rows).is_ok_and(|tree| tree.root() == root);
+    let Some(rows) = disk.imported(shard).filter(|rows| is_true(&**rows)) else { return Ok(false) };
+    if moves_aside {
+        disk.write(&[Change::Move { from: shard, to: aside::number_for(shard) }])
+            .map_err(|_| BadRows::Unreadable)?;
+    }
+    let page_after = |last: Option<&Kept>| {
+        let (start, mut page, mut bytes) = (last.map(|kept| Path::after(&kept.row.key)), Vec::new(), 0);
+        let span = Span { first: start.as_deref().unwrap_or_default(), ..Span::ALL };
+        let scanned = rows.scan(span, &mut |kept| {
+            bytes += kept.bytes();
+            page.push(kept);
+            bytes < WRITE_BYTES
+        });
+        // Rows that are left out are missed when the shard is next hashed, as it is before it is served.
+        Some(page).filter(|page| scanned.is_ok() && !page.is_empty())
+    };
+    let pages = std::iter::successors(page_after(None), |page| page_after(page.last()));
+    import(&[disk], shard, pages.flatten()).map(|_| true).map_err(|_| BadRows::Unreadable)
 }
 
 /// Puts one shard's rows in the trie's order. Of several with one key, the last wins.

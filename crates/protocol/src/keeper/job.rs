@@ -1,6 +1,6 @@
 //! Work that is too slow to keep reads waiting for. A job owns all that it reads but the disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::codec::encoded_len;
@@ -15,6 +15,7 @@ use proofs::{Hash, Height, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
 use super::draft::Mended;
+use super::import::import_again;
 use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
 use super::{aside, forgery};
@@ -106,7 +107,10 @@ fn replayed(disk: &dyn Disk, number: Shard, save: &Save, runs: &[Run]) -> Result
 /// What is left of an errand once the write is done.
 enum After {
     Nothing,
-    Open,
+    /// With `is_in_place`, what is stored under the shard's own number is a copy that is set aside.
+    Open {
+        is_in_place: bool,
+    },
     Load(Link),
     Report(Result<Finding, BadRows>),
 }
@@ -121,8 +125,7 @@ fn prepare(
     let aside = aside::number_for(shard);
     match errand {
         Errand::Open(Opening::Afresh) if !stored.contains(&aside) => {
-            let has_aside = stored.contains(&shard);
-            After::Report(Ok(Finding::Opened { marked: None, has_aside, is_in_place: has_aside }))
+            After::Open { is_in_place: stored.contains(&shard) }
         }
         Errand::Open(opening) => {
             changes.extend(match opening {
@@ -130,7 +133,7 @@ fn prepare(
                 Opening::Afresh => Some(Change::Clear(shard)),
                 Opening::Aside => Some(Change::Move { from: aside, to: shard }),
             });
-            After::Open
+            After::Open { is_in_place: false }
         }
         Errand::Discard => {
             changes.push(Change::Clear(aside));
@@ -154,6 +157,23 @@ fn prepare(
     }
 }
 
+/// A shard that was imported with the root `imported` begins from that import, unless all of its rows are stored.
+fn open(
+    disk: &dyn Disk,
+    shard: Shard,
+    imported: Option<Hash>,
+    mut is_in_place: bool,
+) -> Result<Finding, BadRows> {
+    let mut marked = if is_in_place { None } else { disk.marked(shard)? };
+    if let Some(root) = imported.filter(|_| marked.as_ref().is_none_or(|(mark, _)| mark.whole.is_none()))
+        && import_again(disk, shard, root, is_in_place)?
+    {
+        (marked, is_in_place) = (disk.marked(shard)?, false);
+    }
+    let has_aside = is_in_place || disk.shards()?.contains(&aside::number_for(shard));
+    Ok(Finding::Opened { marked, has_aside, is_in_place })
+}
+
 impl Job {
     pub fn run(self) -> Done {
         Done((self.0)())
@@ -162,6 +182,7 @@ impl Job {
     /// Runs all the errands with one write, which also clears each stored shard that `is_freed`.
     pub(super) fn store(
         disk: Arc<dyn Disk>,
+        imported: Arc<BTreeMap<Shard, Hash>>,
         errands: Vec<(Spell, Errand)>,
         is_freed: Option<impl Fn(&Shard) -> bool + Send + 'static>,
     ) -> Self {
@@ -182,14 +203,12 @@ impl Job {
                 return Outcome::NotStored(error.to_string());
             }
             drop(changes);
-            let open = |shard| {
-                let has_aside = disk.shards()?.contains(&aside::number_for(shard));
-                Ok(Finding::Opened { marked: disk.marked(shard)?, has_aside, is_in_place: false })
-            };
             let load = |shard, link| Ok(Finding::Loaded(link, Tree::over(&*disk.rows(shard)?)?));
             let finish = |(spell, after): (Spell, _)| match after {
                 After::Nothing => None,
-                After::Open => Some((spell, open(spell.shard))),
+                After::Open { is_in_place } => {
+                    Some((spell, open(&*disk, spell.shard, imported.get(&spell.shard).copied(), is_in_place)))
+                }
                 After::Load(link) => Some((spell, load(spell.shard, link))),
                 After::Report(finding) => Some((spell, finding)),
             };

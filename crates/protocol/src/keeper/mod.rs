@@ -27,7 +27,7 @@ use proofs::pool::Pool;
 use proofs::registry::Rebuildable;
 use proofs::table::{EntryProof, Table};
 use proofs::tree::BadRows;
-use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
+use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height, PeerId, PeerKey, Shard};
 
 pub use self::aside::numbers_of;
 pub(crate) use self::context::{CARRIER_CREWS, FEED_BLOCKS, FETCHED_BLOCKS, REMINDER_GAP, crew_of};
@@ -132,8 +132,8 @@ pub enum Progress {
 
 pub struct Keeper {
     context: Context,
-    /// The shards that had rows at genesis.
-    imported: BTreeSet<Shard>,
+    /// The shards that had rows at genesis, each with its tree's root then.
+    imported: Arc<BTreeMap<Shard, Hash>>,
     /// `None` until the first assignment.
     holdings: Option<BTreeMap<Shard, Holding>>,
     early_feeds: BTreeMap<(Height, PeerKey), Feed>,
@@ -155,6 +155,7 @@ impl Keeper {
     pub fn new(genesis: &Genesis, key: PeerKey, lane: Lane, disk: Arc<dyn Disk>) -> Self {
         let table = genesis.table();
         let has_rows = |shard: &Shard| !genesis.beginning(*shard).was_empty;
+        let with_root = |shard| Some((shard, table.prove(shard)?.entry.tree));
         let context = Context {
             shards: table.shards(),
             lane,
@@ -175,7 +176,7 @@ impl Keeper {
         };
         Self {
             context,
-            imported: table.shards().all().filter(has_rows).collect(),
+            imported: Arc::new(table.shards().all().filter(has_rows).filter_map(with_root).collect()),
             holdings: None,
             early_feeds: BTreeMap::new(),
             put_off: Vec::new(),
@@ -459,7 +460,7 @@ impl Keeper {
         let (mut before, holdings) = (before.unwrap_or_else(forged), self.holdings.insert(BTreeMap::new()));
         for (shard, mut keepers) in shards {
             if context.lane.holds(shard) {
-                let new = || Holding::new(context.spell(shard), !self.imported.contains(&shard));
+                let new = || Holding::new(context.spell(shard), !self.imported.contains_key(&shard));
                 let holding = holdings.entry(shard).or_insert(before.remove(&shard).unwrap_or_else(new));
                 holding.place =
                     keepers.iter().position(|keeper| keeper.key == context.key).unwrap_or(keepers.len());
@@ -550,7 +551,12 @@ impl Keeper {
         });
         if !errands.is_empty() || is_freed.is_some() {
             self.is_storing = true;
-            context.effects.push(Effect::Work(Job::store(context.disk.clone(), errands, is_freed)));
+            context.effects.push(Effect::Work(Job::store(
+                context.disk.clone(),
+                self.imported.clone(),
+                errands,
+                is_freed,
+            )));
         }
         if !holdings.is_empty() {
             context.wake_by(self.flush_at);

@@ -383,7 +383,10 @@ impl Roles {
                 rebuild::inherited(cx, height)
             }
             Input::Rebuild(height) => self.rebuilder.want(height).by_keeper = true,
-            Input::Ready(protocol) => self.herald.allow(protocol),
+            Input::Ready(protocol) => {
+                cx.out.disk(Disk::Ready(protocol));
+                self.herald.allow(protocol)
+            }
             Input::Woke => {}
         }
     }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::registry::{EpochSet, Health, Presence, Rebuildable, Registry, RegistryProof, Topic};
-use proofs::{BrokerId, Contact, Hash, Height, PeerId, PeerKey, Rule, Shard, Shards};
 use proofs::settings::Settings;
+use proofs::{BrokerId, Contact, Hash, Height, PeerId, PeerKey, Rule, Shard, Shards};
 
 use super::Context;
 use crate::archive;
@@ -158,8 +158,10 @@ impl Place {
             Some((.., changed)) => changed <= self.as_of,
             None => tip.since(self.as_of) <= UNFED_BLOCKS,
         };
-        let has_place =
-            self.enrolled.is_some() && is_current && !self.is_due(cx) && (self.is_fresh || fresh.is_none_or(|fresh| tip < fresh));
+        let has_place = self.enrolled.is_some()
+            && is_current
+            && !self.is_due(cx)
+            && (self.is_fresh || fresh.is_none_or(|fresh| tip < fresh));
         let account = self.if_standby.as_ref().map(|(broker, _)| Topic::Account(*broker));
         let wanted = if has_place { account } else { Some(Topic::Place(cx.me.key)) };
         if std::mem::replace(&mut self.wanted, wanted) != wanted {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use proofs::{Contact, Epoch, Height, PeerKey};
+use proofs::{Contact, Epoch, Height, PeerKey, Protocol};
 
 use crate::storage::{BlockStoreItem, Record};
 use crate::wire::Message;
@@ -52,6 +52,8 @@ pub enum Disk {
     Prune(Height, Epoch),
     /// Likewise for these blocks and rosters, which come after an epoch that the archive lacks.
     PruneAmong(Range<Height>, Range<Epoch>),
+    /// The operator will not go back to a release that lacks this version, so the disk may begin that version's formats.
+    Ready(Protocol),
 }
 
 /// Work that is too slow to keep votes waiting for. It is pure, except that it may read the block store and use the

@@ -63,6 +63,8 @@ impl Volume {
 pub(crate) fn check_room(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
     match disk.bytes() < bytes_max {
         true => Ok(()),
-        false => Err(io::Error::other("it would pass archive_megabytes in settings.toml. Raise that, and restart the peer")),
+        false => Err(io::Error::other(
+            "it would pass archive_megabytes in settings.toml. Raise that, and restart the peer",
+        )),
     }
 }

@@ -1,4 +1,4 @@
-//! Headers, rosters and pieces, found on disk without an index in memory.
+//! Headers, rosters, pieces and a few states of the ledger, found on disk without an index in memory.
 //!
 //! Each range of heights, or of epochs, has a file of sealed items and a small file that says where each is.
 //! Both only grow, so no crash can harm what was synced, and a flipped bit costs one item. A reader believes
@@ -6,6 +6,7 @@
 //! has more items that fail their checksums, is reported as a loss.
 
 mod scrub;
+mod states;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -31,13 +32,15 @@ const RANGE: u64 = 1024;
 const ROSTER_RANGE: u64 = 16;
 /// The heights of the headers that were persisted after a gap. It only grows, since a crash may take the newest.
 const LANDING: &str = "landing";
-const ITEM_BYTES_MAX: u32 = 256 << 20;
+const ITEM_BYTES_MAX: u32 = 1 << 30;
 
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum Title {
     Header(Height),
     Roster(Epoch),
     Share(BlockId),
+    /// The ledger's state at some height in the range with this number.
+    State(u64),
 }
 
 /// A line of an index.
@@ -66,6 +69,7 @@ impl Title {
             Self::Header(height) | Self::Share(BlockId { height, .. }) => {
                 format!("blocks-{}", height.0 / RANGE)
             }
+            Self::State(range) => format!("blocks-{range}"),
             Self::Roster(epoch) => format!("rosters-{}", u64::from(epoch.0) / ROSTER_RANGE),
         }
     }
@@ -91,6 +95,8 @@ pub struct Reader {
     /// The lengths that each was left with when it was last found too short.
     cuts: Mutex<BTreeMap<String, [u64; 2]>>,
     has_lost: AtomicBool,
+    /// The range whose file was last given a state or seen to have one, unless something has been lost since.
+    has_state_in: Mutex<Option<u64>>,
     scrub: Mutex<scrub::Scrub>,
     archive: Volumes,
     /// With whether there are more, which could not be opened.
@@ -100,6 +106,11 @@ pub struct Reader {
 impl Reader {
     fn digest(&self, title: Title) -> [u8; 32] {
         Hash::of("shelved", &(self.federation, title)).0
+    }
+
+    fn note_loss(&self) {
+        *self.has_state_in.lock() = None;
+        self.has_lost.store(true, Ordering::Release);
     }
 
     /// The lengths of `file` and its index. Notes a loss if either is shorter than it was.
@@ -112,7 +123,7 @@ impl Reader {
             );
             *least = lens;
             self.cuts.lock().insert(file.to_owned(), lens);
-            self.has_lost.store(true, Ordering::Release);
+            self.note_loss();
         }
         Ok(lens)
     }
@@ -186,7 +197,7 @@ impl BlockStore for Reader {
     }
 
     fn spare_snapshots(&self) -> Vec<Snapshot> {
-        spares::read(&*self.files, self.federation)
+        self.states().into_iter().chain(spares::read(&*self.files, self.federation)).collect()
     }
 
     fn retired(&self) -> &[Stored] {
@@ -241,6 +252,7 @@ impl Writer {
             last_share: AtomicU64::new(0),
             lens: Mutex::default(),
             cuts: Mutex::default(),
+            has_state_in: Mutex::default(),
             has_lost: AtomicBool::new(false),
             scrub: Mutex::default(),
             archive,

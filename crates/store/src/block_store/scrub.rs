@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Bound;
-use std::sync::atomic::Ordering;
 
 use proofs::codec;
 
@@ -59,7 +58,7 @@ impl Scrub {
                 {
                     let sealed = reader.files.read(&self.file, place.offset, place.len.into())?;
                     read += sealed.len() as u64;
-                    sealed.len() == place.len as usize && is_sound(reader, &place, &sealed)
+                    sealed.len() == place.len as usize && is_sound(reader, &self.file, &place, &sealed)
                 }
                 _ => false,
             };
@@ -68,17 +67,22 @@ impl Scrub {
         }
         if self.bad > self.reported.insert(self.file.clone(), self.bad).unwrap_or(0) {
             tracing::warn!("{} has {} damaged items, so this peer fetches them again", self.file, self.bad);
-            reader.has_lost.store(true, Ordering::Release);
+            reader.note_loss();
         }
         Ok(true)
     }
 }
 
-fn is_sound(reader: &Reader, place: &Place, sealed: &[u8]) -> bool {
-    codec::decode(&sealed[..sealed.len().saturating_sub(CHECKSUM_BYTES)]).is_ok_and(|item| {
-        let digest = reader.digest(Title::of(&item));
+fn is_sound(reader: &Reader, file: &str, place: &Place, sealed: &[u8]) -> bool {
+    let is_sealed_as = |title| {
+        let digest = reader.digest(title);
         digest.starts_with(&place.title) && unseal(&digest, sealed).is_some()
-    })
+    };
+    // A state is known by its file, since it would take much time and memory to decode.
+    let range = file.strip_prefix("blocks-").and_then(|range| range.parse().ok());
+    range.map(Title::State).is_some_and(is_sealed_as)
+        || codec::decode(&sealed[..sealed.len().saturating_sub(CHECKSUM_BYTES)])
+            .is_ok_and(|item| is_sealed_as(Title::of(&item)))
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! How a row is laid out on disk: in the trie's order, in little more than its key and value.
 
 use std::cmp::Ordering;
+use std::num::NonZeroU32;
 
 use proofs::row::{Borrowed, BorrowedRow, Kept, Path};
 use proofs::trie::{PATH_BYTES_MAX, start_of};
@@ -10,6 +11,16 @@ use proofs::{BrokerId, Folder, Hash, Height, Key, PeerId, Position, Value, Write
 const START_BYTES: usize = 6;
 /// The length of the key in one byte, and that of the record in three.
 const LENGTHS_BYTES: usize = 4;
+/// Set among the lengths if the record ends with a checksum. No record is long enough to need this bit.
+const HAS_CHECKSUM: u32 = 1 << 31;
+
+/// Mixed into the checksums of one SSTable's rows. It is random, so neither a page that is left from an older SSTable nor
+/// a value that was made to look like a row passes for one of them.
+pub type Salt = NonZeroU32;
+
+fn checksum(salt: Salt, bytes: &[u8]) -> [u8; 4] {
+    (crc_fast::crc32_iscsi(bytes) ^ salt.get()).to_le_bytes()
+}
 
 /// A path's first bytes, as a number that sorts as they do.
 #[inline]
@@ -71,7 +82,7 @@ impl Paths {
 /// The writer, the position and the value. The past follows. Postcard writes each number in as few bytes as it needs.
 type Record<'a> = ((u32, u32), (u64, u32), Option<&'a [u8]>);
 
-/// One row's bytes: the start of its path, two lengths, its key and its record.
+/// One row's bytes: the start of its path, two lengths, its key, its record and, in an SSTable that has a salt, a checksum.
 #[derive(Clone, Copy)]
 pub struct Line<'a> {
     pub place: Place<'a>,
@@ -97,10 +108,35 @@ impl<'a> Line<'a> {
         bytes[lengths].copy_from_slice(&((record << 8 | row.key.len()) as u32).to_le_bytes());
     }
 
+    #[inline]
+    fn lengths(bytes: &[u8]) -> Option<u32> {
+        Some(u32::from_le_bytes(*bytes.get(START_BYTES..)?.first_chunk()?))
+    }
+
+    /// Its bytes before its checksum, and that checksum if it has one.
+    #[inline]
+    fn split(self) -> (&'a [u8], Option<&'a [u8; 4]>) {
+        let has_checksum = Self::lengths(self.bytes).is_some_and(|lengths| lengths & HAS_CHECKSUM != 0);
+        let split = self.bytes.split_last_chunk().filter(|_| has_checksum);
+        split.map_or((self.bytes, None), |(plain, checksum)| (plain, Some(checksum)))
+    }
+
+    /// Adds it to an SSTable that has this `salt`, or none.
+    pub fn copy(self, salt: Option<Salt>, bytes: &mut Vec<u8>) {
+        let (at, (plain, _), key) = (bytes.len(), self.split(), self.place.1.len());
+        let record = plain.len() - Self::HEAD_BYTES - key + salt.map_or(0, |_| size_of::<u32>());
+        let lengths = (record << 8 | key) as u32 | salt.map_or(0, |_| HAS_CHECKSUM);
+        bytes.extend_from_slice(plain);
+        bytes[at + START_BYTES..at + Self::HEAD_BYTES].copy_from_slice(&lengths.to_le_bytes());
+        if let Some(salt) = salt {
+            bytes.extend_from_slice(&checksum(salt, &bytes[at..]));
+        }
+    }
+
     /// The one that `bytes` start with, if it is all there.
     #[inline]
     pub fn first(bytes: &'a [u8]) -> Option<Self> {
-        let lengths = u32::from_le_bytes(*bytes.get(START_BYTES..)?.first_chunk()?) as usize;
+        let lengths = (Self::lengths(bytes)? & !HAS_CHECKSUM) as usize;
         let key = Self::HEAD_BYTES..Self::HEAD_BYTES + (lengths & 0xff);
         let bytes = bytes.get(..key.end + (lengths >> 8))?;
         Some(Self { place: Place(start(bytes), &bytes[key]), bytes })
@@ -111,7 +147,22 @@ impl<'a> Line<'a> {
         std::iter::from_fn(move || Self::first(bytes).inspect(|line| bytes = &bytes[line.bytes.len()..]))
     }
 
-    /// All that looks like a row in damaged `bytes`. A line starts with a hash of its key's folder, which shows where
+    /// Those in damaged `bytes` that are as they were written with `salt`, in order, each with its offset.
+    pub fn sound(bytes: &'a [u8], salt: Salt) -> impl Iterator<Item = (usize, Self)> {
+        let (mut next, mut last) = (0, None);
+        std::iter::from_fn(move || {
+            let is_sound = |line: &Self| {
+                let (plain, found) = line.split();
+                found.is_some_and(|found| *found == checksum(salt, plain)) && last < Some(line.place)
+            };
+            let (at, line) =
+                (next..bytes.len()).find_map(|at| Some((at, Self::first(&bytes[at..]).filter(is_sound)?)))?;
+            (next, last) = (at + line.bytes.len(), Some(line.place));
+            Some((at, line))
+        })
+    }
+
+    /// All that looks like a row in damaged `bytes` that have no checksums. A line starts with a hash of its key's folder, which shows where
     /// lines begin again.
     pub fn scrape(mut bytes: &[u8]) -> Vec<Kept> {
         let (mut rows, mut paths) = (Vec::new(), Paths::default());
@@ -130,7 +181,7 @@ impl<'a> Line<'a> {
     pub fn lend(self, paths: &'a mut Paths) -> Option<Borrowed<'a>> {
         let key = Some(self.place.1).filter(|key| key.len() <= Key::BYTES_MAX)?;
         let (((broker, peer), (height, index), value), past) =
-            postcard::take_from_bytes::<Record>(&self.bytes[Self::HEAD_BYTES + key.len()..]).ok()?;
+            postcard::take_from_bytes::<Record>(self.split().0.get(Self::HEAD_BYTES + key.len()..)?).ok()?;
         let row = BorrowedRow {
             key,
             value,

@@ -56,6 +56,26 @@ impl Levels {
         Ok(())
     }
 
+    /// Writes SSTables again whose rows have no checksums, until none is left or `bytes_left` is spent.
+    pub fn add_checksums(
+        &mut self,
+        file: &File,
+        space: &mut Space,
+        bytes_left: &mut usize,
+    ) -> io::Result<()> {
+        for level in &mut self.0 {
+            for sstable in std::mem::take(level) {
+                if sstable.extent().salt.is_some() || *bytes_left == 0 {
+                    level.push(sstable);
+                } else {
+                    *bytes_left = bytes_left.saturating_sub(sstable.bytes());
+                    level.extend(SsTable::merge(file, space, &[], &[sstable])?);
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn lend(&self, file: &File, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> io::Result<()> {
         let cursors = self.0.iter().map(|level| Cursor::new(file, level, span));
         let (mut cursors, mut paths) = (cursors.collect::<io::Result<Vec<_>>>()?, Paths::default());

@@ -12,11 +12,13 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use proofs::codec::{decode, encode};
+use proofs::mend::SharedRows;
 use proofs::row::Borrowed;
 use proofs::run::Run;
 use proofs::tree::{BadRows, Rows};
@@ -33,7 +35,9 @@ use crate::files::set_aside;
 use crate::{Directory, Files};
 
 const COPIED_BYTES_MAX: usize = 1 << 20;
-/// The rows of so many of a shard's damaged SSTables are held in memory for mending.
+/// No other write can begin while so many bytes of old rows are given checksums.
+const CONVERTED_BYTES_MAX: usize = 32 << 20;
+/// The rows of so many of a shard's damaged SSTables are held in memory for mending, if they have no checksums.
 const SCRAPED_MAX: usize = 256;
 
 pub struct RowFile {
@@ -44,6 +48,15 @@ pub struct RowFile {
     space: Mutex<Space>,
     /// Its encoding is the file's root.
     shards: RwLock<BTreeMap<Shard, Slot>>,
+    has_checksums: AtomicBool,
+    /// The first shard that [`Self::add_checksums`] has not finished, unless it has been through them all.
+    converted_up_to: Mutex<Option<Shard>>,
+}
+
+/// Where a founder keeps a copy of its file of rows as that was at genesis. No block has those rows, so the copy stays until
+/// the archive has them.
+pub fn import_beside(rows: &Path) -> PathBuf {
+    rows.with_added_extension("imported")
 }
 
 #[derive(Clone)]
@@ -133,7 +146,11 @@ impl Stored {
     fn save(&mut self, file: &File, space: &mut Space, save: &Save) -> io::Result<()> {
         self.mark = save.mark.clone();
         if let Some(last) = save.runs.iter().map(Run::height).max() {
-            self.runs.push(Runs { extent: space.put(file, encode(&save.runs))?, dropped: Height(0), last });
+            self.runs.push(Runs {
+                extent: space.put(file, encode(&save.runs), None)?,
+                dropped: Height(0),
+                last,
+            });
         }
         self.runs.iter_mut().for_each(|runs| runs.dropped = runs.dropped.max(save.forgotten));
         self.runs.retain(|runs| runs.last > runs.dropped);
@@ -206,6 +223,8 @@ impl RowFile {
             file: RwLock::new(file.into()),
             space: Mutex::default(),
             shards: RwLock::default(),
+            has_checksums: AtomicBool::new(false),
+            converted_up_to: Mutex::new(Some(Shard(0))),
         };
         let Some((space, shards)) = read_root(&rows.file())? else {
             drop(rows);
@@ -234,6 +253,53 @@ impl RowFile {
         system::fs::sync_name(&self.path)
     }
 
+    /// Gives a checksum to each row that is written from now on. Release 0.2.0 cannot read such a file.
+    pub fn begin_checksums(&self) {
+        self.has_checksums.store(true, Ordering::Relaxed);
+    }
+
+    /// Once checksums have begun, gives them to some of the rows that were written before. Returns whether to call again.
+    ///
+    /// A shard that cannot be read is left as it is. It gets them when it is fetched or mended.
+    pub fn add_checksums(&self) -> io::Result<bool> {
+        if !self.has_checksums.load(Ordering::Relaxed) {
+            return Ok(true);
+        }
+        let mut next = self.converted_up_to.lock();
+        let Some(first) = *next else { return Ok(false) };
+        let has_old = |slot: &Slot| slot.listed().2.iter().flatten().any(|extent| extent.salt.is_none());
+        let mut stopped_at = None;
+        if self.shards.read().range(first..).any(|(_, slot)| has_old(slot)) {
+            self.change(|space, shards| {
+                let (file, mut bytes_left) = (self.file(), CONVERTED_BYTES_MAX);
+                for (shard, slot) in shards.range_mut(first..).filter(|(_, slot)| has_old(slot)) {
+                    let converted = slot.open(&file).and_then(|mut stored| {
+                        Arc::make_mut(&mut stored).levels.add_checksums(&file, space, &mut bytes_left)?;
+                        Ok(stored)
+                    });
+                    match converted {
+                        Ok(stored) => *slot = Slot::Written(stored),
+                        Err(error) if error.kind() == io::ErrorKind::StorageFull => return Err(error),
+                        Err(_) => continue,
+                    }
+                    if bytes_left == 0 {
+                        stopped_at = Some(*shard);
+                        break;
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        *next = stopped_at;
+        Ok(next.is_some())
+    }
+
+    /// Deletes the copy of the imported rows, if there is one.
+    pub fn forget_import(&self) -> io::Result<()> {
+        let removed = std::fs::remove_file(import_beside(&self.path));
+        removed.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
     fn file(&self) -> Arc<File> {
         self.file.read().clone()
     }
@@ -241,6 +307,21 @@ impl RowFile {
     fn stored(&self, shard: Shard) -> Result<Option<Arc<Stored>>, BadRows> {
         let slot = self.shards.read().get(&shard).cloned();
         slot.map(|slot| slot.open(&self.file()).map_err(fault)).transpose()
+    }
+
+    /// Makes all that `change` does durable, or none of it.
+    fn change(
+        &self,
+        change: impl FnOnce(&mut Space, &mut BTreeMap<Shard, Slot>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let space = &mut *self.space.lock();
+        space.has_checksums = self.has_checksums.load(Ordering::Relaxed);
+        space.sweep(&self.file())?;
+        let mut shards = self.shards.read().clone();
+        change(space, &mut shards)?;
+        space.commit(&self.file(), encode(&shards))?;
+        std::mem::swap(&mut *self.shards.write(), &mut shards);
+        Ok(())
     }
 
     /// `slot` with `save` made to it.
@@ -277,39 +358,52 @@ impl Disk for RowFile {
 
     fn remains(&self, shard: Shard) -> Option<Remains> {
         let (mark, runs, extents) = self.shards.read().get(&shard)?.listed();
-        let (file, mut by_height, mut damaged) = (self.file(), BTreeMap::new(), Vec::new());
+        let (file, mut by_height) = (self.file(), BTreeMap::new());
         runs.iter().for_each(|runs| _ = runs.read_into(&file, &mut by_height));
-        let mut read =
-            |extent: Arc<Extent>| SsTable::read(&file, extent.clone()).map_err(|_| damaged.push(extent)).ok();
+        let (mut without_checksums, mut lost_bytes) = (Vec::new(), 0);
+        let mut read = |extent: Arc<Extent>| {
+            SsTable::read(&file, extent.clone()).ok().or_else(|| {
+                lost_bytes += extent.len as usize;
+                without_checksums.extend(extent.salt.is_none().then(|| extent.clone()));
+                let (sstable, sound_bytes) = SsTable::sift(&file, extent.clone(), extent.salt?)?;
+                lost_bytes -= sound_bytes;
+                Some(sstable)
+            })
+        };
         let levels = extents.into_iter().map(|level| level.into_iter().filter_map(&mut read).collect());
         let stored = Arc::new(Stored { levels: Levels(levels.collect()), ..Stored::default() });
-        let scraped = damaged.iter().take(SCRAPED_MAX).flat_map(|extent| Line::scrape(&extent.scrape(&file)));
-        let (runs, doubtful) = (by_height.into_values().collect(), scraped.collect());
-        Some(Remains { mark, runs, rows: Arc::new(Snapshot { file, stored }), doubtful })
+        let scrape = |extent: &Arc<Extent>| Line::scrape(&extent.scrape(&file, 0..extent.len));
+        let doubtful = without_checksums.iter().take(SCRAPED_MAX).flat_map(scrape).collect();
+        let (runs, rows) = (by_height.into_values().collect(), Arc::new(Snapshot { file, stored }));
+        Some(Remains { mark, runs, rows, doubtful, lost_bytes })
+    }
+
+    fn imported(&self, shard: Shard) -> Option<SharedRows> {
+        let file = Arc::new(File::open(import_beside(&self.path)).ok()?);
+        let stored = read_root(&file).ok()??.1.get(&shard)?.open(&file).ok()?;
+        Some(Arc::new(Snapshot { file, stored }))
     }
 
     fn write(&self, changes: &[Change]) -> io::Result<()> {
-        let space = &mut *self.space.lock();
-        space.sweep(&self.file())?;
-        let mut shards = self.shards.read().clone();
-        for change in changes {
-            match change {
-                Change::Clear(shard) => drop(shards.remove(shard)),
-                Change::Move { from, to } => {
-                    drop(shards.remove(from).map(|slot| shards.insert(*to, slot.doubted())))
-                }
-                Change::Save(save) => {
-                    // If the fault is in what was stored before, the keeper then finds it on opening the shard.
-                    let doubt =
-                        |_: &_| _ = self.shards.write().entry(save.shard).and_modify(|it| *it = it.doubted());
-                    let saved = self.saved(space, shards.remove(&save.shard), save).inspect_err(doubt)?;
-                    shards.insert(save.shard, saved);
+        self.change(|space, shards| {
+            for change in changes {
+                match change {
+                    Change::Clear(shard) => drop(shards.remove(shard)),
+                    Change::Move { from, to } => {
+                        drop(shards.remove(from).map(|slot| shards.insert(*to, slot.doubted())))
+                    }
+                    Change::Save(save) => {
+                        // If the fault is in what was stored before, the keeper then finds it on opening the shard.
+                        let doubt = |_: &_| {
+                            _ = self.shards.write().entry(save.shard).and_modify(|it| *it = it.doubted())
+                        };
+                        let saved = self.saved(space, shards.remove(&save.shard), save).inspect_err(doubt)?;
+                        shards.insert(save.shard, saved);
+                    }
                 }
             }
-        }
-        space.commit(&self.file(), encode(&shards))?;
-        std::mem::swap(&mut *self.shards.write(), &mut shards);
-        Ok(())
+            Ok(())
+        })
     }
 }
 

@@ -9,10 +9,10 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{decode, encode};
 use system::fs::FileExt;
 
+use super::format::Salt;
 use crate::checksum::{CHECKSUM_BYTES, checksum, seal, unseal};
 
 /// No two extents share a page, so a torn write cannot harm a neighbour.
@@ -20,12 +20,16 @@ const PAGE_BYTES: u64 = 4096;
 const FORMAT: &[u8] = proofs::version::ROWS;
 const SLOT_BYTES: usize = 3 * 8 + 2 * CHECKSUM_BYTES;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub struct Extent {
     offset: u64,
     pub len: u64,
     checksum: [u8; CHECKSUM_BYTES],
+    /// Only an SSTable whose rows have checksums has one.
+    pub salt: Option<Salt>,
 }
+
+proofs::extended!(Extent { offset, len, checksum } + { salt });
 
 pub fn damage() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "some rows are not as they were written")
@@ -48,14 +52,16 @@ impl Extent {
         file.read_exact_at(bytes, self.offset + part.start)
     }
 
-    /// Unchecked, and with zeros for each page that cannot be read.
-    pub fn scrape(&self, file: &File) -> Vec<u8> {
-        let mut bytes = vec![0; self.len as usize];
+    /// `part` of it, unchecked, and with zeros for each page that cannot be read.
+    pub fn scrape(&self, file: &File, part: Range<u64>) -> Vec<u8> {
+        let first = part.start / PAGE_BYTES * PAGE_BYTES;
+        let mut bytes = vec![0; (part.end - first) as usize];
         for (page, nth) in bytes.chunks_mut(PAGE_BYTES as usize).zip(0..) {
-            if file.read_exact_at(page, self.offset + nth * PAGE_BYTES).is_err() {
+            if file.read_exact_at(page, self.offset + first + nth * PAGE_BYTES).is_err() {
                 page.fill(0);
             }
         }
+        bytes.drain(..(part.start - first) as usize);
         bytes
     }
 
@@ -69,6 +75,8 @@ impl Extent {
 
 #[derive(Default)]
 pub struct Space {
+    /// Whether the rows of new SSTables get checksums.
+    pub has_checksums: bool,
     /// How many roots there have been, and the last.
     root: Option<(u64, Arc<Extent>)>,
     /// Whether the next root's page may name the root of a commit that failed.
@@ -130,12 +138,17 @@ impl Space {
         if file.metadata()?.len() > 2 * end { file.set_len(end) } else { Ok(()) }
     }
 
+    /// For a new SSTable.
+    pub fn salt(&self) -> Option<Salt> {
+        self.has_checksums.then(rand::random)
+    }
+
     /// Writes `bytes` in the first gap that fits them.
-    pub fn put(&mut self, file: &File, mut bytes: Vec<u8>) -> io::Result<Arc<Extent>> {
+    pub fn put(&mut self, file: &File, mut bytes: Vec<u8>, salt: Option<Salt>) -> io::Result<Arc<Extent>> {
         let (len, checksum) = (bytes.len() as u64, checksum(&[], &bytes));
         let room = len.next_multiple_of(PAGE_BYTES);
         let gap = self.gaps.iter_mut().find(|gap| gap.end - gap.start >= room).expect("the last has no end");
-        let extent = Arc::new(Extent { offset: gap.start, len, checksum });
+        let extent = Arc::new(Extent { offset: gap.start, len, checksum, salt });
         gap.start += room;
         self.hold(&extent);
         // To write part of a page, the system would first read it.
@@ -146,7 +159,7 @@ impl Space {
     /// Makes all that was put durable, and then makes `bytes` the root.
     pub fn commit(&mut self, file: &File, bytes: Vec<u8>) -> io::Result<()> {
         let (count, page) = self.next_root();
-        let root = (count, self.put(file, bytes)?);
+        let root = (count, self.put(file, bytes, None)?);
         file.sync_data()?;
         self.may_name_failed_root = true;
         file.write_all_at(&seal(FORMAT, encode(&root)), page)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use proofs::trie::Span;
 
-use super::format::{Line, Place, start};
+use super::format::{Line, Place, Salt, start};
 use super::space::{Extent, Space, damage};
 
 /// An SSTable ends with the row that takes it past this, or sooner.
@@ -31,6 +31,37 @@ struct Inner {
     /// The start of each block's first row, and where that lies.
     blocks: Box<[u64]>,
     offsets: Box<[u32]>,
+    /// The extent's salt, if the extent is damaged. Only the rows that pass their checksums are then read.
+    sieve: Option<Salt>,
+}
+
+/// What an SSTable keeps in memory, before it has an extent.
+struct Index {
+    starts: [u64; 2],
+    keys: [Box<[u8]>; 2],
+    blocks: Vec<u64>,
+    offsets: Vec<u32>,
+}
+
+impl Index {
+    fn of<'a>(lines: impl Iterator<Item = (usize, Line<'a>)>) -> Option<Self> {
+        let (mut blocks, mut offsets, mut first, mut last) = (Vec::new(), Vec::new(), None, None);
+        for (offset, line) in lines {
+            if offsets.last().is_none_or(|begun| offset as u32 - begun >= BLOCK_BYTES) {
+                blocks.push(line.place.0);
+                offsets.push(offset as u32);
+            }
+            (first, last) = (first.or(Some(line.place)), Some(line.place));
+        }
+        let (first, last) = first.zip(last)?;
+        Some(Self { starts: [first.0, last.0], keys: [first.1.into(), last.1.into()], blocks, offsets })
+    }
+
+    fn over(self, extent: Arc<Extent>, sieve: Option<Salt>) -> SsTable {
+        let Self { starts, keys, blocks, offsets } = self;
+        let inner = Inner { extent, keys, blocks: blocks[..].into(), offsets: offsets[..].into(), sieve };
+        SsTable { starts, inner: Arc::new(inner) }
+    }
 }
 
 impl SsTable {
@@ -38,34 +69,34 @@ impl SsTable {
         Self::over(&extent.read(file)?, |_| Ok(extent))
     }
 
+    /// The rows of a damaged `extent` that pass their checksums, and their size, if there are any.
+    pub fn sift(file: &File, extent: Arc<Extent>, salt: Salt) -> Option<(Self, usize)> {
+        let (bytes, mut sound) = (extent.scrape(file, 0..extent.len), 0);
+        let lines = Line::sound(&bytes, salt).inspect(|(_, line)| sound += line.bytes.len());
+        Some((Index::of(lines)?.over(extent, Some(salt)), sound))
+    }
+
     fn over<B: AsRef<[u8]>>(bytes: B, store: impl FnOnce(B) -> io::Result<Arc<Extent>>) -> io::Result<Self> {
-        let (mut blocks, mut offsets, mut offset, mut last) = (Vec::new(), Vec::new(), 0, None);
-        for line in Line::all(bytes.as_ref()) {
-            if offsets.last().is_none_or(|begun| offset - begun >= BLOCK_BYTES) {
-                blocks.push(line.place.0);
-                offsets.push(offset);
-            }
-            (offset, last) = (offset + line.bytes.len() as u32, Some(line));
-        }
-        let (first, last) = Line::first(bytes.as_ref()).zip(last).ok_or_else(damage)?;
-        let (starts, keys) = ([first.place.0, last.place.0], [first.place.1.into(), last.place.1.into()]);
-        let inner =
-            Inner { extent: store(bytes)?, keys, blocks: blocks[..].into(), offsets: offsets[..].into() };
-        Ok(Self { starts, inner: Arc::new(inner) })
+        let lines = Line::all(bytes.as_ref())
+            .scan(0, |offset, line| Some((std::mem::replace(offset, *offset + line.bytes.len()), line)));
+        let index = Index::of(lines).ok_or_else(damage)?;
+        Ok(index.over(store(bytes)?, None))
     }
 
     /// Writes `newer` over the rows of `older`, which are in order and apart, as SSTables of about equal size.
     pub fn merge(file: &File, space: &mut Space, newer: &[u8], older: &[Self]) -> io::Result<Vec<Self>> {
         let total = newer.len() + older.iter().map(Self::bytes).sum::<usize>();
         let share = total.div_ceil(total.div_ceil(SSTABLE_BYTES).max(1));
-        let (mut sstables, mut bytes) = (Vec::new(), Vec::new());
+        let (mut sstables, mut bytes, mut salt, mut taken) = (Vec::new(), Vec::new(), space.salt(), 0);
         let mut add = |line: Option<Line>| {
-            if !bytes.is_empty() && (line.is_none() || bytes.len() >= share) {
-                sstables.push(Self::over(std::mem::take(&mut bytes), |bytes| space.put(file, bytes))?);
+            if !bytes.is_empty() && (line.is_none() || taken >= share) {
+                sstables.push(Self::over(std::mem::take(&mut bytes), |bytes| space.put(file, bytes, salt))?);
+                (salt, taken) = (space.salt(), 0);
             }
             if let Some(line) = line {
                 bytes.reserve(if bytes.is_empty() { share + share / 8 } else { 0 });
-                bytes.extend_from_slice(line.bytes);
+                line.copy(salt, &mut bytes);
+                taken += line.bytes.len();
             }
             io::Result::Ok(())
         };
@@ -99,12 +130,13 @@ impl SsTable {
     }
 
     fn peek(&self, file: &File, from: usize, to: usize, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let Inner { extent, offsets, .. } = &*self.inner;
-        extent.peek(
-            file,
-            offsets[from].into()..offsets.get(to).map_or(extent.len, |offset| (*offset).into()),
-            bytes,
-        )
+        let Inner { extent, offsets, sieve, .. } = &*self.inner;
+        let part = offsets[from].into()..offsets.get(to).map_or(extent.len, |offset| (*offset).into());
+        let Some(salt) = *sieve else { return extent.peek(file, part, bytes) };
+        bytes.clear();
+        Line::sound(&extent.scrape(file, part), salt)
+            .for_each(|(_, line)| bytes.extend_from_slice(line.bytes));
+        Ok(())
     }
 
     /// A block that comes shortly before `path`, or is the first.

@@ -98,7 +98,11 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         // A founding that was cut short may have left it half made.
         _ = fs::remove_dir_all(&data);
         fs::create_dir_all(&data).with_context(|| format!("cannot make {}", data.display()))?;
-        Ok(Founder { data, shards: registry.shards_kept_by(id_of(number).expect("it is enrolled")) })
+        Ok(Founder {
+            data,
+            shards: registry.shards_kept_by(id_of(number).expect("it is enrolled")),
+            protocol: registry.protocol(),
+        })
     };
     let founders = local.iter().map(founder).collect::<Result<Vec<_>>>()?;
     let imported = List::first_of(args.rows.preload(

@@ -187,7 +187,11 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>, origin: &Orig
     );
     let (rows, inheritance) = origin.check(import)?;
     home.make_data(genesis.id(), |data| {
-        let founder = Founder { data: data.into(), shards: genesis.registry().shards_kept_by(id) };
+        let founder = Founder {
+            data: data.into(),
+            shards: genesis.registry().shards_kept_by(id),
+            protocol: genesis.registry().protocol(),
+        };
         let roots = rows.preload(
             Owners::new(Some(genesis.registry()), LostRoots::Any),
             genesis.federation().settings.shards,

@@ -13,7 +13,7 @@ use proofs::{Contact, Hash, Height, Key, PeerKey};
 
 use crate::keeper::chain::Chain;
 use crate::keeper::disk::Remains;
-use crate::keeper::draft::{DIFFERENCES_BYTES_MAX, Draft, Mended, bytes_of};
+use crate::keeper::draft::{Draft, Mended, bytes_of};
 use crate::keeper::job::{Job, Spell};
 use crate::keeper::{Context, Effect, aside};
 use crate::runtime::{Tick, ms};
@@ -84,11 +84,11 @@ impl Pass {
         *self = Self { number: self.number.saturating_add(1), starts_at, ..Self::default() };
     }
 
-    fn compared(&mut self, differences: Differences, next: Option<Key>) {
+    fn compared(&mut self, differences: Differences, next: Option<Key>, bytes_max: usize) {
         self.hearing.bytes += differences.values().map(|kept| bytes_of(kept.as_ref())).sum::<usize>();
         self.hearing.differences.extend(differences);
         self.hearing.after = next;
-        if self.hearing.bytes > DIFFERENCES_BYTES_MAX {
+        if self.hearing.bytes > bytes_max {
             self.next_fellow();
         } else if self.hearing.after.is_none() {
             let differences = self.next_fellow();
@@ -202,8 +202,8 @@ impl Mending {
                 *stage = Stage::Mended(draft);
             }
             (Some(Mended::Drafted(draft)), stage) => *stage = Stage::Comparing(draft, Box::default()),
-            (Some(Mended::Compared(differences, next)), Stage::Comparing(_, pass)) => {
-                pass.compared(differences, next)
+            (Some(Mended::Compared(differences, next)), Stage::Comparing(draft, pass)) => {
+                pass.compared(differences, next, draft.differences_bytes_max)
             }
             (None, Stage::Comparing(_, pass)) => _ = pass.next_fellow(),
             (_, stage) => *stage = Stage::Unread(context.now + FAILED_PAUSE),

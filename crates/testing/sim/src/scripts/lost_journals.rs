@@ -1,11 +1,17 @@
 //! Every voter's WAL is lost, and the blocks and the rows are sound.
 
+use proofs::Protocol;
 use store::Files;
 
 use super::*;
 
 fn resumes_after_losing_every_journal_at(height: u64) {
+    resumes_after_losing(&["journal", "ledger-0", "ledger-1"], Protocol::NEWEST, height);
+}
+
+fn resumes_after_losing(files: &'static [&str], protocol: Protocol, height: u64) {
     let mut plan = calm(4);
+    plan.protocol = protocol;
     plan.settings.epoch_blocks = 100;
     play(plan, async |sim| {
         let office = Office::open(sim, 0, Default::default(), PATIENCE);
@@ -18,7 +24,7 @@ fn resumes_after_losing_every_journal_at(height: u64) {
         sim.with(|World { hosts, outside, .. }| {
             outside.oracle.may_damage_a_quorum = true;
             for host in hosts {
-                host.disks.files.remove("journal").unwrap();
+                files.iter().for_each(|name| host.disks.files.remove(name).unwrap());
                 host.trusts_disk = true;
                 outside.oracle.damage(host.place, true);
             }
@@ -46,5 +52,10 @@ fn a_young_log_recomputes_its_state_from_genesis() {
 
 #[test]
 fn a_log_that_has_pruned_its_first_blocks_recomputes_its_state_from_a_spare_snapshot() {
+    resumes_after_losing(&["journal"], Protocol::V3, 3350);
+}
+
+#[test]
+fn a_log_that_has_pruned_its_first_blocks_and_has_no_spare_recomputes_its_state_from_its_blocks() {
     resumes_after_losing_every_journal_at(3350);
 }

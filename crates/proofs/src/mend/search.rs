@@ -1,54 +1,22 @@
-//! Piecing a shard's tree together from copies of which none is whole.
+//! Mending from copies whose rows have no checksums, as in the files of release 0.2.0, and so may be garbled.
 //!
-//! No part of such a copy can be proved, since a proof needs the hashes of all the rest. So the copies vote on each key
-//! on which they differ, and outcomes are tried, likeliest first, until one has the certified root.
+//! The copies vote on each key on which they differ, and outcomes are tried, likeliest first, until one has the certified
+//! root. Two copies cannot outvote each other, so about a dozen garbled rows in them exhaust the search.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
-use std::sync::Arc;
 
+use super::Differences;
 use crate::Hash;
-use crate::row::{Borrowed, Kept, Path};
+use crate::row::{Kept, Path};
 use crate::tree::{BadRows, Rows, Tree};
-use crate::trie::{Builder, Hasher, Prefix, Span};
+use crate::trie::{Builder, Hasher, Prefix};
 
 /// About how many hashes one search may take.
 const WORK_MAX: usize = 1 << 21;
 /// How unlikely a vote is to be wrong, on a scale on which either side of an even tie is 1.
 const WRONG_VOTE: usize = 4;
 const UNLIKELINESS_MAX: usize = 64;
-
-/// What one copy has at each key at which it differs from another. `None` is no row at all.
-pub type Differences = BTreeMap<Path, Option<Kept>>;
-
-pub type SharedRows = Arc<dyn Rows + Send + Sync>;
-
-pub struct Patched {
-    pub rows: SharedRows,
-    pub patch: Differences,
-}
-
-impl Rows for Patched {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows> {
-        let patch = self.patch.range::<[u8], _>((Bound::Included(span.first), Bound::Unbounded));
-        let (mut patch, mut wants_more) =
-            (patch.take_while(|(path, _)| &path[..] <= span.last).peekable(), true);
-        self.rows.lend(span, &mut |stored| {
-            let mut is_patched = false;
-            while wants_more && let Some((path, kept)) = patch.next_if(|(path, _)| &path[..] <= stored.path) {
-                is_patched = &path[..] == stored.path;
-                wants_more = kept.as_ref().is_none_or(|kept| visit(kept.lend()));
-            }
-            wants_more = wants_more && (is_patched || visit(stored));
-            wants_more
-        })?;
-        while wants_more && let Some((_, kept)) = patch.next() {
-            wants_more = kept.as_ref().is_none_or(|kept| visit(kept.lend()));
-        }
-        Ok(())
-    }
-}
 
 /// The patch that gives `rows`, whose tree is `tree`, the certified `root`, if one can be found in how the `others` differ.
 ///
@@ -221,7 +189,10 @@ impl<'a> Search<'a> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::mend::Patched;
     use crate::row::{Past, Row};
 
     type Copy = BTreeMap<Path, Kept>;
@@ -285,11 +256,5 @@ mod tests {
             &damaged(|nth| nth == 1, []),
             &[lie.clone(), damaged(|nth| nth == 2, []), lie.clone(), lie],
         );
-    }
-
-    #[test]
-    #[should_panic(expected = "the shard is not mended")]
-    fn two_copies_mend_each_other_though_each_has_many_garbled_rows() {
-        assert_mended(&damaged(|_| false, 0..20), &[damaged(|_| false, 20..40)]);
     }
 }
