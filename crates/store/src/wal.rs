@@ -316,8 +316,9 @@ mod tests {
             |version, id| disk.write(NAME, 0, &seal(b"label", codec::encode(&(MAGIC, version, [id; 32]))));
         relabel(VERSION, 1u8).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::OtherFederation)));
-        relabel(VERSION + 3, 0).unwrap();
-        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(6))));
+        let too_new = version::wal(Protocol::NEWEST) + 1;
+        relabel(too_new, 0).unwrap();
+        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(found)) if found == too_new));
         relabel(VERSION - 1, 0).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::TooOld(2))));
         relabel(VERSION, 0).unwrap();
