@@ -1183,6 +1183,11 @@ export interface components {
              * @description The disk that this peer's own part takes.
              */
             bytes: number;
+            /**
+             * Format: int64
+             * @description The most that this peer's part may take.
+             */
+            bytes_max?: number | null;
             /** @description How many vaults this peer has work left in. Null until it knows its duties. */
             filling?: number | null;
             /**
@@ -1190,6 +1195,11 @@ export interface components {
              * @description How many vaults the loss of one peer's disk would end. Those are not sound, however many places they have.
              */
             fragile_vaults: number;
+            /**
+             * Format: int32
+             * @description How many epochs are not, though they closed over an epoch ago, and over 100 blocks ago.
+             */
+            overdue_epochs: number;
             /** Format: int32 */
             repairing_vaults: number;
             /**
@@ -1535,6 +1545,8 @@ export interface components {
             upgrade?: components["schemas"]["Upgrade"] | null;
         };
         Health: {
+            /** @description What to do about an archive that is behind or out of room. Bookings go on meanwhile, so the status is still 200. */
+            archive_warning?: string | null;
             /**
              * Format: int64
              * @description When this peer's newest block was proposed, in Unix milliseconds by its leader's clock.
@@ -2157,6 +2169,8 @@ export interface components {
              */
             age_ms: number;
             archive: components["schemas"]["Archive"];
+            /** @description Null unless the archive is behind, or this peer cannot store its part or has used nine-tenths of its room. */
+            archive_warning?: string | null;
             broker: string;
             /**
              * Format: int64
