@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Federation, Running, SLOT, eventually, has};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has};
 
 fn keep_only_blocks_and_rows(data: &Path) {
     for entry in fs::read_dir(data).unwrap().map(Result::unwrap) {
@@ -43,7 +43,7 @@ fn a_log_that_has_pruned_its_first_blocks_goes_on_from_its_blocks_and_rows() {
     peers[0].book(SLOT, "load L1");
     std::thread::scope(|scope| {
         let is_pruned = || peers.iter().all(|peer| !peer.data.join("blocks-0").exists());
-        let work = move |peer: &crate::harness::Peer| {
+        let work = move |peer: &Peer| {
             while !is_pruned() {
                 let written = peer.put(json!({format!("@{}/busy/key", peer.broker): "work"}));
                 assert!(written["height"].as_u64() < Some(4000), "nothing is pruned");
@@ -55,9 +55,12 @@ fn a_log_that_has_pruned_its_first_blocks_goes_on_from_its_blocks_and_rows() {
     federation.stop(Signal::TERM);
     peers.iter().for_each(|peer| keep_only_blocks_and_rows(&peer.data));
 
-    federation.begin_again_with("--trust-disk");
-    federation.wait_until_ready();
-    has(&federation.peers[2].book(SLOT, "load L3"), json!({"result": "taken"}));
-    has(&federation.peers[3].read("dock/last", &last), json!({"value": "load L2"}));
-    has(&federation.peers[0].book("dock/next", "load L4"), json!({"result": "booked"}));
+    let start = |peer: &Peer| {
+        Running::start(&mut federation.command(&format!("peer --dir {} --trust-disk", peer.name)))
+    };
+    let _running = Vec::from_iter(peers.iter().map(start));
+    peers.iter().for_each(Peer::wait_until_serving);
+    has(&peers[2].book(SLOT, "load L3"), json!({"result": "taken"}));
+    has(&peers[3].read("dock/last", &last), json!({"value": "load L2"}));
+    has(&peers[0].book("dock/next", "load L4"), json!({"result": "booked"}));
 }
