@@ -18,6 +18,7 @@ use proofs::seats::ONE_HONEST;
 use proofs::succession::BadSuccession;
 use proofs::{Genesis, Leaf, PeerId, PeerKey, SecretKey, codec};
 use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
+use store::rows::import_beside;
 
 use crate::members::enrolment::Enrolment;
 
@@ -348,9 +349,11 @@ pub fn accept(
         Ok(peer::inherit(data, genesis, secrets.key(), blocks, has_never_voted)?)
     })?;
     let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
-    if old_rows.try_exists()? && !rows.try_exists()? {
-        system::fs::rename(old_rows, rows)?;
-        system::fs::sync_folder(&home.data())?;
+    for (old, new) in [(import_beside(&old_rows), import_beside(&rows)), (old_rows, rows)] {
+        if old.try_exists()? && !new.try_exists()? {
+            system::fs::rename(old, new)?;
+            system::fs::sync_folder(&home.data())?;
+        }
     }
     _ = fs::remove_file(home.dir().join("pin"));
     if let Some(enrolment) = left_out {

@@ -55,6 +55,9 @@ An SSTable without a salt keeps its old bytes. Old SSTables are rewritten 32 MB 
 | Compare rows by height alone | Runs are replayed over a copy that has lost a row, which gives the true value with too short a past. The pasts are compared too |
 | Keep the user's own file of rows | A peer would have to parse and sort it again, with the old log's genesis at hand. A copy of the built shards needs only one hash |
 
+**Wrong guess.** That the import is of use only as a whole, checked against genesis. A recovery then left it behind, and could not have used it, so one row that was damaged on both disks ended a shard.
+The import now moves with the rows, and supplies the keys that a draft lacks. `the_import_still_has_a_row_that_every_disk_loses_after_a_recovery` shows that.
+
 **The cost.** Four bytes a row, and a second copy of the import until the snapshots are made. The store's `busy` example ran 480,000 bookings over 8 shards of 400,000 rows, five times each, in turn, on an AMD EPYC:
 
 | a keeper's processor time, µs | before: median (range) | after |
@@ -71,4 +74,4 @@ The older test on real peers now deletes the imports, and runs with and without 
 ## What is left
 
 Before its first snapshot, an imported row is gone if it is damaged in every keeper's copy and that shard is damaged in every founder's import. No more than five copies are joined at once.
-A federation that 0.2.0 founded has no copy of its import, and its rows have the bounded search until `upgrade ready`. Made-up rows (`--keys`) get no second copy. A file that was renamed `rows.damaged` is not read.
+After a recovery, the import mends damaged rows and cannot replace a whole `rows` file. A federation that 0.2.0 founded has no copy of its import, and its rows have the bounded search until `upgrade ready`. Made-up rows (`--keys`) get no second copy. A file that was renamed `rows.damaged` is not read.

@@ -117,6 +117,18 @@ fn the_import_fills_a_shard_again_that_has_lost_one_row_on_every_disk_or_every_r
 }
 
 #[test]
+fn the_import_still_has_a_row_that_every_disk_loses_after_a_recovery() {
+    let (mut federation, _) = founded("--peers 2 --epoch-blocks 1000");
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    let written = federation.peers[0].put(json!({"dock/yard/later": "written"}));
+    federation.stop(Signal::TERM);
+    federation.peers.iter().for_each(|peer| damage(peer, "load 050", 1, 1));
+    assert_served_again(&federation.peers, &written);
+}
+
+#[test]
 fn the_import_is_kept_until_the_archive_has_a_snapshot_of_it() {
     let (federation, _) = founded("--peers 1 --epoch-blocks 30");
     let peer = &federation.peers[0];

@@ -45,11 +45,21 @@ pub fn bytes_of(kept: Option<&Kept>) -> usize {
 }
 
 impl Draft {
-    /// `runs` lead from the start of the `remains` to the tree that is wanted.
-    pub fn of(remains: Remains, runs: &[Run]) -> Result<Self, BadRows> {
+    /// `runs` lead from the start of the `remains` to the tree that is wanted. An `imported` row is true or merely old, and no
+    /// key ever leaves a tree, so each stands in for a key that the remains lack.
+    pub fn of(remains: Remains, imported: Option<SharedRows>, runs: &[Run]) -> Result<Self, BadRows> {
         let is_sifted = remains.lost_bytes > 0 && remains.doubtful.is_empty();
         let differences_bytes_max = DIFFERENCES_BYTES + MEMORY_FOR_A_LOST_BYTE * remains.lost_bytes;
         let mut rows = Patched { rows: remains.rows, patch: Differences::new() };
+        if let Some(imported) = imported {
+            // Whatever cannot be read is left to the fellows.
+            _ = imported.scan(Span::ALL, &mut |kept| {
+                if row_at(&*rows.rows, &kept.path) == Ok(None) {
+                    rows.patch.insert(kept.path.clone(), Some(kept));
+                }
+                true
+            });
+        }
         for kept in remains.doubtful {
             if row_at(&rows, &kept.path)?.is_none_or(|old| old.row.position.height < kept.row.position.height)
             {

@@ -169,7 +169,9 @@ impl Mending {
                     self.found(None, context);
                 } else if chain.up_to(self.folded).is_some() {
                     let (remains, runs) = (remains.clone(), chain.between(Height(0), self.folded.height));
-                    work(self.spell, context, move || Draft::of(remains, &runs).ok().map(Mended::Drafted));
+                    let (disk, shard) = (context.disk.clone(), self.spell.shard);
+                    let draft = move || Draft::of(remains, disk.imported(shard), &runs);
+                    work(self.spell, context, move || draft().ok().map(Mended::Drafted));
                     self.stage = Stage::Working;
                 } else if chain.len() < RUNS_MAX {
                     context.rebuild(chain.to_rebuild(self.folded.height));
