@@ -99,6 +99,10 @@ rules! {
         RespelledNumbers,
         /// A no-show hides a visit's times of arrival and completion, and does not erase them.
         NoShowsKeepTimes,
+        /// On disk, each row has a checksum.
+        RowChecksums,
+        /// On disk, each file of blocks has a state of the ledger.
+        StatesWithBlocks,
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod answers;
 mod archive;
+mod archive_warnings;
 mod attacks;
 mod bad_input;
 mod bench;
@@ -11,6 +12,7 @@ mod broker_names;
 mod budgets;
 mod closing;
 mod commands;
+mod damaged_rows;
 mod dev;
 mod documents;
 mod founding;
@@ -24,6 +26,7 @@ mod keepers;
 mod laptops;
 mod last_copies;
 mod long_answers;
+mod lost_journals;
 mod office;
 mod old_copies;
 mod overload;

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::bundle::Bundle;
 use super::{EpochSet, Lacks, Missing, Registry};
 use crate::codec::List;
-use crate::seats::{SEATS, Seats};
+use crate::seats::{QUORUM, SEATS, Seats};
 use crate::version::extended;
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
@@ -256,6 +256,14 @@ pub struct Health {
     pub began_with_rows: bool,
 }
 
+impl Health {
+    /// Whether a quorum of sound places holds a snapshot of each shard.
+    pub fn has_every_snapshot(&self, shards: Shards) -> bool {
+        usize::from(self.snapshots) == shards.count()
+            && self.weakest.is_some_and(|it| usize::from(it) >= QUORUM)
+    }
+}
+
 /// The shards whose vaults can rebuild them, a bit for each. Every registry proof shows it, since a keeper frees no
 /// others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -486,6 +494,11 @@ impl Registry {
     /// The numbers of epochs that are safe: all up to [`Health::archived`], and any after one that is held up.
     pub fn safe_epochs(&self) -> &EpochSet {
         &self.rows.head.safe_epochs
+    }
+
+    /// How many shards' last snapshots were not made in time, and have not been made since.
+    pub fn late_snapshots(&self) -> usize {
+        self.rows.vaults.iter().filter(|(_, vault)| vault.lapses > 0).count()
     }
 
     pub fn rebuildable(&self) -> &Rebuildable {

@@ -287,8 +287,11 @@ impl Node {
             gate_closings: self.admission.closings(),
             archive: archive::Status {
                 health: self.roles.place.archive,
+                overdue_epochs: self.roles.place.overdue_epochs(self.chain.stored.federation.settings),
                 bytes: self.chain.stored.block_store.archive().bytes(),
+                bytes_max: self.me.options.archive_bytes_max,
                 filling: self.roles.archivist.filling(),
+                failure: self.roles.archivist.failure(),
             },
             seems_revoked: self.roles.place.seems_revoked(),
             registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(place::STALE_BLOCKS)))
@@ -382,7 +385,10 @@ impl Roles {
                 rebuild::inherited(cx, height)
             }
             Input::Rebuild(height) => self.rebuilder.want(height).by_keeper = true,
-            Input::Ready(protocol) => self.herald.allow(protocol),
+            Input::Ready(protocol) => {
+                cx.out.disk(Disk::Ready(protocol));
+                self.herald.allow(protocol)
+            }
             Input::Woke => {}
         }
     }
