@@ -95,6 +95,8 @@ rules! {
         VersionedStamps,
     }
     V4 {
+        /// A broker lists its invitations, and can cancel them.
+        ListedInvitations,
     }
 }
 

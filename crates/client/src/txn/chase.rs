@@ -139,7 +139,10 @@ impl Core {
 
 fn shuts_out_a_key(signed: &SignedTransaction) -> bool {
     let Some(Action::BrokerOp { order, .. }) = signed.action().map(AsRef::as_ref) else { return false };
-    matches!(order, BrokerOp::Revoke(_) | BrokerOp::Rotate(..) | BrokerOp::Rekey { .. })
+    matches!(
+        order,
+        BrokerOp::Revoke(_) | BrokerOp::RevokeStolen { .. } | BrokerOp::Rotate(..) | BrokerOp::Rekey { .. }
+    )
 }
 
 impl Chase<'_> {

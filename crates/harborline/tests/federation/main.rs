@@ -20,6 +20,7 @@ mod governance;
 mod harness;
 mod header_file;
 mod http;
+mod invitations;
 mod keepers;
 mod laptops;
 mod last_copies;

@@ -8,7 +8,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::BlockId;
 use proofs::codec::{self, List};
-use proofs::registry::{Invitation, Rollout, Terms};
+use proofs::registry::{BrokerOp, Invitation, ListedInvitation, Rollout, Terms};
 use proofs::{Contact, FederationId, Hash, SecretKey};
 
 use super::root::Root;
@@ -16,7 +16,7 @@ use super::root::Root;
 /// So that a code never starts with a dash, and its format can change.
 const PREFIX: &str = "hl1";
 
-/// All that a new peer needs. It is a secret until it is used up or has expired, and opens no load.
+/// All that a new peer needs. It is a secret until it is used up, is cancelled or has expired, and opens no load.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Code {
     pub federation: FederationId,
@@ -60,6 +60,9 @@ impl Root {
             let mut signers = committee.holders_of(tip.sealed().votes.seats.iter());
             signers.sort_by_cached_key(|_| rand::random::<u32>());
             contacts.extend(signers.into_iter().map(|id| committee.pool().member(id).contact.clone()));
+        }
+        if self.lists_invitations() {
+            self.order(BrokerOp::Invite(ListedInvitation { terms, rollout })).await?;
         }
         Ok(Code {
             federation: federation.id,

@@ -1,6 +1,6 @@
 //! The root key's grants of the broker's sealing keys to its peers.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use client::{Broker, Ending, Error};
 use freight::{Keyring, SealingKey, Secret};
 use proofs::registry::{BrokerOp, Card, Refusal, Topic};
@@ -8,6 +8,7 @@ use proofs::transaction::{Read, TRANSACTION_BYTES_MAX, WRITES_MAX};
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
 
+use super::invitations::Doubt;
 use super::root::Root;
 use crate::Unfinished;
 
@@ -24,17 +25,20 @@ impl Root {
     pub async fn enrol(&self, key: PeerKey, order: Option<BrokerOp>) -> Result<Option<Height>> {
         let (ordered, root) = (OnceCell::new(), self.client.broker(self.keys.root()));
         let work = async |writer: &Broker| {
-            let enrolled = async |_: &str| {
+            let enrolled = async |name: &str| {
                 if let Some(order) = &order {
                     // It is given only once, or a refusal could hide that an undecided one was saved.
                     ordered.get_or_init(|| root.order(self.broker, order.clone())).await.clone()?;
                 }
                 // The log keeps a grant for good, so only a key that is enrolled gets one.
                 let own = self.client.registry(Topic::Broker(self.broker)).await?;
-                ensure!(own.find(&key).is_some(), "that peer has been revoked");
+                let (id, _) = own.find(&key).context("that peer has been revoked")?;
+                if Doubt::read(writer.client(), &own, self.broker).await?.covers(id) {
+                    self.mark_reader(writer, name, id).await?;
+                }
                 Ok(vec![key])
             };
-            self.grant_to(writer, enrolled).await
+            self.grant_to(writer, enrolled).await.map(drop)
         };
         let done = self.as_writer(work).await;
         match ordered.into_inner() {
@@ -47,21 +51,26 @@ impl Root {
         }
     }
 
-    /// Grants the keyring to `peer`, which may be a kiosk, or else to every peer that is to read loads.
-    pub async fn grant(&self, peer: Option<PeerId>) -> Result<()> {
+    /// Grants the keyring to `peer`, which may be a kiosk, or else to every peer that is to read loads. Returns the keys
+    /// that it was granted to.
+    pub async fn grant(&self, peer: Option<PeerId>) -> Result<Vec<PeerKey>> {
         let work = async |writer: &Broker| {
             let readers = async |name: &str| {
                 let Some(id) = peer else { return self.readers(writer, name).await };
                 let registry = self.client.registry(Topic::Broker(self.broker)).await?;
                 let peer = registry.peer(id).context("nothing changed: that peer has been revoked")?;
-                if !peer.may_write {
-                    write(writer, &[(self.reader_mark(name, id)?, Value::new("true")?)]).await?;
+                if !peer.may_write || Doubt::read(writer.client(), &registry, self.broker).await?.covers(id) {
+                    self.mark_reader(writer, name, id).await?;
                 }
                 Ok(vec![peer.key])
             };
             self.grant_to(writer, readers).await
         };
         self.as_writer(work).await
+    }
+
+    async fn mark_reader(&self, writer: &Broker, name: &str, peer: PeerId) -> Result<()> {
+        write(writer, &[(self.reader_mark(name, peer)?, Value::new("true")?)]).await
     }
 
     /// Grants the keyring to the keys that `choose` finds in a fresh registry, given the broker's name.
@@ -72,13 +81,14 @@ impl Root {
         &self,
         writer: &Broker,
         choose: impl AsyncFn(&str) -> Result<Vec<PeerKey>>,
-    ) -> Result<()> {
+    ) -> Result<Vec<PeerKey>> {
         let (client, root) = (writer.client(), self.keys.root().peer_key());
         'afresh: for _ in 0..RESTARTS_MAX {
             let before = client.place(&client.latest().await?);
             let (name, keyring) = self.keyring(writer).await?;
             let own = [Read::Key(Keyring::place(&name, root))];
-            let readers = choose(&name).await?.into_iter().filter(|key| *key != root);
+            let chosen = choose(&name).await?;
+            let readers = chosen.iter().copied().filter(|key| *key != root);
             for rows in
                 in_transactions(&Vec::from_iter(readers.filter_map(|key| keyring.grant(&name, key).ok())))
             {
@@ -87,7 +97,7 @@ impl Root {
                     done => done?,
                 };
             }
-            return Ok(());
+            return Ok(chosen);
         }
         bail!("other commands keep replacing the sealing key")
     }

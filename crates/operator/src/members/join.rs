@@ -181,7 +181,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     {
         warn!(
             "Warning: this peer may lack its broker's sealing key, which it needs for appointments and trailer space \
-             ({why:#}). Have your broker run `harborline grant`"
+             ({why:#}). Have your broker run `harborline grant` with this peer's name"
         );
     }
     say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
@@ -311,7 +311,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Cli
 }
 
 async fn get_sealing_key(code: &Code, home: &Home, client: &Client) -> Result<()> {
-    ensure!(code.has_sibling, "the invitation was not made through one of its broker's peers");
+    ensure!(code.has_sibling, "none of its broker's peers was told to hand that over");
     let asked = tokio::time::timeout(home.settings()?.patience(), super::sibling::ask(home, client)).await;
     asked
         .ok()

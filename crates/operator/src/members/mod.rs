@@ -8,6 +8,7 @@ pub mod erase;
 mod fitness;
 mod grant;
 pub mod handover;
+pub mod invitations;
 pub mod join;
 pub mod names;
 mod passphrase;

@@ -13,6 +13,7 @@ use proofs::registry::{BrokerOp, NewRoot, Topic};
 use proofs::{Hash, Height, Key, PeerId, PeerKey, Value};
 
 use super::grant::{GRANTS_AT_ONCE, RESTARTS_MAX, write};
+use super::invitations::Doubt;
 use super::root::{Keys, NO_ROOT, Root};
 use crate::Unfinished;
 
@@ -64,8 +65,8 @@ impl Root {
             );
             ensure!(
                 may_go_back || self.keys.0 == keys.0 || keyring.find(sealing).is_none(),
-                "nothing changed: that was your root key before, and its invitations that have not expired would work \
-                 again. Make a new one with `harborline keygen`. --force goes ahead"
+                "nothing changed: that was your root key before, and whoever had it then would have it again. Before \
+                 protocol version 4, its invitations that have not expired would work again too. Make a new one with `harborline keygen`. --force goes ahead"
             );
             // The new root can open old loads before the old root is gone, however this ends.
             write(writer, &[keyring.grant(&name, root)?]).await
@@ -147,15 +148,18 @@ impl Root {
             && grant_to_readers().await?)
     }
 
-    /// The peers that are to read loads, by a fresh registry: all that may write, and the kiosks that `grant` has named.
+    /// The peers that are to read loads, by a fresh registry: all that may write and are not in [`Doubt`], and any other
+    /// that `grant` has named.
     pub(super) async fn readers(&self, reader: &Broker, name: &str) -> Result<Vec<PeerKey>> {
         let registry = reader.client().registry(Topic::Broker(self.broker)).await?;
-        let (mut readers, kiosks): (Vec<_>, Vec<_>) =
-            registry.peers_of(self.broker).partition(|(_, entry)| entry.peer.may_write);
-        let marks = kiosks.iter().map(|(id, _)| self.reader_mark(name, *id)).collect::<Result<Vec<_>>>()?;
+        let doubt = Doubt::read(reader.client(), &registry, self.broker).await?;
+        let (mut readers, others): (Vec<_>, Vec<_>) = registry
+            .peers_of(self.broker)
+            .partition(|(id, entry)| entry.peer.may_write && !doubt.covers(*id));
+        let marks = others.iter().map(|(id, _)| self.reader_mark(name, *id)).collect::<Result<Vec<_>>>()?;
         let marks = are_written(reader, &marks).await?;
         readers
-            .extend(kiosks.into_iter().zip(marks).filter_map(|(kiosk, is_named)| is_named.then_some(kiosk)));
+            .extend(others.into_iter().zip(marks).filter_map(|(other, is_named)| is_named.then_some(other)));
         Ok(readers.iter().map(|(_, entry)| entry.peer.key).collect())
     }
 

@@ -59,11 +59,11 @@ pub(super) async fn count_stranded(
 }
 
 impl Root {
-    /// Revokes `peer` if it can be spared. The log checks its seats again, since other brokers may be leaving too.
-    pub async fn retire(&self, peer: PeerId) -> Result<Height> {
+    /// Revokes `peer` by `order`, if it can be spared. The log checks its seats again, since other brokers may be leaving too.
+    pub async fn retire(&self, peer: PeerId, order: fn(PeerId) -> BrokerOp) -> Result<Height> {
         self.check_rows_outlive(peer).await?;
         self.check_log_outlives(SeatChange::Unseat(peer)).await?;
-        match self.client.broker(self.keys.root()).revoke(self.broker, peer, BrokerOp::Retire).await {
+        match self.client.broker(self.keys.root()).revoke(self.broker, peer, order).await {
             Err(Error::Refused(why @ Refusal::LastVoter)) => bail!(
                 "nothing changed: {why}, until the federation is recovered. Invite its successor first, or go ahead \
                  with --force"

@@ -2,8 +2,8 @@
 //!
 //! The newcomer asks in a row of the broker's namespace, and the sibling answers in that row, sealed to the newcomer's
 //! own key. Neither trusts the row. The sibling answers only a key that a fresh registry shows to be enrolled with the
-//! right to write, and the newcomer takes only the key that the root key has announced. The root key's grant to that
-//! key holds the earlier ones.
+//! right to write, and that is not in [`Doubt`]. The newcomer takes only the key that the root key has announced. The root
+//! key's grant to that key holds the earlier ones.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -17,6 +17,8 @@ use home::Home;
 use proofs::registry::Topic;
 use proofs::{BrokerId, Folder, Key, SecretKey, Time, Value, codec};
 use tokio::time::sleep;
+
+use super::invitations::Doubt;
 
 /// What a row holds until it is answered.
 const WANTED: &[u8] = b"wanted";
@@ -50,6 +52,11 @@ pub fn expect_newcomer(home: &Home, until: Time) -> Result<()> {
     let _turn = system::fs::lock_folder(home.dir())?;
     let until = inviting_until(home).map_or(until, |other| other.max(until));
     home::write_private(&note(home), &codec::encode(&until))
+}
+
+/// Undoes [`expect_newcomer`]. This also stops a peer of release 0.2.0, which knows of no [`Doubt`].
+pub fn expect_no_one(home: &Home) -> Result<()> {
+    home::remove_if_present(&note(home))
 }
 
 /// Runs beside `peer` for as long as that does.
@@ -92,8 +99,11 @@ async fn answer_all(home: &Home, config: client::Config) -> Result<Infallible> {
             let key = secrets.for_freight().keyring(&client, &name).await?.find(announced);
             // The key is read first. So a peer that is revoked after this proof gets a key that `revoke` replaces.
             let registry = client.registry(Topic::Broker(broker)).await?;
+            let doubt = Doubt::read(&client, &registry, broker).await?;
             let answer = |place: Key| {
-                let is_entitled = |key: &_| registry.writer(key).is_some_and(|it| it.broker == broker);
+                let is_entitled = |key: &_| {
+                    registry.writer(key).is_some_and(|it| it.broker == broker && !doubt.covers(it.peer))
+                };
                 let newcomer = parse_recipient(place.name()).filter(is_entitled)?;
                 let wrapped = key.as_ref()?.wrap(&place, newcomer).ok()?;
                 Some((place, wrapped))

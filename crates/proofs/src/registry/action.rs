@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BROKERS_MAX, Broker, Budget, Name, Namespace, Report, Sharing, Voter};
+use super::{BROKERS_MAX, Broker, Budget, ListedInvitation, Name, Namespace, Report, Sharing, Voter};
 use crate::bls::BlsSignature;
 use crate::codec::{List, invalid};
 use crate::identity::{Signature, all_signed};
 use crate::{
-    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, SecretKey, Shard,
+    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, Rule, SecretKey, Shard,
     Shards, Time,
 };
 
@@ -92,6 +92,16 @@ pub enum BrokerOp {
     Withdraw(u32),
     /// Removes the broker as a resolution would, unless the draw cannot spare its stake.
     Resign,
+    /// Puts an invitation on the broker's [list](super::Invitations).
+    Invite(ListedInvitation),
+    /// Cancels the invitation that has this key, or else all of the broker's.
+    CancelInvitations(Option<PeerKey>),
+    /// As [`Self::Revoke`] if it `is_forced`, and otherwise as [`Self::Retire`]. It also cancels every invitation, so a
+    /// thief who sees the revocation is too late to join again.
+    RevokeStolen {
+        peer: PeerId,
+        is_forced: bool,
+    },
 }
 
 /// A key that has agreed to be one broker's root key.
@@ -120,7 +130,7 @@ pub struct Card {
 }
 
 /// Whoever holds `key` may enrol a peer, with these rights, until then.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     pub broker: BrokerId,
     pub key: PeerKey,
@@ -139,7 +149,7 @@ pub struct Invitation {
 }
 
 /// What protocol version 2 adds to an invitation's terms.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rollout {
     /// How many peers the invitation enrols.
     pub peers: NonZero<u16>,
@@ -272,6 +282,8 @@ pub enum Refusal {
          lower their stake in the same resolution"
     )]
     NoQuorum,
+    #[error("the invitation has been cancelled: ask for a new one")]
+    Cancelled,
 }
 
 impl Card {
@@ -400,6 +412,9 @@ impl Action {
                 BrokerOp::Revoke(_) | BrokerOp::Retire(_) => Protocol::V1,
                 BrokerOp::EnrolStandby { .. } | BrokerOp::SetStandby(..) | BrokerOp::Resign => Protocol::V2,
                 BrokerOp::Approve(_) | BrokerOp::Withdraw(_) => Protocol::V2,
+                BrokerOp::Invite(_) | BrokerOp::CancelInvitations(_) | BrokerOp::RevokeStolen { .. } => {
+                    Rule::ListedInvitations.since()
+                }
                 BrokerOp::Propose { governance_ops, .. } => {
                     governance_ops.iter().map(of_governance_op).fold(Protocol::V2, Ord::max)
                 }

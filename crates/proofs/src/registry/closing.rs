@@ -24,6 +24,9 @@ impl Registry {
                         | BrokerOp::Revoke(_)
                         | BrokerOp::Rotate(..)
                         | BrokerOp::Retire(_)
+                        | BrokerOp::RevokeStolen { .. }
+                        | BrokerOp::Invite(_)
+                        | BrokerOp::CancelInvitations(_)
                 )
             }
             Action::Join(..) | Action::Present(_) | Action::Leave | Action::Move(_) | Action::Ready(_) => {
@@ -68,6 +71,7 @@ impl Registry {
                 stranded,
                 standby,
                 recent_bars,
+                invitations,
                 ..
             } = new.clone();
             let is_removed = old.is_removed || new.is_removed || left_out.contains(&BrokerId(id));
@@ -84,6 +88,7 @@ impl Registry {
                 stranded,
                 standby,
                 recent_bars,
+                invitations,
                 ..old
             };
             self.rows.accounts.set(id, Some(account));

@@ -127,7 +127,8 @@ impl Registry {
     pub fn inviter(&self, invitation: &Invitation, now: Time) -> Option<BrokerId> {
         let Invitation { terms, root, .. } = invitation;
         // Whoever has had a code keeps it.
-        let is_spent = invitation.is_spent(&self.account(terms.broker)?.spent);
+        let account = self.account(terms.broker)?;
+        let is_spent = invitation.is_spent(&account.spent) || account.has_cancelled(&terms.key);
         (!is_spent && now < terms.expires && self.is_root(terms.broker, root)).then_some(terms.broker)
     }
 
@@ -277,6 +278,15 @@ impl Draft<'_> {
                 self.revoke(*id);
                 Ok(())
             }
+            BrokerOp::RevokeStolen { peer, is_forced } => {
+                self.obey(
+                    broker,
+                    &if *is_forced { BrokerOp::Revoke(*peer) } else { BrokerOp::Retire(*peer) },
+                )?;
+                self.cancel_invitations(broker, None)
+            }
+            BrokerOp::Invite(invitation) => self.list_invitation(broker, *invitation),
+            BrokerOp::CancelInvitations(key) => self.cancel_invitations(broker, *key),
             BrokerOp::Rotate(id, Card { name, key, address, voter, .. }) => {
                 let old = own(id)?.clone();
                 unless(old.key == *key || self.registry.find(key).is_none(), Refusal::Taken)?;
@@ -314,7 +324,13 @@ impl Draft<'_> {
         self.put_account(id, Account { rekeys_earned, ..account });
         let keeps_root = self.registry.is_root(id, &root);
         self.amend(id, |broker| (broker.root, broker.witness) = (root, witness))?;
-        if keeps_root { Ok(()) } else { self.void_approvals(id) }
+        if keeps_root {
+            return Ok(());
+        }
+        if self.protocol().has(Rule::ListedInvitations) {
+            self.cancel_invitations(id, None)?;
+        }
+        self.void_approvals(id)
     }
 
     /// The height by which one more change would be earned back too, unless that would be one too many.
@@ -333,6 +349,7 @@ impl Draft<'_> {
         let spent: Vec<_> =
             account.spent.iter().copied().filter(|(_, expires)| self.time < *expires).collect();
         unless(!invitation.is_spent(&spent), Refusal::Spent)?;
+        unless(!account.has_cancelled(&terms.key), Refusal::Cancelled)?;
         self.put_account(
             terms.broker,
             Account { spent: with(&spent, (terms.key, terms.expires))?, ..account },

@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use super::bundle::{Bundle, pre_recovery_digest};
 use super::predecessor::{PreRecoveryEpochs, Predecessor};
 use super::vault::Elders;
-use super::{Account, Entry, EpochSet, GovernanceOp, PreRecovery, Presence, Refusal, Registry, Vault};
+use super::{
+    Account, Entry, EpochSet, GovernanceOp, Invitations, PreRecovery, Presence, Refusal, Registry, Vault,
+};
 use crate::codec::List;
 use crate::settings::Settings;
 use crate::{BrokerId, Epoch, Leaf, PeerId, PeerKey, Shard};
@@ -40,8 +42,12 @@ impl Registry {
             let presence = if is_present { Presence::Present(Epoch(0)) } else { Presence::Never };
             registry.put(PeerId(id), Some(Entry { presence, arrived: origin.next(), ..entry.clone() }));
         }
-        for (id, account) in registry.clone().rows.accounts.iter().filter(|(_, it)| it.vacated.is_some()) {
-            registry.rows.accounts.set(id, Some(Account { vacated: None, ..account.clone() }));
+        // Invitations were signed for the old identity.
+        let is_outdated =
+            |account: &Account| account.vacated.is_some() || !account.invitations.listed.is_empty();
+        for (id, account) in registry.clone().rows.accounts.iter().filter(|(_, it)| is_outdated(it)) {
+            let invitations = Invitations { listed: List::default(), ..account.invitations };
+            registry.rows.accounts.set(id, Some(Account { vacated: None, invitations, ..account.clone() }));
         }
         registry.forget_readiness();
         // They were signed for the old identity.

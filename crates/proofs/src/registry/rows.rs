@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::Invitations;
 use crate::bls::{BlsSignature, VotingKey, VotingSecret};
 use crate::codec::{List, Text};
 use crate::settings::Settings;
@@ -127,6 +128,7 @@ pub struct Account {
     pub(super) recent_bars: List<(BrokerId, Height), 4096>,
     /// Its standby voters, in order.
     pub(super) standby: List<PeerId, BROKER_PEERS_MAX>,
+    pub invitations: Invitations,
 }
 
 extended!(
@@ -140,7 +142,7 @@ extended!(
         witnesses_earned,
         spent,
         stranded
-    } + { barred, standby, recent_bars }
+    } + { barred, standby, recent_bars } + { invitations }
 );
 
 /// A peer, and what the log has made of it.

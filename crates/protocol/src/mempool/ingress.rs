@@ -78,9 +78,10 @@ impl Default for Ingress {
 pub fn carrying_weight(transaction: &Transaction) -> usize {
     match transaction.action().map(AsRef::as_ref) {
         // It is heavy only to carry out, and must fit the smallest share, since it may be what ends a flood.
-        Some(Action::BrokerOp { order: BrokerOp::Revoke(_) | BrokerOp::Retire(_), .. }) => {
-            transaction.encoded_len()
-        }
+        Some(Action::BrokerOp {
+            order: BrokerOp::Revoke(_) | BrokerOp::Retire(_) | BrokerOp::RevokeStolen { .. },
+            ..
+        }) => transaction.encoded_len(),
         _ => transaction.encoded_len().max(checking_weight(transaction)),
     }
 }

@@ -77,3 +77,61 @@ fn a_laptop_is_drawn_only_if_it_is_told_to_vote_or_its_broker_has_no_regular_vot
     assert_eq!(drawn(&log, 2), ["laptop"]);
     assert_eq!(log.submit(log.order(2, BrokerOp::Retire(laptop))), refused(Refusal::LastVoter));
 }
+
+/// An invitation of broker 1's, whose key is that of `name`.
+fn named(log: &Log, name: &str, peers: u16) -> (Invitation, BrokerOp) {
+    let Invitation { terms, rollout, .. } = invitation(log, 1, peers);
+    let terms = Terms { key: secret(name).peer_key(), ..terms };
+    let listing = BrokerOp::Invite(proofs::registry::ListedInvitation { terms, rollout });
+    (terms.sign_for(rollout, log.genesis.id(), &secret("b1")), listing)
+}
+
+fn open_count(log: &Log) -> usize {
+    log.tip.registry.account(BrokerId(1)).unwrap().open_invitations(Time(0)).count()
+}
+
+#[test]
+fn once_a_broker_has_a_list_only_the_invitations_on_it_work() {
+    let mut log = Log::default();
+    let [(unlisted, _), (first, list_first), (second, list_second)] =
+        ["old", "one", "two"].map(|name| named(&log, name, 2));
+    assert_eq!(log.submit(log.act("old", joining(&log, unlisted, "a"))), COMMITTED);
+    assert_eq!(log.submit(log.order(2, list_first.clone())), refused(Refusal::NotRoot));
+    for order in [list_first, list_second] {
+        assert_eq!(log.submit(log.order(1, order)), COMMITTED);
+    }
+    assert_eq!(log.submit(log.act("old", joining(&log, unlisted, "b"))), refused(Refusal::Cancelled));
+
+    assert_eq!(log.submit(log.order(1, BrokerOp::CancelInvitations(Some(first.terms.key)))), COMMITTED);
+    assert_eq!(log.submit(log.act("one", joining(&log, first, "b"))), refused(Refusal::Cancelled));
+    assert_eq!((log.tip.registry.inviter(&first, Time(0)), open_count(&log)), (None, 1));
+    for name in ["b", "c"] {
+        assert_eq!(log.submit(log.act("two", joining(&log, second, name))), COMMITTED);
+    }
+    assert_eq!(open_count(&log), 0);
+}
+
+#[test]
+fn a_theft_cancels_every_invitation_unless_the_revocation_is_refused() {
+    for is_listed in [false, true] {
+        let mut log = Log::default();
+        let (code, listing) = named(&log, "code", 9);
+        if is_listed {
+            assert_eq!(log.submit(log.order(1, listing)), COMMITTED);
+        }
+        let theft = |peer| BrokerOp::RevokeStolen { peer: PeerId(peer), is_forced: false };
+        assert_eq!(log.submit(log.order(1, theft(0))), refused(Refusal::NoSuch));
+        assert_eq!(log.submit(log.act("code", joining(&log, code, "laptop"))), COMMITTED);
+        assert_eq!(log.submit(log.order(1, theft(4))), COMMITTED);
+        assert!(log.tip.registry.has_revoked(PeerId(4)));
+        assert_eq!(log.submit(log.act("code", joining(&log, code, "laptop"))), refused(Refusal::Cancelled));
+    }
+}
+
+#[test]
+fn a_recovery_leaves_no_invitation_on_the_list() {
+    let mut log = Log::default();
+    assert_eq!(log.submit(log.order(1, named(&log, "code", 1).1)), COMMITTED);
+    let kept = log.tip.clone();
+    assert_eq!((open_count(&log), open_count(&log.recovered(&kept))), (1, 0));
+}

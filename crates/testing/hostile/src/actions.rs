@@ -87,6 +87,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         BrokerOp::SetStandby(PeerId(4), true),
         BrokerOp::Withdraw(1),
         BrokerOp::Resign,
+        BrokerOp::Invite(proofs::registry::ListedInvitation { terms, rollout: None }),
+        BrokerOp::CancelInvitations(Some(terms.key)),
+        BrokerOp::RevokeStolen { peer: PeerId(4), is_forced: false },
     ];
     let resolutions = [
         GovernanceOp::Admit(applicant(4, 1)),

@@ -5,6 +5,7 @@
 
 mod closed;
 mod feasible;
+mod invitations;
 mod peers;
 mod pending;
 mod proposals;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use operator::Unfinished;
 use operator::members::code::Rights;
+use operator::members::invitations::ShutOut;
 use operator::members::names::no_peer_named;
 use operator::members::root::{Root, Signer};
 use operator::members::{code, join, retire, root, sibling};
@@ -34,6 +36,10 @@ const NAMING_TIME_MAX: Duration = Duration::from_secs(30);
 
 const RESEALED: &str =
     "the sealing key is replaced: no revoked peer can open a load that is booked from now on";
+const RESEALED_BUT_OPEN: &str = "the sealing key is replaced, and a peer that joins from now on gets it only from `harborline grant NAME`";
+const CODES_STILL_WORK: &str = "Until then, whoever has a code of yours that has not expired can still join, and write as your \
+    broker. And a peer in another folder that runs release 0.2.0, and has made such a code, still hands that newcomer the \
+    sealing key: delete the file `inviting` there";
 const NOT_RESEALED: Unfinished = Unfinished(
     "the peer is revoked, but may still be able to open new loads. Run `harborline rekey --sealing-only`",
 );
@@ -66,6 +72,12 @@ pub enum Command {
         #[command(flatten)]
         signer: Signer,
     },
+    /// List your broker's open invitations, and cancel them
+    #[command(
+        subcommand,
+        after_help = "Example:\n  harborline invitations list\n  harborline invitations cancel --all --root acme.root"
+    )]
+    Invitations(invitations::Command),
     Join(join::Args),
     Apply(join::Apply),
     /// Enrol the peer whose card this is
@@ -76,7 +88,8 @@ pub enum Command {
         /// As `harborline apply` printed it
         card: String,
         /// Give this peer the card's keys instead. It keeps its number, and fetches its shards anew. Leave the old
-        /// peer running until `harborline stop` no longer refuses. The sealing key is replaced, as by `revoke`
+        /// peer running until `harborline stop` no longer refuses. Invitations are cancelled and the sealing key is
+        /// replaced, as by `revoke`
         #[arg(long, value_name = "PEER")]
         replacing: Option<String>,
         /// Replace it even if that stops the log, or may lose rows
@@ -104,7 +117,8 @@ pub enum Command {
         #[command(flatten)]
         signer: Signer,
     },
-    /// Take away a lost or stolen peer's rights from the next block on, and replace the key that loads are sealed to
+    /// Take away a lost or stolen peer's rights from the next block on, cancel your open invitations, and replace the key
+    /// that loads are sealed to
     #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
     Revoke(Removal),
     /// Take away the rights of a peer that is still in your hands, and replace no key
@@ -150,10 +164,11 @@ pub enum Command {
         /// A file that `harborline keygen` made
         #[arg(required_unless_present = "sealing_only")]
         file: Option<PathBuf>,
-        /// Go back to a root key that your broker has had, though that revives its invitations
+        /// Go back to a root key that your broker has had
         #[arg(long, requires = "file")]
         force: bool,
-        /// Keep the root key, and replace only the key for sealed loads, as `revoke` does
+        /// Keep the root key, and replace only the key for sealed loads. Without --fresh-proofs this also cancels your
+        /// invitations, as `revoke` does
         #[arg(long, conflicts_with = "file")]
         sealing_only: bool,
         /// Whether every booking that is sealed to your broker must first prove that it has your newest key, as it must by
@@ -206,8 +221,14 @@ pub async fn run(command: Command) -> Result<()> {
                 .filter(|_| is_upgraded)
                 .map(|peers| Rollout { peers, is_standby: !voter });
             let mut code = root.invite(lasts, rights, rollout).await?;
-            if !kiosk {
-                for home in signer.siblings(&root).await? {
+            let siblings = if kiosk { Vec::new() } else { signer.siblings(&root).await? };
+            if !siblings.is_empty() && root.doubts_newcomers().await? {
+                warn!(
+                    "Your broker has revoked a peer, and this log's protocol version cannot tell this code from a stolen \
+                     one. Run `harborline grant NAME` for each peer that joins, or finish the upgrade first"
+                );
+            } else if !kiosk {
+                for home in siblings {
                     sibling::expect_newcomer(&home, code.invitation.terms.expires + ASKING_TIME_MAX)?;
                     code.has_sibling = true;
                 }
@@ -217,8 +238,12 @@ pub async fn run(command: Command) -> Result<()> {
                     );
                 }
             }
+            if root.lists_invitations() {
+                warn!("This is invitation {}", invitations::id_of(code.invitation.terms.key));
+            }
             say!("{}", code::write(&code));
         }
+        Command::Invitations(command) => invitations::run(command).await?,
         Command::Join(args) => join::run(args).await?,
         Command::Apply(args) => join::apply(args).await?,
         Command::Enrol { card, replacing, force, retire, read_only, voter, signer } => {
@@ -258,6 +283,9 @@ pub async fn run(command: Command) -> Result<()> {
                         root.check_rows_outlive(id).await?;
                         root.check_log_outlives(SeatChange::Replace(id, card.clone().into())).await?;
                     }
+                    if reseals && root.lists_invitations() {
+                        root.order(BrokerOp::CancelInvitations(None)).await?;
+                    }
                     may_write = own.peer(id).is_some_and(|peer| peer.may_write);
                     Some(BrokerOp::Rotate(id, card))
                 }
@@ -289,7 +317,7 @@ pub async fn run(command: Command) -> Result<()> {
                     .context(Unfinished("it is enrolled, but may lack the sealing keys"))?;
             }
             if reseals {
-                shut_out(&root).await?;
+                shut_out(&root, &signer, Some(own.next_peer())).await?;
             } else if retire && !may_write {
                 // A kiosk keeps its number, and so its right to open loads, if it had that.
                 root.grant(None)
@@ -306,13 +334,26 @@ pub async fn run(command: Command) -> Result<()> {
                 let named = id.map(|id| own.peer(id).context("nothing changed: that peer has been revoked"));
                 return closed::hand_over_keys(&root, &signer, named.transpose()?.map(|peer| peer.key)).await;
             }
-            root.grant(id).await?;
-            say!("{} has the sealing keys", peer.as_deref().unwrap_or("every peer that may write"));
+            let granted = root.grant(id).await?;
+            let writers = own.peers_of(root.broker).filter(|(_, entry)| entry.peer.may_write);
+            let left_out = writers.filter(|(_, entry)| id.is_none() && !granted.contains(&entry.peer.key));
+            let left_out =
+                Vec::from_iter(left_out.map(|(id, entry)| format!("{} (id:{id})", entry.peer.name)));
+            match left_out.is_empty() {
+                true => {
+                    say!("{} has the sealing keys", peer.as_deref().unwrap_or("every peer that may write"))
+                }
+                false => say!(
+                    "every peer that may write has the sealing keys, but for {}. Those may have joined by a stolen code \
+                     after a revocation: run `harborline grant NAME` for each that is yours, and revoke the others",
+                    left_out.join(", ")
+                ),
+            }
         }
         Command::Revoke(removal) => removal.revoke().await?,
         Command::Retire(removal) => {
             let root = removal.open().await?;
-            removal.order(&root, root.peer(&removal.peer).await?).await?;
+            removal.order(&root, root.peer(&removal.peer).await?, false).await?;
             check_none_is_named(&root, &removal.peer).await?;
         }
         Command::Voter { peer, standby, force, signer } => {
@@ -345,11 +386,13 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Rekey { file: None, fresh_proofs, signer, .. } => {
             let root = signer.open().await?;
-            if let Some(is_demanded) = fresh_proofs {
-                root.demand_fresh_proofs(is_demanded).await?;
-            }
+            let Some(is_demanded) = fresh_proofs else {
+                say_resealed(reseal(&root, &signer, None).await?);
+                return Ok(());
+            };
+            root.demand_fresh_proofs(is_demanded).await?;
             root.replace_sealing_key().await?;
-            say!("{RESEALED}");
+            say!("the sealing key is replaced");
         }
         Command::Rekey { file: Some(file), force, signer, .. } => {
             let keys = root::Keys::read(&file)?;
@@ -392,41 +435,84 @@ impl Removal {
     async fn revoke(&self) -> Result<()> {
         let (peer, root) = (&self.peer, self.open().await?);
         let pending = PendingRevocation::of(&self.signer.dir, &root, peer);
-        match root.find_peer(peer).await? {
+        let next_peer = match root.find_peer(peer).await? {
             Some(id) => {
-                pending.begin();
-                self.order(&root, id).await?;
+                let next_peer = root.client.known_registry(Topic::Account(root.broker)).await?.next_peer();
+                pending.begin(next_peer);
+                self.order(&root, id, true).await?;
+                Some(next_peer)
             }
-            None if pending.has_begun() => say!("{peer} is revoked already"),
+            None if pending.has_begun() => {
+                say!("{peer} is revoked already");
+                pending.next_peer()
+            }
             None => bail!(
                 "{}. If a `revoke` of it was cut short, run `harborline rekey --sealing-only`",
                 no_peer_named(peer)
             ),
-        }
-        shut_out(&root).await.map(|()| pending.end()).and(check_none_is_named(&root, peer).await)
+        };
+        let shut_out = shut_out(&root, &self.signer, next_peer).await;
+        shut_out.map(|()| pending.end()).and(check_none_is_named(&root, peer).await)
     }
 
     /// Takes the peer out of the registry.
-    async fn order(&self, root: &Root, id: PeerId) -> Result<()> {
+    async fn order(&self, root: &Root, id: PeerId, is_stolen: bool) -> Result<()> {
         let Self { peer, force, .. } = self;
         let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
+        let cancels = is_stolen && root.lists_invitations();
+        let order: fn(PeerId) -> BrokerOp = match (cancels, force) {
+            (true, true) => |peer| BrokerOp::RevokeStolen { peer, is_forced: true },
+            (true, false) => |peer| BrokerOp::RevokeStolen { peer, is_forced: false },
+            (false, true) => BrokerOp::Revoke,
+            (false, false) => BrokerOp::Retire,
+        };
         let height = match force {
-            true => root.client.broker(root.keys.root()).revoke(root.broker, id, BrokerOp::Revoke).await?,
-            false => root.retire(id).await?,
+            true => root.client.broker(root.keys.root()).revoke(root.broker, id, order).await?,
+            false => root.retire(id, order).await?,
         };
         say!("{peer} is revoked: nothing that it signs is saved after height {height}");
+        let open = own.account(root.broker).map(|it| invitations::open_ids(it, root.client.tip().time));
+        if let Some(open) = open.filter(|open| cancels && !open.is_empty()) {
+            say!(
+                "These invitations are cancelled: {}. The peers that they have enrolled stay, so look for strangers in \
+                 `harborline peers`",
+                open.join(", ")
+            );
+        }
         own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
         standby::warn_if_no_regular_is_left(&own, root.broker, id);
         Ok(())
     }
 }
 
-/// Replaces the sealing key, once a key that had it is out of the registry.
-async fn shut_out(root: &Root) -> Result<()> {
+/// Replaces the sealing key, once a key that had it is out of the registry. `next_peer` is the number that the next peer to
+/// join was to get until then, if that is known.
+async fn shut_out(root: &Root, signer: &Signer, next_peer: Option<PeerId>) -> Result<()> {
     // Only its words are kept: an undecided write here must not make the revocation look undecided.
-    root.replace_sealing_key().await.map_err(|why| anyhow!("{why:#}")).context(NOT_RESEALED)?;
-    say!("{RESEALED}");
-    Ok(())
+    reseal(root, signer, next_peer)
+        .await
+        .map(say_resealed)
+        .map_err(|why| anyhow!("{why:#}"))
+        .context(NOT_RESEALED)
+}
+
+/// The invitations go first, or the thief could join again and be handed the new key.
+async fn reseal(root: &Root, signer: &Signer, next_peer: Option<PeerId>) -> Result<ShutOut> {
+    let invitations = root.shut_out_invitations(next_peer).await?;
+    if invitations == ShutOut::Doubted {
+        signer.siblings(root).await?.iter().try_for_each(sibling::expect_no_one)?;
+    }
+    root.replace_sealing_key().await.map(|()| invitations)
+}
+
+fn say_resealed(invitations: ShutOut) {
+    match invitations {
+        ShutOut::Cancelled => say!("{RESEALED}"),
+        ShutOut::Doubted => {
+            say!("{RESEALED_BUT_OPEN}");
+            warn!("Warning: {}. {CODES_STILL_WORK}", invitations::CANNOT_CANCEL);
+        }
+    }
 }
 
 /// A name may have been looked up in an old registry. Once an order is saved, no member can show one from before it.

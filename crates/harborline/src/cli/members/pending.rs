@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use operator::members::root::Root;
-use proofs::Hash;
+use proofs::{Hash, PeerId, codec};
 
 pub struct PendingRevocation(PathBuf);
 
@@ -14,9 +14,15 @@ impl PendingRevocation {
         Self(dir.join(format!("revoking-{digest}")))
     }
 
-    /// A full or read-only disk must not hold up a revocation.
-    pub fn begin(&self) {
-        _ = home::write_private(&self.0, &[]);
+    /// Notes the number that the next peer to join will get. A full or read-only disk must not
+    /// hold up a revocation.
+    pub fn begin(&self, next_peer: PeerId) {
+        _ = home::write_private(&self.0, &codec::encode(&next_peer));
+    }
+
+    /// As [`Self::begin`] noted it. Release 0.2.0 left the note empty.
+    pub fn next_peer(&self) -> Option<PeerId> {
+        codec::decode(&home::read(&self.0).ok()?).ok()
     }
 
     pub fn has_begun(&self) -> bool {

@@ -1,0 +1,93 @@
+//! Shutting out whoever holds a broker's invitations, as the thief of a laptop may.
+//!
+//! From protocol version 4 the registry cancels them. An earlier version goes on admitting them, so there the root key
+//! writes a row that puts every later peer in [`Doubt`], and no such peer gets a sealing key until `grant` names it.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use client::{Broker, Client};
+use proofs::registry::{BrokerOp, Registry, Topic};
+use proofs::{BrokerId, Hash, Height, Key, PeerId, Rule, Value};
+
+use super::grant::write;
+use super::root::Root;
+
+/// The peers that may have joined by a stolen invitation which the log could not cancel.
+pub struct Doubt(Range<PeerId>);
+
+/// What [`Root::shut_out_invitations`] has achieved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ShutOut {
+    Cancelled,
+    /// The invitations still enrol peers, which are in doubt.
+    Doubted,
+}
+
+/// Only the root key may write this row. A peer's number is never used again in one log.
+fn place(client: &Client, name: &str) -> Result<Key> {
+    let log = Hash::of("doubted peers", &client.genesis().id_at(Height(0)));
+    Ok(Key::new(&format!("@{name}/.keys/doubted-from/{log}"))?)
+}
+
+/// The first peer in doubt, as of the client's newest block or later.
+async fn first_doubted(client: &Client, name: &str) -> Result<Option<PeerId>> {
+    let read = client.get(&[place(client, name)?], client.tip().height).await?;
+    Ok(read.rows[0].value().map(|value| PeerId(value.to_string().parse().unwrap_or(0))))
+}
+
+impl Doubt {
+    /// `registry` must show `broker`'s account, and have been proved to `client`.
+    pub async fn read(client: &Client, registry: &Registry, broker: BrokerId) -> Result<Self> {
+        let never = PeerId(u32::MAX);
+        let first = first_doubted(client, &client.broker_name(broker).await?).await?;
+        let end = registry.account(broker).and_then(|account| account.invitations.listed_since);
+        Ok(Self(first.unwrap_or(never)..end.unwrap_or(never)))
+    }
+
+    pub fn covers(&self, peer: PeerId) -> bool {
+        self.0.contains(&peer)
+    }
+}
+
+impl Root {
+    /// Whether the log, as last seen, lists invitations and so can cancel them.
+    pub fn lists_invitations(&self) -> bool {
+        self.client.tip().protocol.has(Rule::ListedInvitations)
+    }
+
+    /// Sees that no invitation that has been made so far gets anyone a sealing key that is announced later. If they cannot
+    /// be cancelled, the peers from the number `first` on are put in doubt, or else those that are yet to join.
+    pub async fn shut_out_invitations(&self, first: Option<PeerId>) -> Result<ShutOut> {
+        let own = self.client.registry(Topic::Broker(self.broker)).await?;
+        let (is_listed, first) = (self.lists_invitations(), first.unwrap_or(own.next_peer()));
+        let account = own.account(self.broker);
+        let listed_since = account.and_then(|account| account.invitations.listed_since);
+        let has_open = account.is_some_and(|it| it.open_invitations(self.client.tip().time).next().is_some());
+        if is_listed && (has_open || listed_since.is_none()) {
+            self.order(BrokerOp::CancelInvitations(None)).await?;
+        }
+        // A revocation from before the switch of versions may have left time to join.
+        if !is_listed || first < listed_since.unwrap_or(own.next_peer()) {
+            let doubt = async |writer: &Broker| {
+                let (client, name) = (writer.client(), self.client.broker_name(self.broker).await?);
+                client.fresh_height().await?;
+                if first_doubted(client, &name).await?.is_none_or(|earlier| first < earlier) {
+                    write(writer, &[(place(client, &name)?, Value::new(first.0.to_string())?)]).await?;
+                }
+                Ok(())
+            };
+            self.as_writer(doubt).await?;
+        }
+        Ok(if is_listed { ShutOut::Cancelled } else { ShutOut::Doubted })
+    }
+
+    /// Whether a peer that joins now is in doubt.
+    pub async fn doubts_newcomers(&self) -> Result<bool> {
+        if self.lists_invitations() {
+            return Ok(false);
+        }
+        let own = self.client.known_registry(Topic::Broker(self.broker)).await?;
+        Ok(Doubt::read(&self.client, &own, self.broker).await?.covers(own.next_peer()))
+    }
+}
