@@ -143,6 +143,23 @@ fn a_gateway_that_is_left_on_a_closed_log_is_not_healthy() {
 }
 
 #[test]
+fn a_laptop_and_a_kiosk_that_run_through_the_closing_say_that_the_log_is_closed() {
+    let old = Federation::start("--peers 1 --shards 1");
+    let names = ["laptop", "kiosk"];
+    let join = |name, flag| old.serving(&format!("join {} --dir {name} --name {name}", old.out(flag)));
+    let _running = [join(names[0], "invite"), join(names[1], "invite --kiosk")];
+    let status = |name| old.run(&format!("status --json --dir {name}")).json(0);
+    // A newcomer's place changes as it fills its shards.
+    let settled = old.peers[0].height() + 40;
+    while old.peers[0].put(json!({"@b0/clock": "tick"}))["height"].as_u64() < Some(settled) {}
+    old.close();
+    for name in names {
+        eventually("it says that the log is closed", || status(name)["closed_at"].as_u64());
+        old.run(&format!("doctor --dir {name}")).says(1, "closed");
+    }
+}
+
+#[test]
 fn a_namespace_keeps_its_steward_through_a_restore() {
     let old = Federation::start("--peers 2 --shards 1 --steward 0");
     old.peers[1].book("held/yard", "L1");

@@ -407,14 +407,14 @@ impl Registry {
         self.entry(peer).map_or(&[], |entry| &entry.shards)
     }
 
-    /// The last block that changed `entry`, or who else keeps its shards.
+    /// The last block that changed `entry`, or who else keeps its shards, or that closed the log.
     pub fn place_changed(&self, entry: &Entry) -> Height {
         let shards = entry
             .shards
             .iter()
             .chain(&entry.leaving)
             .filter_map(|shard| self.rows.keepers.get(shard.0.into()));
-        shards.map(|keepers| keepers.changed).fold(entry.changed, Height::max)
+        shards.map(|keepers| keepers.changed).chain(self.closed_at()).fold(entry.changed, Height::max)
     }
 }
 
