@@ -72,6 +72,7 @@ impl Federation {
             imported: Default::default(),
             predecessor: None,
             v2: Default::default(),
+            v4: Default::default(),
         };
         let genesis = Arc::new(Genesis::new(founding).unwrap());
         let federation = Self { genesis, addresses, folder: TempDir::new().unwrap() };

@@ -30,9 +30,10 @@ pub struct Founding {
     pub imported: List<Hash, { Shards::COUNT_MAX }>,
     pub predecessor: Option<Box<Predecessor>>,
     pub v2: FoundingV2,
+    pub v4: FoundingV4,
 }
 
-extended!(Founding { name, time, settings, registry, imported, predecessor } + { v2 });
+extended!(Founding { name, time, settings, registry, imported, predecessor } + { v2 } + { v4 });
 
 /// What protocol version 2 adds to a founding. Under version 1 every field has its default value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +42,13 @@ pub struct FoundingV2 {
     pub first_generation: Generation,
     /// Set if no recovery of this log is known to have lost a block. It is part of the identity, and nothing rests on it.
     pub keeps_heights: bool,
+}
+
+/// What protocol version 4 adds to a founding. Under earlier versions every field has its default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FoundingV4 {
+    /// The federation whose closed log this one restores, if that log can [name its successor](crate::naming).
+    pub named_by: Option<FederationId>,
 }
 
 /// A founding that makes sense, and what follows from it.
@@ -106,7 +114,8 @@ impl Founding {
             "founding",
             &(&self.name, self.time, self.settings, self.registry.root(), &self.imported, &self.predecessor),
         );
-        if self.is_extended() { Hash::of("founding 2", &(digest, &self.v2)) } else { digest }
+        let digest = if self.is_extended() { Hash::of("founding 2", &(digest, &self.v2)) } else { digest };
+        if version::is_default(&self.v4) { digest } else { Hash::of("founding 4", &(digest, &self.v4)) }
     }
 
     fn federation(&self, id: Hash) -> Federation {
@@ -119,7 +128,9 @@ impl Founding {
     fn file_version(&self) -> Option<u8> {
         let protocol = self.registry.protocol();
         let (_, version) = version::GENESIS.into_iter().find(|(each, _)| *each == protocol)?;
-        (protocol.has(Rule::ExtendedEncodings) || !self.is_extended()).then_some(version)
+        let allows_v2 = protocol.has(Rule::ExtendedEncodings) || !self.is_extended();
+        let allows_v4 = protocol.has(Rule::NamedSuccessors) || version::is_default(&self.v4);
+        (allows_v2 && allows_v4).then_some(version)
     }
 }
 

@@ -33,6 +33,7 @@ pub mod log;
 #[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]
 pub mod memo;
 pub mod mend;
+pub mod naming;
 #[cfg_attr(not(all(feature = "next-release", debug_assertions)), path = "no_next_release.rs")]
 pub mod next_release;
 mod numbers;

@@ -97,6 +97,8 @@ rules! {
     V4 {
         /// A broker lists its invitations, and can cancel them.
         ListedInvitations,
+        /// A closed log names its one successor, and a restore's genesis says which log must name it.
+        NamedSuccessors,
     }
 }
 

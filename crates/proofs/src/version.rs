@@ -90,6 +90,7 @@ pub const APPOINTMENT_RECEIPT: &[u8; 24] = b"harborline appointment\0\x01";
 pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x03";
 /// What release 882db9df wrote. It lacks the brokers' accounts and the log's generation.
 pub const EXPORT_V1: &[u8; 21] = b"harborline snapshot\0\x02";
+pub const NAMING: &[u8; 22] = b"harborline successor\0\x01";
 pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
 
 /// The version of a peer's write-ahead log that holds encodings of `protocol`. A release that does not know the version

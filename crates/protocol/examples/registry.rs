@@ -42,6 +42,7 @@ fn holding(peers: u32) {
         imported: Default::default(),
         predecessor: None,
         v2: Default::default(),
+        v4: Default::default(),
     });
     let mut log = Log::new(genesis.unwrap().into());
 

@@ -29,8 +29,8 @@ A test of this fix found two holes, which are closed: `rekey` now hands the note
 **The cost.** A second draft of a recovery needs the flag from those who signed the first. So does a recovery after a close that was approved and never passed, and a key that serves two unrelated federations.
 
 **What is left.** A key that is read from a read-only disk, is copied without its note, or signed with 9647447a has no memory. Its firm relies on the other signers.
-`a_root_key_that_was_copied_without_its_notes_signs_one_future_for_a_log` is expected to fail. Its copy is made before the first signature, so notes inside the key's file would not help: the copy is byte for byte a key that has signed nothing, and must sign.
-Nor can `sign` ask anyone, since it works offline and the old log is closed or stuck. A close that names its successor would cover restores, but the successor's identity rests on the export, which comes after the close.
+For a closed log, [protocol version 4 closes this](closed-log-names-its-successor.md). For a stuck one it is a stated limit, and `a_root_key_that_was_copied_without_its_notes_signs_one_future_for_a_stuck_log` is expected to fail. Its copy is made before the first signature, so notes inside the key's file would not help: the copy is byte for byte a key that has signed nothing, and must sign.
+Nor can `sign` ask anyone, since a stuck log decides nothing.
 
 ## An export that lacked a booking exited with 0
 

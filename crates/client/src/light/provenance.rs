@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_recursion::async_recursion as boxed;
 use proofs::checkpoint::Route;
 use proofs::codec::{List, encoded_len};
+use proofs::naming::Naming;
 use proofs::pool::Pool;
 use proofs::provenance::Provenance;
 use proofs::{CertifiedHeader, Epoch, Leaf, Rule};
@@ -41,6 +42,14 @@ enum Gait {
 }
 
 impl Client {
+    /// Proves what this log has said of its successor, to one who knows only its identity.
+    pub async fn naming(&self) -> Result<Naming, Error> {
+        let (registry, block) =
+            Box::pin(self.core.registry_and_header(Naming::TOPIC, self.core.deadline())).await?;
+        let provenance = Box::pin(self.provenance(&block)).await?;
+        Ok(Naming::new(self.genesis(), provenance, registry.registry_proof(Naming::TOPIC)))
+    }
+
     /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
     /// its own or, where those are too many, of the epochs in which the voters changed. Failing that it begins at a
     /// checkpoint, and so does not prove it alone.

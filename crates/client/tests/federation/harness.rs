@@ -142,6 +142,7 @@ fn genesis(epoch_blocks: u64, held: &[&str], ghosts: u32) -> Genesis {
         imported: Default::default(),
         predecessor: None,
         v2: Default::default(),
+        v4: Default::default(),
     })
     .unwrap()
 }

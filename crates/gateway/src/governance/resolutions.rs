@@ -89,6 +89,9 @@ pub fn describe(governance_op: &GovernanceOp, name: impl Fn(BrokerId) -> String)
         GovernanceOp::PostponeSwitch(next, until) => {
             format!("put off the switch to protocol version {next} until {}", home::date(*until))
         }
+        GovernanceOp::NameSuccessor(id) => {
+            format!("name federation {id} as the only one to be restored from this log")
+        }
         GovernanceOp::Remove(id) => format!("remove {}", name(*id)),
         GovernanceOp::Stake(id, stake) => format!("set the stake of {} to {stake}", name(*id)),
         GovernanceOp::Declare(Namespace { name: space, sharing: Sharing::Open }) => {

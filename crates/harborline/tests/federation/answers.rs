@@ -232,9 +232,10 @@ fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_plac
     let found = |cards: &str, rest: &str| ran(&format!("found west {cards} --shards 2 --out all {rest}"));
     let all = "abel.card b0.card b1.card";
     found(all, "--import snapshot --exported-from genesis --held held").says(0, "");
-    firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root")).says(0, "has signed"));
+    let named = old.name_successor("all");
+    firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root {named}")).says(0, "has signed"));
     let _peers = firms.map(|firm| {
-        ran(&format!("accept all --import snapshot --exported-from genesis --dir {firm}"))
+        ran(&format!("accept all --import snapshot --exported-from genesis --dir {firm} {named}"))
             .says(0, "Accepted");
         Running::start(&mut command(&format!("peer --dir {firm}")))
     });

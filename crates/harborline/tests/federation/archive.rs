@@ -135,8 +135,8 @@ fn an_export_that_rests_on_a_landmark_is_restored_with_no_network_only_by_trusti
         old.run(&format!("{command} --trust-witnesses")).says(0, "signatures of the landmark");
     };
     needs_trust("found west card --shards 1 --out west");
-    old.run("sign west --root new.root").says(0, "has signed");
-    needs_trust("accept west --dir new");
+    old.run("sign west --root new.root --without-naming").says(0, "has signed");
+    needs_trust("accept west --dir new --without-naming");
 }
 
 fn rest_on_a_checkpoint(receipt: &[u8], genesis: &[u8], witness: [u8; 32]) -> Vec<u8> {

@@ -125,12 +125,14 @@ fn a_restore_keeps_brokers_numbers_expulsions_and_the_date() {
 
     let forged = proofs::genesis::Founding { v2: Default::default(), ..founding.clone() };
     fs::write(old.path("forged"), Genesis::new(forged).unwrap().to_file()).unwrap();
-    for (file, firm) in [("west", "abel"), ("copy", "b2"), ("forged", "abel"), ("forged", "b2")] {
-        old.out(&format!("sign {file} --root {firm}.root"));
+    let named = old.name_successor("west");
+    for (file, firm) in [("west", "abel"), ("copy", "b2")] {
+        old.out(&format!("sign {file} --root {firm}.root {named}"));
+        old.out(&format!("sign forged --root {firm}.root --without-naming"));
     }
     let _peers = ["abel", "b2"].map(|firm| {
-        old.run(&format!("accept forged --dir {firm} {IMPORT}")).says(1, "not accepted");
-        old.out(&format!("accept west copy --dir {firm} {IMPORT}"));
+        old.run(&format!("accept forged --dir {firm} {IMPORT} --without-naming")).says(1, "not accepted");
+        old.out(&format!("accept west copy --dir {firm} {IMPORT} {named}"));
         Running::start(&mut old.command(&format!("peer --dir {firm}")))
     });
     old.out("status --wait 100 --dir abel");

@@ -11,11 +11,31 @@ use serde_json::json;
 
 use crate::harness::{Federation, Ran, SLOT, eventually, run, signal};
 
+const IMPORT: &str = "--import snapshot --exported-from genesis";
+
 /// Makes a facility, and returns a command that books one of its two doors under a request key.
 fn keyed_booking(old: &Federation) -> String {
     old.out("facility put ORD --time-zone UTC --doors 1,2 --hours mon-sun=06:00-18:00");
     let day = home::date(home::now() + std::time::Duration::from_secs(3 * 86_400));
     format!("appointment book ORD {}T08:00:00Z --minutes 60 --load L1 --request-key k --json", &day[..10])
+}
+
+impl Federation {
+    /// Has this closed log name the federation in the file `genesis`. Returns the flag that proves that.
+    pub fn name_successor(&self, genesis: &str) -> &'static str {
+        self.resolve(&format!("--successor {genesis}"));
+        self.out("resolution prove naming");
+        "--named-by naming"
+    }
+
+    /// Founds two federations on the export `snapshot`, each with one peer of b0's.
+    fn found_west_and_east(&self, flags: &str) {
+        for name in ["west", "east"] {
+            fs::write(self.path("card"), self.out(&format!("card b0 --root roots --dir {name}-peer")))
+                .unwrap();
+            self.out(&format!("found {name} card --shards 1 {IMPORT} {flags} --out {name}"));
+        }
+    }
 }
 
 /// The flag that a refusal says would go ahead.
@@ -36,33 +56,72 @@ fn a_root_key_signs_one_future_for_a_log_unless_the_other_is_given_up_by_name() 
     old.run("sign reopened").says(1, "which this genesis leaves open");
     old.run("backup save backup --dir early --root roots").says(1, "has given its salvage");
 
-    for name in ["west", "east"] {
-        fs::write(old.path("card"), old.out(&format!("card b0 --root roots --dir {name}-peer"))).unwrap();
-        old.out(&format!(
-            "found {name} card --shards 1 --import snapshot --exported-from genesis --out {name}"
-        ));
-    }
-    (0..2).for_each(|_| old.run("sign west").says(0, "has signed"));
-    let refused = old.run("sign east");
+    old.found_west_and_east("");
+    (0..2).for_each(|_| old.run("sign west --without-naming").says(0, "has signed"));
+    let refused = old.run("sign east --without-naming");
     refused.says(1, "goes on from the same past");
     old.run("sign reopened").says(1, "goes on from the same past");
-    old.out(&format!("sign east {}", flag_in(&refused)));
-    old.run("sign west").says(1, "goes on from the same past");
+    old.out(&format!("sign east --without-naming {}", flag_in(&refused)));
+    old.run("sign west --without-naming").says(1, "goes on from the same past");
 }
 
 #[test]
-#[should_panic(expected = "it has signed two futures")]
 fn a_root_key_that_was_copied_without_its_notes_signs_one_future_for_a_log() {
     let mut old = Federation::start("--peers 1 --shards 1");
     fs::copy(old.path("roots"), old.path("copy.root")).unwrap();
     old.close().out("export snapshot");
+    old.found_west_and_east("");
+    old.run("resolution prove naming").says(1, "has named no successor");
+    let named = old.name_successor("west");
+    old.run("resolution propose --successor east").says(1, "has named its successor already");
     old.stop(Signal::TERM);
-    for name in ["west", "east"] {
-        fs::write(old.path("card"), old.out(&format!("card b0 --root roots --dir {name}-peer"))).unwrap();
-        old.out(&format!(
-            "found {name} card --shards 1 --import snapshot --exported-from genesis --out {name}"
-        ));
+    old.run("sign west").says(1, "must first name it");
+    old.run(&format!("sign west {named}")).says(0, "has signed");
+    assert_ne!(old.run("sign east --root copy.root").code, Some(0), "it has signed two futures");
+    old.run(&format!("sign east --root copy.root {named}"))
+        .says(1, "as its only successor, and that genesis");
+
+    // One signer's word that the log is gone binds no peer.
+    old.out("sign east --root copy.root --without-naming");
+    old.run(&format!("accept east {IMPORT} --dir east-peer")).says(1, "must first name it");
+    old.run(&format!("accept east {IMPORT} --dir east-peer {named}")).says(1, "as its only successor, and");
+    old.run(&format!("accept west {IMPORT} --dir west-peer {named}")).says(0, "Accepted");
+}
+
+#[test]
+fn no_other_logs_word_and_no_damaged_proof_names_a_successor() {
+    let [old, other] = [(); 2].map(|()| Federation::start("--peers 1 --shards 1"));
+    for log in [&old, &other] {
+        log.close().out("export snapshot");
+        log.found_west_and_east("");
+        log.name_successor("west");
     }
+    old.run(&format!("sign west --named-by {}", other.path("naming").display()))
+        .says(1, "another federation's log");
+    let [west, east] = ["west", "east"].map(|file| home::read_draft(&old.path(file)).unwrap());
+    let mut forged = fs::read(old.path("naming")).unwrap();
+    let at = forged.windows(32).position(|bytes| bytes == west.id().0.0).unwrap();
+    forged[at..at + 32].copy_from_slice(&east.id().0.0);
+    fs::write(old.path("forged"), forged).unwrap();
+    old.run("sign east --named-by forged").says(1, "proves nothing");
+
+    // A drafter leaves out which log must name the genesis.
+    let unbound = proofs::genesis::Founding { v4: Default::default(), ..east.founding().clone() };
+    fs::write(old.path("unbound"), proofs::Genesis::new(unbound).unwrap().to_file()).unwrap();
+    old.run("sign unbound --named-by naming").says(1, "does not restore a closed log");
+    old.out("sign unbound");
+    old.run(&format!("accept unbound {IMPORT} --dir east-peer")).says(1, "not accepted");
+}
+
+/// A stuck log decides nothing, so no rule can stop this: see `journal/bugs/recovery/two-futures-of-one-past.md`.
+#[test]
+#[should_panic(expected = "it has signed two futures")]
+fn a_root_key_that_was_copied_without_its_notes_signs_one_future_for_a_stuck_log() {
+    let mut old = Federation::start("--peers 1 --shards 1");
+    fs::copy(old.path("roots"), old.path("copy.root")).unwrap();
+    old.out("export snapshot");
+    old.stop(Signal::TERM);
+    old.found_west_and_east("--accept-loss unclosed");
     old.run("sign west").says(0, "has signed");
     assert_ne!(old.run("sign east --root copy.root").code, Some(0), "it has signed two futures");
 }
@@ -122,8 +181,10 @@ fn a_request_key_books_once_though_its_firm_is_restored_after_a_rekey_that_was_c
 
     fs::write(old.path("card"), old.out("card b0 --root new.root --dir next")).unwrap();
     old.out("found west card --shards 1 --import snapshot --exported-from genesis --out west");
-    old.out("sign west --root new.root");
-    old.out("accept west --import snapshot --exported-from genesis --dir next");
+    old.out("resolution propose --successor west --root new.root");
+    old.out("resolution prove naming");
+    old.out("sign west --root new.root --named-by naming");
+    old.out("accept west --import snapshot --exported-from genesis --dir next --named-by naming");
     let _next = old.serving("peer --progress --dir next");
     assert_ne!(old.run(&format!("{book} --dir next")).code, Some(0), "it books without the old key");
     old.out("grant --root new.root --dir next");

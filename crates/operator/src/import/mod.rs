@@ -39,10 +39,16 @@ pub struct Source {
     /// with "broker": NAME for each row in a held namespace
     #[arg(long, value_name = "FILE")]
     pub import: Option<PathBuf>,
-    /// The root of the log whose last block `import` was verified to be of, and its generation. The file must still be
-    /// of that one.
     #[arg(skip)]
-    pub verified: Option<(Hash, proofs::Generation)>,
+    pub verified: Option<Verified>,
+}
+
+/// What an export was shown to be of, by its log's genesis file. The file must still be of that log.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    /// The root of the log that ends with the export's block.
+    pub root: Hash,
+    pub federation: proofs::Federation,
 }
 
 type InOrder<'a> = Box<dyn Iterator<Item = Kept> + 'a>;

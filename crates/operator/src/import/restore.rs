@@ -9,12 +9,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use client::export::Front;
-use proofs::genesis::FoundingV2;
+use proofs::genesis::{FoundingV2, FoundingV4};
 use proofs::registry::{Broker, Namespace, Peer, Registry, Sharing};
 use proofs::settings::Settings;
-use proofs::{BrokerId, Generation, Genesis, Leaf, Rule, Time, legacy};
+use proofs::{BrokerId, FederationId, Generation, Genesis, Leaf, Protocol, Rule, Time, legacy};
 
-use super::{Source, snapshot};
+use super::{Source, Verified, snapshot};
 
 /// What a restore may lose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -30,22 +30,34 @@ pub struct OldLog {
     /// For the accounts, and for whether the log was closed.
     pub registry: Registry,
     generation: Generation,
+    /// Only its genesis file says.
+    id: Option<FederationId>,
 }
 
 impl OldLog {
+    fn can_name_successor(&self) -> bool {
+        self.registry.closed_at().is_some() && self.leaf.header.protocol.has(Rule::NamedSuccessors)
+    }
+
     /// Also returns the rest of the file, which has the rows.
     pub fn open(path: &Path) -> Result<(Self, BufReader<File>)> {
         let mut file = snapshot::open(path)?;
         if let Some(export) = legacy::Export::read(&mut file) {
             let (leaf, brokers, (registry, generation)) =
                 (export.leaf().clone(), export.brokers().collect(), Default::default());
-            return Ok((Self { leaf, brokers, registry, generation }, file));
+            return Ok((Self { leaf, brokers, registry, generation, id: None }, file));
         }
         file.rewind()?;
         let Front { provenance, registry, generation } = Front::read::<anyhow::Error>(&mut file)?;
         let brokers = registry.brokers().map(|(_, broker)| broker.clone()).collect();
         Ok((
-            Self { leaf: provenance.leaf, brokers, registry, generation: generation.unwrap_or_default() },
+            Self {
+                leaf: provenance.leaf,
+                brokers,
+                registry,
+                generation: generation.unwrap_or_default(),
+                id: None,
+            },
             file,
         ))
     }
@@ -61,9 +73,9 @@ impl Source {
         let Some(path) = self.import.as_deref().filter(is_export) else { return Ok(None) };
         let (mut old, rest) =
             OldLog::open(path).with_context(|| format!("cannot import {}", path.display()))?;
-        if let Some((root, generation)) = self.verified {
-            ensure!(old.leaf.id().root == root, "{} changed while it was being read", path.display());
-            old.generation = generation;
+        if let Some(Verified { root, federation }) = &self.verified {
+            ensure!(old.leaf.id().root == *root, "{} changed while it was being read", path.display());
+            (old.generation, old.id) = (federation.generation, Some(federation.id));
         }
         Ok(Some((old, rest)))
     }
@@ -110,6 +122,14 @@ impl Inheritance {
     pub fn founding(&self) -> FoundingV2 {
         let first_generation = self.0.as_ref().map(|old| old.generation.plus(1)).unwrap_or_default();
         FoundingV2 { first_generation, ..FoundingV2::default() }
+    }
+
+    /// For a federation that starts on `protocol`.
+    pub fn founding_v4(&self, protocol: Protocol) -> FoundingV4 {
+        let Some(old) = self.0.as_ref().filter(|_| protocol.has(Rule::NamedSuccessors)) else {
+            return FoundingV4::default();
+        };
+        FoundingV4 { named_by: old.id.filter(|_| old.can_name_successor()) }
     }
 
     /// The first registry. The old brokers come first, in their order, and then the other `founders`. An old broker that
@@ -169,6 +189,14 @@ impl Inheritance {
                 && names.eq(old.brokers.iter().map(|broker| &broker.name))
         };
         let founding = genesis.founding();
-        founding.v2 == self.founding() && founding.time >= self.time() && self.0.iter().all(is_kept)
+        // A genesis of an earlier version has no room to say which log must name it.
+        let protocol = genesis.registry().protocol();
+        let evades_naming =
+            !protocol.has(Rule::NamedSuccessors) && self.0.iter().any(OldLog::can_name_successor);
+        !evades_naming
+            && founding.v4 == self.founding_v4(protocol)
+            && founding.v2 == self.founding()
+            && founding.time >= self.time()
+            && self.0.iter().all(is_kept)
     }
 }

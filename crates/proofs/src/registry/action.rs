@@ -207,6 +207,8 @@ pub enum GovernanceOp {
     ForceSwitch(Protocol),
     /// Fixes no switch to this version before that time. This and [`Self::ForceSwitch`] each replace any earlier one of either.
     PostponeSwitch(Protocol, Time),
+    /// Names the one federation that may be restored from this log, which must be closed. See [`crate::naming`].
+    NameSuccessor(FederationId),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -284,6 +286,10 @@ pub enum Refusal {
     NoQuorum,
     #[error("the invitation has been cancelled: ask for a new one")]
     Cancelled,
+    #[error("only a closed log can name its successor: pass `harborline resolution propose --close` first")]
+    NotClosed,
+    #[error("this log has named its successor already, and that cannot be changed")]
+    HasSuccessor,
 }
 
 impl Card {
@@ -405,6 +411,7 @@ impl Action {
             | GovernanceOp::Declare(_) => Protocol::V1,
             GovernanceOp::Close | GovernanceOp::Budget(_) => Protocol::V2,
             GovernanceOp::ForceSwitch(_) | GovernanceOp::PostponeSwitch(..) => Protocol::V2,
+            GovernanceOp::NameSuccessor(_) => Rule::NamedSuccessors.since(),
         };
         match self {
             Self::BrokerOp { order, .. } => match order {

@@ -3,8 +3,16 @@
 //! A closed log goes on making blocks, so that reads stay fresh and history stays served, but none of them changes what a
 //! restore would carry. So every export of a closed log has every confirmed write. There is no way to open it again.
 
-use super::{Account, Action, BrokerOp, Refusal, Registry};
-use crate::{BrokerId, Height};
+use super::enact::unless;
+use super::{Account, Action, BrokerOp, Draft, GovernanceOp, Refusal, Registry};
+use crate::{BrokerId, FederationId, Height};
+
+impl Draft<'_> {
+    pub(super) fn name_successor(&mut self, successor: FederationId) -> Result<(), Refusal> {
+        self.parent.check_may_name_successor()?;
+        unless(self.registry.rows.head.v2.successor.replace(successor).is_none(), Refusal::HasSuccessor)
+    }
+}
 
 impl Registry {
     /// The block that closed the log. Its own transactions are the last that could write.
@@ -12,9 +20,26 @@ impl Registry {
         self.rows.head.v2.closed_at
     }
 
-    /// A closed log takes only the actions that keep its peers running.
+    /// The federation that this closed log has named as the only one to be restored from it.
+    pub fn successor(&self) -> Option<FederationId> {
+        self.rows.head.v2.successor
+    }
+
+    pub fn check_may_name_successor(&self) -> Result<(), Refusal> {
+        unless(self.closed_at().is_some(), Refusal::NotClosed)?;
+        unless(self.successor().is_none(), Refusal::HasSuccessor)
+    }
+
+    /// A closed log takes only the actions that keep its peers running, and those that name its successor.
     pub(super) fn check_open_to(&self, action: &Action) -> Result<(), Refusal> {
+        let only_names = |ops: &[GovernanceOp]| matches!(ops, [GovernanceOp::NameSuccessor(_)]);
         let is_upkeep = match action {
+            Action::Resolve(..) | Action::BrokerOp { order: BrokerOp::Propose { .. }, .. } => {
+                only_names(action.governance_ops())
+            }
+            Action::BrokerOp { order: BrokerOp::Approve(number) | BrokerOp::Withdraw(number), .. } => {
+                self.proposal(*number).is_some_and(|proposal| only_names(&proposal.governance_ops))
+            }
             Action::BrokerOp { order, .. } => {
                 matches!(
                     order,

@@ -445,6 +445,7 @@ impl Draft<'_> {
                 rows.head.v2.budget = *budget;
             }
             GovernanceOp::Close => rows.head.v2.closed_at = Some(self.height),
+            GovernanceOp::NameSuccessor(successor) => self.name_successor(*successor)?,
             GovernanceOp::ForceSwitch(protocol) => self.steer_switch(*protocol, None)?,
             GovernanceOp::PostponeSwitch(protocol, until) => self.steer_switch(*protocol, Some(*until))?,
             GovernanceOp::Declare(namespace) => {

@@ -79,7 +79,10 @@ pub use self::vault::{
 };
 use crate::codec::List;
 use crate::version::{extended, is_default};
-use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Rule, Shard, Shards, Writer};
+use crate::{
+    BrokerId, Contact, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, Rule, Shard, Shards,
+    Writer,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadRegistry {
@@ -126,9 +129,11 @@ struct HeadV2 {
     budget: Budget,
     /// The stake that has left the draw by its own act since the last resolution.
     resigned_stake: u64,
+    /// The one federation that may be restored from this closed log. Protocol version 4 adds it.
+    successor: Option<FederationId>,
 }
 
-extended!(HeadV2 { upgrade, closed_at } + { budget, resigned_stake });
+extended!(HeadV2 { upgrade, closed_at } + { budget, resigned_stake } + { successor });
 
 #[derive(Clone, Debug, Default)]
 struct Rows {

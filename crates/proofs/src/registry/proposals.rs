@@ -124,10 +124,11 @@ fn are_rivals(one: &GovernanceOp, other: &GovernanceOp) -> bool {
 
 /// Why `own` can never be carried out after `done`, if so. Names are never freed, and a broker that has gone stays gone.
 fn why_precluded(own: &GovernanceOp, done: &GovernanceOp) -> Option<Refusal> {
-    use GovernanceOp::{Admit, Declare, Remove};
+    use GovernanceOp::{Admit, Declare, NameSuccessor, Remove};
     match (own, done) {
         (Admit(own), Admit(done)) => (own.broker.name == done.broker.name).then_some(Refusal::Taken),
         (Declare(own), Declare(done)) => (own.name == done.name).then_some(Refusal::Taken),
+        (NameSuccessor(_), NameSuccessor(_)) => Some(Refusal::HasSuccessor),
         (Remove(own) | GovernanceOp::Stake(own, _), Remove(done)) => (own == done).then_some(Refusal::NoSuch),
         _ => None,
     }
@@ -144,6 +145,11 @@ impl Draft<'_> {
         self.check_root_stands(proposer)?;
         unless(!governance_ops.is_empty(), Refusal::Needless)?;
         unless(governance_ops.iter().all(has_plain_name), Refusal::Taken)?;
+        // An approval that was given before the export existed could not be of the federation that is restored from it.
+        let names_successor = governance_ops.iter().any(|it| matches!(it, GovernanceOp::NameSuccessor(_)));
+        if names_successor {
+            self.parent.check_may_name_successor()?;
+        }
         let mut named = governance_ops.iter().filter_map(GovernanceOp::broker);
         unless(named.all(|broker| self.registry.broker(broker).is_some()), Refusal::NoSuch)?;
         self.make_room(proposer, governance_ops)?;

@@ -323,6 +323,7 @@ impl Remains {
             imported: if old.began_empty() { old.founding().imported.clone() } else { List::default() },
             predecessor: Some(Box::new(predecessor)),
             v2: old.founding().v2.clone(),
+            v4: Default::default(),
         };
         // Blocks that a liar may be hiding do not count, since each drafter judges that by its own peer's seats.
         let is_whole =

@@ -62,6 +62,7 @@ fn genesis(shards: Shards, imported: Vec<proofs::Hash>) -> Genesis {
         imported,
         predecessor: None,
         v2: Default::default(),
+        v4: Default::default(),
     })
     .unwrap()
 }

@@ -301,3 +301,29 @@ fn a_proposal_fails_if_a_recovery_drops_its_broker() {
     let registry = log.tip.registry.recovered(settings(), &log.tip.leaf, |_| true, &dropped).unwrap();
     assert_eq!(registry.proposal(0).unwrap().end, Some(ProposalEnd::Failed(Refusal::NoSuch)));
 }
+
+#[test]
+fn a_closed_log_names_one_successor_and_passes_nothing_else() {
+    use proofs::registry::GovernanceOp::{Close, NameSuccessor};
+    let mut log = Log::default();
+    let [west, east] = [1, 2].map(|byte| proofs::FederationId(proofs::Hash([byte; 32])));
+    assert_eq!(give(&mut log, 0, proposal(&[NameSuccessor(west)])), refused(Refusal::NotClosed));
+    assert_eq!(give(&mut log, 0, proposal(&[Remove(BrokerId(3))])), COMMITTED);
+    assert_eq!(give(&mut log, 0, proposal(&[Close])), COMMITTED);
+    all_give(&mut log, 1..3, |_| BrokerOp::Approve(1));
+    assert_eq!(give(&mut log, 1, BrokerOp::Approve(0)), refused(Refusal::Closed));
+    let rider = proposal(&[NameSuccessor(west), Remove(BrokerId(3))]);
+    assert_eq!(give(&mut log, 1, rider), refused(Refusal::Closed));
+
+    for (broker, successor) in [(0, west), (1, east)] {
+        assert_eq!(give(&mut log, broker, proposal(&[NameSuccessor(successor)])), COMMITTED);
+    }
+    for (broker, number) in [(2, 2), (2, 3), (3, 3)] {
+        assert_eq!(give(&mut log, broker, BrokerOp::Approve(number)), COMMITTED);
+    }
+    assert_eq!(give(&mut log, 3, BrokerOp::Approve(2)), refused(Refusal::NotOpen));
+    assert_eq!(give(&mut log, 3, proposal(&[NameSuccessor(west)])), refused(Refusal::HasSuccessor));
+    assert_eq!(log.tip.registry.successor(), Some(east));
+    let kept = log.tip.clone();
+    assert_eq!(log.recovered(&kept).tip.registry.successor(), Some(east));
+}

@@ -116,6 +116,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         name: name(if args.rows.import.is_some() { "dev-imported" } else { proofs::succession::MADE_UP }),
         time: time.max(inheritance.time()),
         settings,
+        v4: inheritance.founding_v4(registry.protocol()),
         registry,
         imported,
         predecessor: None,

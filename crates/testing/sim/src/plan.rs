@@ -353,6 +353,7 @@ impl Plan {
             ),
             predecessor: None,
             v2: Default::default(),
+            v4: Default::default(),
         };
         Arc::new(Genesis::new(founding).expect("a plan's settings are sound"))
     }

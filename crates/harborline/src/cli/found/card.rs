@@ -211,6 +211,7 @@ pub fn found(args: &Found) -> Result<()> {
         imported,
         predecessor: None,
         v2: inheritance.founding(),
+        v4: inheritance.founding_v4(proofs::Protocol::NEWEST),
     })?;
     home::write_new(&args.out, &genesis.to_file())?;
     say!("{}", super::describe(&genesis));

@@ -31,6 +31,9 @@ pub fn describe(genesis: &Genesis) -> String {
     if genesis.predecessor().is_none() && !genesis.founding().imported.is_empty() {
         lines.push("It starts with imported rows.".into());
     }
+    if let Some(closed) = genesis.founding().v4.named_by {
+        lines.push(format!("It restores {closed}, whose closed log must name it before it is signed."));
+    }
     if genesis.may_reuse_heights() {
         lines.push("It may use an earlier log's heights again, so programs must send `federation` with each `read_height`.".into());
     }

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use operator::import::{Inheritance, Loss, Source, snapshot};
+use operator::import::{Inheritance, Loss, Source, Verified, snapshot};
 use proofs::genesis::BadGenesis;
 use proofs::provenance::Vouched;
 use proofs::registry::Name;
@@ -19,10 +19,10 @@ pub struct Origin {
     /// with no network. Use your own copy, not one that came with the export
     #[arg(long, value_name = "FILE", requires = "import")]
     exported_from: Option<PathBuf>,
-    /// Believe an export that rests on a checkpoint. One machine each of brokers with over half of the stake can forge
+    /// Believe an export, or a proof of naming, that rests on a checkpoint. One machine each of brokers with over half of the stake can forge
     /// it
     #[arg(long, requires = "exported_from")]
-    trust_witnesses: bool,
+    pub trust_witnesses: bool,
     /// Import an export despite this loss, which a run without this flag names
     #[arg(long, value_name = "KIND", requires = "import")]
     accept_loss: Option<Loss>,
@@ -68,7 +68,11 @@ impl Origin {
             federation.id,
             audit::whose_word(&block)
         );
-        Ok(Source { keys: None, import, verified: Some((block.header.id().root, federation.generation)) })
+        Ok(Source {
+            keys: None,
+            import,
+            verified: Some(Verified { root: block.header.id().root, federation }),
+        })
     }
 }
 

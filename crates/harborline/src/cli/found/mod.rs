@@ -6,6 +6,7 @@
 pub mod card;
 mod describe;
 mod import;
+mod naming;
 
 use std::path::{Path, PathBuf};
 
@@ -39,6 +40,12 @@ pub enum Command {
         #[arg(long, value_name = "FEDERATIONS", value_delimiter = ',')]
         give_up: Vec<String>,
         #[command(flatten)]
+        naming: naming::Naming,
+        /// Believe a proof of naming that rests on a checkpoint. One machine each of brokers with over half of the stake
+        /// can forge it
+        #[arg(long, requires = "named_by")]
+        trust_witnesses: bool,
+        #[command(flatten)]
         signer: Signer,
     },
     /// Make a peer part of the federation that these signed copies of a genesis file found or recover
@@ -61,6 +68,8 @@ pub enum Command {
         import: Option<PathBuf>,
         #[command(flatten)]
         origin: Origin,
+        #[command(flatten)]
+        naming: naming::Naming,
         /// The peer's folder
         #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
         dir: PathBuf,
@@ -72,7 +81,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Card(args) => card::make(&args)?,
         Command::Found(args) => card::found(&args)?,
         Command::Inspect { genesis } => say!("{}", describe(&read(&genesis)?)),
-        Command::Sign { genesis: path, give_up, signer } => {
+        Command::Sign { genesis: path, give_up, naming, trust_witnesses, signer } => {
             let mut genesis = read(&path)?;
             let keys = signer.keys(genesis.registry())?;
             let id = genesis
@@ -86,11 +95,12 @@ pub fn run(command: Command) -> Result<()> {
                 "nothing changed: {name}'s card in that file is forged, and has loads sealed to another's key. Run \
                  `harborline found` with your own copy of the card"
             );
+            naming.check(&genesis, trust_witnesses)?;
             signer.note_genesis(keys, &genesis, &give_up)?;
             home::write_private(&path, &genesis.to_file())?;
             say!("{name} has signed federation {}. Send {} to the others.", genesis.id(), path.display());
         }
-        Command::Accept { copies, blocks, trust_federation, import, origin, dir } => {
+        Command::Accept { copies, blocks, trust_federation, import, origin, naming, dir } => {
             let (genesis, home) = (combine(&copies)?, Home::at(dir));
             ensure!(
                 home.exists(),
@@ -107,7 +117,7 @@ pub fn run(command: Command) -> Result<()> {
                     operator::recover::Age::Unknown,
                     trust_federation.as_deref(),
                 )?,
-                None => accept(&home, &genesis, import, &origin)?,
+                None => accept(&home, &genesis, import, &origin, &naming)?,
             }
             say!(
                 "Accepted federation {}. Start the peer with `harborline peer --dir {}`.",
@@ -161,7 +171,13 @@ fn put_back(home: &Home, genesis: &Genesis) -> Result<()> {
     enter(home, genesis)
 }
 
-fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>, origin: &Origin) -> Result<()> {
+fn accept(
+    home: &Home,
+    genesis: &Genesis,
+    import: Option<PathBuf>,
+    origin: &Origin,
+    naming: &naming::Naming,
+) -> Result<()> {
     let secrets = home.secrets()?;
     ensure!(!home.has_genesis(), "nothing changed: {} is in a federation already", home.dir().display());
     ensure!(
@@ -186,6 +202,7 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>, origin: &Orig
          with that release and then start this one, or run `harborline found` again with this one"
     );
     let (rows, inheritance) = origin.check(import)?;
+    naming.check(genesis, origin.trust_witnesses)?;
     home.make_data(genesis.id(), |data| {
         let founder = Founder { data: data.into(), shards: genesis.registry().shards_kept_by(id) };
         let roots = rows.preload(

@@ -55,6 +55,19 @@ pub async fn check(client: &Client, registry: &Registry, governance_ops: &[Gover
     bail!(Refusal::NoVoters)
 }
 
+/// The operation that names the federation in the genesis `file` as the successor of the log of `client`.
+pub async fn naming_of(client: &Client, file: &std::path::Path) -> Result<GovernanceOp> {
+    let successor = home::read_draft(file)?;
+    client.registry(Topic::Brokers).await?.check_may_name_successor()?;
+    ensure!(
+        successor.founding().v4.named_by == Some(client.genesis().id()),
+        "{} was not founded on an export that this log made while it was closed, and ran protocol version {} or later",
+        file.display(),
+        proofs::Rule::NamedSuccessors.since()
+    );
+    Ok(GovernanceOp::NameSuccessor(successor.id()))
+}
+
 /// Refuses to admit a name that only resembles a broker's, which the seats would do. That broker may have been admitted
 /// since the proposal was checked.
 pub async fn check_no_twin(client: &Client, governance_ops: &[GovernanceOp]) -> Result<()> {
@@ -90,6 +103,7 @@ impl QuorumGuard {
             | GovernanceOp::PostponeSwitch(..)
             | GovernanceOp::Budget(_)
             | GovernanceOp::Declare(_)
+            | GovernanceOp::NameSuccessor(_)
             | GovernanceOp::Close => None,
         }));
         let forces_switch = governance_ops.iter().any(|it| matches!(it, GovernanceOp::ForceSwitch(_)));

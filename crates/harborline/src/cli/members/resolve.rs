@@ -10,13 +10,14 @@ use operator::members::code;
 use operator::members::root::Signer;
 use operator::{Unfinished, broker_named};
 use proofs::codec::List;
+use proofs::naming::Naming;
 use proofs::registry::{
     Action, Applicant, Approval, BROKERS_MAX, Broker, BrokerOp, Budget, GovernanceOp, Name, Namespace,
     Proposal, Refusal, Resolution, Sharing, Topic,
 };
 use proofs::{Rule, SecretKey};
 
-use super::feasible::{QuorumGuard, check_applicants, note_approval};
+use super::feasible::{QuorumGuard, check_applicants, naming_of, note_approval};
 use super::proposals;
 
 const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
@@ -60,6 +61,11 @@ pub enum Command {
         /// End all writes for good, so that an export has every one. Reads go on. This cannot be undone
         #[arg(long)]
         close: bool,
+        /// Name the federation in this genesis file, which `found` has made from this closed log's export, as the only one
+        /// to be restored from it. This cannot be undone
+        #[arg(long, value_name = "GENESIS")]
+        #[arg(conflicts_with_all = ["admit", "stake", "remove", "declare", "declare_held", "budget", "close", "force_switch", "postpone_switch"])]
+        successor: Option<PathBuf>,
         /// Switch to the next protocol version as soon as the voters that are ready can carry the log
         #[arg(long)]
         force_switch: bool,
@@ -120,6 +126,13 @@ pub enum Command {
         #[command(flatten)]
         at: At,
     },
+    /// Write the proof that this closed log has named its successor, which `sign` and `accept` need for a restore
+    #[command(after_help = "Example:\n  harborline resolution prove successor.proof --dir ~/peer")]
+    Prove {
+        file: PathBuf,
+        #[command(flatten)]
+        at: At,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -153,6 +166,7 @@ pub async fn run(command: Command) -> Result<()> {
             steward,
             budget,
             close,
+            successor,
             force_switch,
             postpone_switch,
             days,
@@ -180,6 +194,9 @@ pub async fn run(command: Command) -> Result<()> {
             }
             governance_ops.extend(budget.map(GovernanceOp::Budget));
             governance_ops.extend(close.then_some(GovernanceOp::Close));
+            if let Some(genesis) = successor {
+                governance_ops.push(naming_of(&client, &genesis).await.context("nothing was proposed")?);
+            }
             if force_switch || postpone_switch.is_some() {
                 client.fresh_height().await?;
                 let (tip, next) = (client.tip(), client.tip().protocol.next());
@@ -191,7 +208,7 @@ pub async fn run(command: Command) -> Result<()> {
             }
             ensure!(
                 !governance_ops.is_empty(),
-                "it would change nothing: give --admit, --stake, --remove, --declare, --budget, --close, --force-switch or --postpone-switch"
+                "it would change nothing: give --admit, --stake, --remove, --declare, --budget, --close, --successor, --force-switch or --postpone-switch"
             );
             check_applicants(&governance_ops)?;
             let registry = client.registry(Topic::Brokers).await?;
@@ -211,6 +228,16 @@ pub async fn run(command: Command) -> Result<()> {
                 (Resolution { sequence, governance_ops: List::new(governance_ops)? }, List::default()),
             )
             .await
+        }
+        Command::Prove { file, at } => {
+            let (client, _) = operator::caught_up(&at.dir).await?;
+            let shown = client.registry_showing(Naming::TOPIC, |it| it.successor().is_some()).await?;
+            let successor = shown.successor().context(
+                "this log has named no successor: pass `harborline resolution propose --successor GENESIS` first",
+            )?;
+            home::write_new(&file, &client.naming().await?.to_file())?;
+            say!("{} proves that this log's only successor is federation {successor}.", file.display());
+            Ok(())
         }
         Command::List { json, at } => proposals::list(&at.dir, json).await,
         Command::Approve { number, guard, signer } => proposals::approve(&signer, number, guard).await,
