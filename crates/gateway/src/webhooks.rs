@@ -97,7 +97,7 @@ pub struct Subscription {
     root: Option<String>,
     /// The height and the root of the last block whose changes may have been posted, whether or not that was answered.
     posted: Option<(u64, String)>,
-    /// The number of each owner whose leaving it has posted, with the [`tag`] of those posts' ids.
+    /// The number of each owner whose leaving release 0.2.0 has posted, with the [`tag`] of those posts' ids.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     owners_gone: Vec<(u32, String)>,
     /// The name of the token that added it.
@@ -437,34 +437,30 @@ impl Sender {
         }
     }
 
-    /// The state does not say in which federation an `owner` left. So posts name the one in which this webhook first found
-    /// that, which is on disk before the receiver hears of it.
-    async fn tag_of_leaving(&mut self, BrokerId(owner): BrokerId) -> String {
-        if let Some((_, tag)) = self.to.owners_gone.iter().find(|(gone, _)| *gone == owner) {
-            return tag.clone();
-        }
-        let tag = tag(&self.gateway.config.genesis, self.gateway.config.genesis.id());
-        let gone = [&self.to.owners_gone[..], &[(owner, tag.clone())]].concat();
-        self.store_surely(|own| own.owners_gone.clone_from(&gone)).await;
-        self.to.owners_gone = gone;
-        tag
+    /// Names the federation in which an `owner` `left`, unless release 0.2.0 has posted that under another name already.
+    fn tag_of_leaving(&self, BrokerId(owner): BrokerId, left: Height) -> String {
+        let genesis = &self.gateway.config.genesis;
+        let posted = self.to.owners_gone.iter().find(|(gone, _)| *gone == owner);
+        posted.map_or_else(|| tag(genesis, genesis.id_at(left)), |(_, tag)| tag.clone())
     }
 
     /// A post has one id at whatever height a feed finds the pallets.
-    async fn message_of_space(&mut self, stranded: &StrandedSpace) -> Result<Message, Refusal> {
+    async fn message_of_space(&self, stranded: &StrandedSpace) -> Result<Message, Refusal> {
         let (gateway, found) = (self.gateway.clone(), Height(stranded.height));
         let at = |height| {
             format!("{height}{}", tag(&gateway.config.genesis, gateway.config.genesis.id_at(height)))
         };
-        let (what, timestamp) = match stranded.left_off_at {
-            Some(saved) => (format!("left-off-{}", at(saved)), self.unsaved_timestamp(saved, found).await?),
-            None if stranded.evicted => (format!("evicted-{}", at(found)), self.timestamp(found).await?),
-            None => (
-                format!("stranded{}", self.tag_of_leaving(stranded.owner).await),
-                self.timestamp(found).await?,
-            ),
+        let made = stranded.left_off_at.or(stranded.abandoned_at).unwrap_or(found);
+        let what = match stranded.left_off_at {
+            Some(saved) => format!("left-off-{}", at(saved)),
+            None if stranded.evicted => format!("evicted-{}", at(found)),
+            None => format!("stranded{}", self.tag_of_leaving(stranded.owner, made)),
         };
-        let data = StrandedSpace { height: stranded.left_off_at.unwrap_or(found).0, ..stranded.clone() };
+        let timestamp = match stranded.evicted {
+            true => self.timestamp(found).await?,
+            false => self.unsaved_timestamp(made, found).await?,
+        };
+        let data = StrandedSpace { height: made.0, ..stranded.clone() };
         Ok(Message {
             id: format!("{}-{what}", stranded.space.id.as_deref().unwrap_or_default()),
             body: serde_json::json!({"type": "space.stranded", "timestamp": timestamp, "data": data})
@@ -474,7 +470,7 @@ impl Sender {
 
     async fn message(
         &self,
-        AppointmentChange { kind, height, appointment, unsaved, since, made, .. }: &AppointmentChange,
+        AppointmentChange { kind, height, appointment, unsaved, since, made, is_final, .. }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
         let genesis = &self.gateway.config.genesis;
         let timestamp = match unsaved {
@@ -490,8 +486,8 @@ impl Sender {
             body["data"]["unsaved"] = true.into();
         }
         // The id is the same at each attempt, and from each of the broker's gateways. A change that a recovery
-        // lost may have had the same sequence.
-        let tag = tag(genesis, genesis.id_at(Height(*height)));
+        // lost may have had the same sequence. What nothing can undo keeps its id through recoveries.
+        let tag = tag(genesis, genesis.id_at(Height(if *is_final { *made } else { *height })));
         // An unsaved change has the sequence of the revision before it, and must not be dropped as a repeat of that.
         let protocol =
             async || Ok::<_, Refusal>(self.gateway.client().await?.header(Height(*height)).await?.protocol);

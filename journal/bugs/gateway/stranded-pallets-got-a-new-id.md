@@ -19,4 +19,4 @@
 
 **Cost.** One more write of the webhooks' file, and about 30 bytes in it, for each such owner. Release 9647447a ignores the field.
 
-**Left.** A webhook that first hears of a leaving after a recovery gives another id than one that heard before, as a [second gateway's](unsaved-change-had-two-heights.md) may.
+**Left.** A webhook that first heard of a leaving after a recovery gave another id than one that heard before. [The height of the leaving](when-an-owner-left.md) has since replaced this fix.

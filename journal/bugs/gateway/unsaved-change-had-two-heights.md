@@ -14,5 +14,4 @@ Version 1's edits made no revisions, so after an upgrade every gateway finds suc
 **A wrong guess.** That the feed's own `height` should change too. A feed is sorted by it, and the console drops a change that is no later than its list.
 To keep both the order and the plan's height, a feed would have to wait for every facility's plan at each step.
 
-**Left.** The registry says that an owner has left, and not when. That stranding, like `space.stranded`, is still posted with the height at which it was found.
-For the same reason, a webhook that first hears of it after a recovery [names another federation in the id](stranded-pallets-got-a-new-id.md) than one that heard before.
+**Left.** Nothing. A stranding by an owner that has left had the same fault, and [was fixed later](when-an-owner-left.md).

@@ -1,6 +1,6 @@
 //! What has been proved of the registry: names, signers, and which brokers have been expelled.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use parking_lot::{Mutex, RwLock};
 use proofs::registry::{Name, Namespace, Registry};
@@ -13,7 +13,8 @@ pub struct Memberships(pub Mutex<BTreeMap<BrokerId, Membership>>);
 
 #[derive(Clone, Copy)]
 pub enum Membership {
-    Expelled,
+    /// By the block at this height.
+    Expelled(Height),
     /// An expulsion takes a broker's stake, so this holds wherever the broker table has this root.
     Staked(Hash, Height),
     /// This holds only wherever the whole registry has this root.
@@ -25,8 +26,8 @@ pub struct Known {
     pub namespaces: RwLock<Vec<Namespace>>,
     /// Each broker's name and first sealing key.
     pub brokers: RwLock<BTreeMap<BrokerId, (Name, PeerKey)>>,
-    /// Every broker that had been expelled by some height.
-    pub expelled: RwLock<BTreeSet<BrokerId>>,
+    /// Every broker that had been expelled by some height, with the block that did so.
+    pub expelled: RwLock<BTreeMap<BrokerId, Height>>,
     /// The questions about those that are under way.
     pub expelled_asked: Coalesced<(), ()>,
     /// Only this client's own signers are looked up.
@@ -35,8 +36,8 @@ pub struct Known {
 
 impl Membership {
     pub fn of(broker: BrokerId, registry: &Registry, header: &Header) -> Self {
-        if registry.account(broker).is_some_and(|account| account.is_removed) {
-            Self::Expelled
+        if let Some(height) = registry.removed_at(broker) {
+            Self::Expelled(height)
         } else if registry.broker(broker).is_some_and(|broker| broker.stake > 0) {
             Self::Staked(header.brokers, header.height)
         } else {
@@ -46,7 +47,7 @@ impl Membership {
 
     pub fn is_expelled_at(self, header: &Header) -> Option<bool> {
         match self {
-            Self::Expelled => Some(true),
+            Self::Expelled(_) => Some(true),
             Self::Staked(root, seen) => (root == header.brokers || header.height <= seen).then_some(false),
             Self::Unstaked(root, seen) => (root == header.registry || header.height <= seen).then_some(false),
         }
@@ -64,7 +65,11 @@ impl Memberships {
 
     /// `registry` is the one at `header`, and shows `broker`'s account.
     pub fn note(&self, broker: BrokerId, registry: &Registry, header: &Header) {
-        self.0.lock().insert(broker, Membership::of(broker, registry, header));
+        let known = &mut *self.0.lock();
+        // An answer of an earlier block may come later.
+        if !matches!(known.get(&broker), Some(Membership::Expelled(_))) {
+            known.insert(broker, Membership::of(broker, registry, header));
+        }
     }
 }
 

@@ -40,6 +40,9 @@ pub struct StrandedSpace {
     /// If a save of the run has left the pallets off, the height of that, which is the same in every feed.
     #[serde(skip)]
     pub left_off_at: Option<Height>,
+    /// Likewise, if the owner has left, the height at which it did.
+    #[serde(skip)]
+    pub abandoned_at: Option<Height>,
 }
 
 /// A trailer, and a day on which it may have a run.
@@ -197,6 +200,7 @@ impl Freight {
                     evicted: true,
                     owner: resource.owner,
                     left_off_at: None,
+                    abandoned_at: None,
                 });
             }
         }
@@ -228,6 +232,7 @@ impl Freight {
             evicted: false,
             owner: resource.owner,
             left_off_at: saved.filter(|_| !is_abandoned),
+            abandoned_at: self.client().expelled_at(resource.owner).filter(|_| is_abandoned),
         };
         Ok((spaces.into_iter().filter(|it| it.stranded.is_some()).map(tell).collect(), saved))
     }

@@ -110,10 +110,13 @@ pub struct AppointmentChange {
     /// If it is `unsaved`, the height of the plan that made it, which is the same in every feed.
     #[serde(skip)]
     pub since: u64,
-    /// The block that made it, which is `height` unless it is `unsaved`. It is then the later of that plan's and the revision's.
-    /// The state does not say when an owner left, so that too has only `height`.
+    /// The block that made it, which is `height` unless it is `unsaved`. It is then the later of that plan's and the revision's,
+    /// or the block in which the owner left, if no plan had stranded the appointment by then.
     #[serde(skip)]
     pub made: u64,
+    /// Whether it is `unsaved` and its facility's owner has left, so that nothing can undo it.
+    #[serde(skip)]
+    pub is_final: bool,
     /// Whether it says the opposite of the revision with its sequence.
     #[serde(skip)]
     pub(crate) contradicts: bool,
@@ -133,6 +136,7 @@ impl Appointment {
             unsaved: false,
             since: 0,
             made: height.0,
+            is_final: false,
             contradicts: false,
         }
     }
@@ -150,14 +154,18 @@ impl Freight {
         let since = self.unchanged_since(&placed, deadline).await;
         let revised = self.height_of(placed.moment).or(placed.old.as_ref().map(|old| old.written));
         let frozen = placed.site.title.old_plan.as_ref().map(|plan| plan.position.height);
-        let made = [revised, frozen].into_iter().flatten().fold(since, Height::max);
+        let left = self.client().expelled_at(placed.site.resource().owner).filter(|_| {
+            placed.is_owner_gone && Placed { is_owner_gone: false, ..placed.clone() }.stranding(now).is_none()
+        });
+        let made = [revised, frozen, left].into_iter().flatten().fold(since, Height::max);
         AppointmentChange {
             kind: if placed.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored },
             height: to.0,
             appointment: placed.check(load, now),
             unsaved: true,
             since: since.0,
-            made: if placed.is_owner_gone { to.0 } else { made.0 },
+            made: made.0,
+            is_final: placed.is_owner_gone,
             contradicts: placed.is_outdated(now),
         }
     }

@@ -67,6 +67,12 @@ impl Registry {
         self.account(broker).is_some_and(|account| account.is_removed)
     }
 
+    /// The block that removed `broker`, if its account is shown. That is 0 if it had gone when this log was restored.
+    pub fn removed_at(&self, broker: BrokerId) -> Option<Height> {
+        // A removal changes the broker's card, and nothing changes that card again.
+        self.account(broker).filter(|account| account.is_removed).map(|account| account.amended)
+    }
+
     /// The removed brokers whose accounts are shown.
     pub fn expelled(&self) -> impl Iterator<Item = BrokerId> {
         self.rows.accounts.iter().filter(|(_, account)| account.is_removed).map(|(id, _)| BrokerId(id))

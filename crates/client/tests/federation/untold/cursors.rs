@@ -207,7 +207,6 @@ async fn an_id_that_is_used_again_ten_days_after_its_visit_has_a_higher_sequence
 
 /// A webhook posts `made` as the height.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one stranding has two heights")]
 async fn feeds_that_find_at_different_times_that_an_owner_has_left_give_that_one_height() {
     let (dock, ..) = Dock::with_an_appointment().await;
     let kiosk = super::kiosk_of(&dock, 1).await;

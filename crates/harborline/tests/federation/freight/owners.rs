@@ -258,7 +258,8 @@ fn a_webhook_hears_of_the_doors_and_the_pallets_whose_owner_leaves_or_is_expelle
     federation.run(&format!("trailer show Left {DAY}")).says(0, "STRANDED");
 }
 
-/// Has `strand` strand b0's pallets on b5's run of T. Its webhook must post that again after each recovery, under the same id.
+/// Has `strand` strand b0's pallets on b5's run of T. Its webhook must post that again after each recovery, under the same id,
+/// and so must a webhook that first hears of it then.
 fn post_stranded_pallets_through_recoveries(strand: impl FnOnce(&Federation)) {
     let mut federation = Federation::start("--peers 6 --shards 2");
     let [acme, .., owner] = &federation.peers[..] else { panic!() };
@@ -273,6 +274,13 @@ fn post_stranded_pallets_through_recoveries(strand: impl FnOnce(&Federation)) {
         federation.run("dev recover").says(0, "resumes it");
         federation.resume();
         assert_eq!(posts(&receiver, 1)[0].0, id);
+        let (late, _) = add_webhook(&federation.peers[0], &format!("late-{}", federation.peers[0].height()));
+        let (late_id, late_post) = posts(&late, 1).remove(0);
+        assert_eq!(
+            (&late_id, &late_post["data"]),
+            (&id, &post["data"]),
+            "a later webhook tells it otherwise"
+        );
     }
 }
 
