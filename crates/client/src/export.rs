@@ -10,13 +10,15 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
+use proofs::codec::List;
+use proofs::generations::DatesClaim;
 use proofs::provenance::{Provenance, Vouched, Witnesses};
 use proofs::registry::{Registry, RegistryProof, Topic};
 use proofs::row::{Kept, Past, Row, Start};
 use proofs::run::Run;
 use proofs::table::EntryProof;
 use proofs::tree::{self, Planter};
-use proofs::{BadProof, Generation, Genesis, Height, Rule, Shard};
+use proofs::{BadProof, CertifiedHeader, Generation, Genesis, Height, Rule, Shard};
 
 use crate::{Client, Error};
 
@@ -82,6 +84,9 @@ impl Client {
         let mut copies = BufReader::new(copies.into_inner().map_err(io::Error::from)?);
         let generation = self.genesis().federation().generation;
         (MAGIC, provenance, brokers.registry_proof(Topic::Accounts), generation).serialize(&mut out)?;
+        if header.protocol.has(Rule::DatedGenerations) {
+            Box::pin(self.generation_dates(&header)).await?.serialize(&mut out)?;
+        }
         for proof in entries {
             let own = runs
                 .range((proof.shard, Height(0))..=(proof.shard, header.height))
@@ -92,6 +97,20 @@ impl Client {
             merge(&mut copies, &folded, &mut out)?;
         }
         Ok(out.flush()?)
+    }
+
+    /// The dates of the log's generations, proved under `last`.
+    async fn generation_dates(&self, last: &CertifiedHeader) -> Result<DatesClaim, Error> {
+        let mut origins = Vec::new();
+        for height in self.genesis().undated_origins() {
+            match async { self.earlier(&self.header(height).await?, last).await }.await {
+                Ok(origin) => origins.push(origin),
+                // The loss of old blocks must not keep the rows from being saved.
+                Err(Error::NotHeld | Error::Unfetched { .. }) => break,
+                Err(trouble) => return Err(trouble),
+            }
+        }
+        Ok(DatesClaim { of_genesis: self.genesis().generation_dates(), origins: List::first_of(origins) })
     }
 }
 
@@ -131,6 +150,8 @@ pub struct Front {
     pub registry: Registry,
     /// A file of release 882db9df does not say.
     pub generation: Option<Generation>,
+    /// Only the export of a log that runs protocol version 4 or later has these.
+    pub dates: Option<DatesClaim>,
 }
 
 impl Front {
@@ -152,11 +173,14 @@ impl Front {
         )?;
         let registry = registry_proof.check(header, if is_old { Topic::Brokers } else { Topic::Accounts })?;
         let generation = (!is_old).then(|| Generation::deserialize_reader(input)).transpose()?;
-        Ok(Self { provenance, registry, generation })
+        let is_dated = header.protocol.has(Rule::DatedGenerations);
+        let dates = is_dated.then(|| DatesClaim::deserialize_reader(input)).transpose()?;
+        Ok(Self { provenance, registry, generation, dates })
     }
 
     pub fn verify(self, genesis: &Genesis, witnesses: Witnesses) -> Result<Vouched, BadProof> {
         let block = self.provenance.verify(genesis, witnesses)?;
+        self.dates.into_iter().try_for_each(|dates| dates.check(genesis, &block.header))?;
         let is_its_own = self.generation.is_none_or(|said| said == genesis.federation().generation);
         BadProof::unless(is_its_own, "it names another generation of the log").map(|()| block)
     }

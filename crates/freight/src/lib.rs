@@ -39,6 +39,7 @@ pub use freight::Freight;
 pub use holding::{Details, DetailsText, Holding, State};
 pub use model::keys::{NAMESPACES, lists_pages};
 pub use model::number::whole_or_none;
+pub use model::old_keys::is_record as is_old_record;
 pub use model::plan::{Closure, LoadType, Plan, Rules};
 pub use model::sealing::SealingKey;
 pub use model::week::Hours;

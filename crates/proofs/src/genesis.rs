@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::BlsSignature;
 use crate::codec::{self, List};
+use crate::generations::Dates;
 use crate::identity::Signature;
 use crate::pool::{Pool, Roster};
 use crate::registry::{Name, Predecessor, Registry};
@@ -49,6 +50,8 @@ pub struct FoundingV2 {
 pub struct FoundingV4 {
     /// The federation whose closed log this one restores, if that log can [name its successor](crate::naming).
     pub named_by: Option<FederationId>,
+    /// When the [generations](crate::generations) before this one began.
+    pub earlier_dates: Dates,
 }
 
 /// A founding that makes sense, and what follows from it.

@@ -21,6 +21,7 @@ pub mod erasure;
 mod filter;
 pub mod fold;
 pub mod fresh;
+pub mod generations;
 pub mod genesis;
 mod hash;
 mod header;

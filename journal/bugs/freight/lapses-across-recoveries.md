@@ -13,7 +13,7 @@
 **Cost.** Such a history takes up to 4 s.
 
 **Left.** An export keeps no dates of generations. So a lapse from before a restore, or from before a generation whose first header is lost, still gets a higher sequence at the next recovery or restore.
-`a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next` is expected to fail. Three rules that need no dates were worked through, and none was built:
+`a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next` was expected to fail until [genesis files and exports carried the dates](generations-have-dates.md). Three rules that need no dates were worked through, and none was built:
 
 | rule | why not |
 | --- | --- |

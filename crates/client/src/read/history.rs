@@ -139,7 +139,11 @@ impl Client {
         Ok((last, Box::new(Premise { block, key, read: *proof, history, written })))
     }
 
-    async fn earlier(&self, block: &CertifiedHeader, last: &CertifiedHeader) -> Result<Earlier, Error> {
+    pub(crate) async fn earlier(
+        &self,
+        block: &CertifiedHeader,
+        last: &CertifiedHeader,
+    ) -> Result<Earlier, Error> {
         Ok(Earlier { leaf: block.leaf().clone(), tie: self.prove(block, last).await?.1 })
     }
 

@@ -59,6 +59,8 @@ pub struct Recorded {
     pub day: Date,
     /// The height of its row, or 0 if it was not read from one.
     pub written: Height,
+    /// Whether its row was never written in a block, as far as is known. A restore keeps that in the row's index.
+    pub is_imported: bool,
 }
 
 /// The cells of some pages of a facility, before their lengths are known.
@@ -85,7 +87,11 @@ impl Recorded {
     /// Any program of the broker's own could write anything in its namespace, so even these rows are checked.
     pub fn parse(row: &Row) -> Option<Self> {
         let recorded = Self::new(from_row(row)?).filter(|recorded| recorded.record.id == row.key.name())?;
-        Some(Self { written: row.position.height, ..recorded })
+        Some(Self {
+            written: row.position.height,
+            is_imported: row.position == Position::default(),
+            ..recorded
+        })
     }
 
     pub fn new(record: Record) -> Option<Self> {
@@ -99,6 +105,7 @@ impl Recorded {
             span: Span::new(Minute::stored(&record.start)?, record.minutes),
             day: record.start.get(..10)?.parse().ok()?,
             written: Height(0),
+            is_imported: true,
             record,
         })
     }

@@ -34,12 +34,12 @@ impl Freight {
     /// The present generation, with the beginnings that place any lapse from the time `earliest` on.
     pub(crate) async fn generation(&self, earliest: Option<Time>) -> Generation {
         let (genesis, deadline) = (self.client().genesis(), archive_deadline());
-        let mut beginnings = vec![genesis.founding().time];
-        for (_, last) in Vec::from_iter(genesis.lineage()).into_iter().rev().skip(1) {
+        let mut beginnings = genesis.generation_dates().into_vec();
+        for origin in genesis.undated_origins() {
             if earliest.is_none_or(|time| beginnings.last() < Some(&time)) {
                 break;
             }
-            let Some(began) = Box::pin(self.archived_date(last.next(), deadline)).await else { break };
+            let Some(began) = Box::pin(self.archived_date(origin, deadline)).await else { break };
             beginnings.push(began);
         }
         Generation { number: genesis.federation().generation.0, beginnings: beginnings.into() }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
-use proofs::{BrokerId, Height, Time, Value};
+use proofs::{BrokerId, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -316,7 +316,7 @@ impl Story {
             return self.old.as_ref().map_or(0, |old| old.record.sequence);
         };
         let was_imported =
-            last.moment == Moment::default() && self.old.as_ref().is_some_and(|old| old.written == Height(0));
+            last.moment == Moment::default() && self.old.as_ref().is_some_and(|old| old.is_imported);
         let leaps = generation.saturating_sub(self.generation.at(last.moment));
         last.sequence.saturating_add(leaps.max(was_imported.into()).saturating_mul(LEAP).max(1))
     }

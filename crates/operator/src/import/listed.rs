@@ -99,6 +99,15 @@ fn keeping_order(mut row: Row, was: Position) -> Row {
     row
 }
 
+/// The first change to an appointment of version 1 has a sequence that depends on whether its record was written in a log or
+/// imported into one. A restore puts every row at height 0, so a record that `was` once written in a log gets the index 1.
+fn keeping_origin(mut row: Row, was: Position) -> Row {
+    if freight::is_old_record(&row.key) {
+        row.position.index = (was != Position::default()).into();
+    }
+    row
+}
+
 fn is_of_trailer(key: &Key) -> bool {
     Resource::of(key).is_some_and(|resource| resource.name.kind == Kind::Trailer)
 }
@@ -145,7 +154,7 @@ impl Listed {
             let [replaced, deeded] = Entry::of_history(ordered.as_ref().unwrap_or(row), writes, last.height);
             [replaced, deeded, Entry::of_trailer(row, Some(writes)).filter(|_| ran_version_1)]
         };
-        let mut moves = Moves::default();
+        let (mut moves, keeps_origins) = (Moves::default(), owners.protocol().has(Rule::DatedGenerations));
         let add = |Row { key, value, writer, position }, writes: Writes| {
             if value.is_none() {
                 let deleted = first_row(key, None, writer.broker);
@@ -158,6 +167,7 @@ impl Listed {
             if owners.keeps(&key, broker)?
                 && let Some(row) = moves.keep(first_row(key, value, broker), position)
             {
+                let row = if keeps_origins { keeping_origin(row, position) } else { row };
                 listed.add(history(&row, writes, position), shards)?;
                 let entries = match old.leaf.header.protocol {
                     protocol if !protocol.has(Rule::Claims) => {

@@ -49,6 +49,8 @@ pub struct Verified {
     /// The root of the log that ends with the export's block.
     pub root: Hash,
     pub federation: proofs::Federation,
+    /// As that genesis file has them, which serves for an export that has none.
+    pub dates: proofs::generations::Dates,
 }
 
 type InOrder<'a> = Box<dyn Iterator<Item = Kept> + 'a>;

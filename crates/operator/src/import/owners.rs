@@ -44,6 +44,11 @@ impl<'a> Owners<'a> {
         }
     }
 
+    /// The version that the federation starts on.
+    pub(super) fn protocol(&self) -> proofs::Protocol {
+        self.registry.map_or(proofs::Protocol::NEWEST, Registry::protocol)
+    }
+
     fn number(&self, name: &str) -> Option<BrokerId> {
         match self.registry {
             Some(_) => self.numbers.get(name).copied(),

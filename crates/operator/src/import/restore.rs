@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use client::export::Front;
+use proofs::generations::Dates;
 use proofs::genesis::{FoundingV2, FoundingV4};
 use proofs::registry::{Broker, Namespace, Peer, Registry, Sharing};
 use proofs::settings::Settings;
@@ -32,6 +33,8 @@ pub struct OldLog {
     generation: Generation,
     /// Only its genesis file says.
     id: Option<FederationId>,
+    /// When its generations began.
+    dates: Dates,
 }
 
 impl OldLog {
@@ -45,10 +48,14 @@ impl OldLog {
         if let Some(export) = legacy::Export::read(&mut file) {
             let (leaf, brokers, (registry, generation)) =
                 (export.leaf().clone(), export.brokers().collect(), Default::default());
-            return Ok((Self { leaf, brokers, registry, generation, id: None }, file));
+            return Ok((
+                Self { leaf, brokers, registry, generation, id: None, dates: Dates::default() },
+                file,
+            ));
         }
         file.rewind()?;
-        let Front { provenance, registry, generation } = Front::read::<anyhow::Error>(&mut file)?;
+        let Front { provenance, registry, generation, dates } = Front::read::<anyhow::Error>(&mut file)?;
+        let dates = dates.map(|claim| claim.dates()).unwrap_or_default();
         let brokers = registry.brokers().map(|(_, broker)| broker.clone()).collect();
         Ok((
             Self {
@@ -57,6 +64,7 @@ impl OldLog {
                 registry,
                 generation: generation.unwrap_or_default(),
                 id: None,
+                dates,
             },
             file,
         ))
@@ -73,9 +81,12 @@ impl Source {
         let Some(path) = self.import.as_deref().filter(is_export) else { return Ok(None) };
         let (mut old, rest) =
             OldLog::open(path).with_context(|| format!("cannot import {}", path.display()))?;
-        if let Some(Verified { root, federation }) = &self.verified {
+        if let Some(Verified { root, federation, dates }) = &self.verified {
             ensure!(old.leaf.id().root == *root, "{} changed while it was being read", path.display());
             (old.generation, old.id) = (federation.generation, Some(federation.id));
+            if old.dates.is_empty() {
+                old.dates = dates.clone();
+            }
         }
         Ok(Some((old, rest)))
     }
@@ -129,7 +140,7 @@ impl Inheritance {
         let Some(old) = self.0.as_ref().filter(|_| protocol.has(Rule::NamedSuccessors)) else {
             return FoundingV4::default();
         };
-        FoundingV4 { named_by: old.id.filter(|_| old.can_name_successor()) }
+        FoundingV4 { named_by: old.id.filter(|_| old.can_name_successor()), earlier_dates: old.dates.clone() }
     }
 
     /// The first registry. The old brokers come first, in their order, and then the other `founders`. An old broker that

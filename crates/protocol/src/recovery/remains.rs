@@ -318,12 +318,12 @@ impl Remains {
             name: old.founding().name.clone(),
             time: last.header.time,
             settings: Settings { origin: last.header.height.next(), ..settings },
+            v4: old.handed_on(registry.protocol()),
             registry: Arc::new(registry),
             // The beginnings do not tell an import that had no rows from no import.
             imported: if old.began_empty() { old.founding().imported.clone() } else { List::default() },
             predecessor: Some(Box::new(predecessor)),
             v2: old.founding().v2.clone(),
-            v4: Default::default(),
         };
         // Blocks that a liar may be hiding do not count, since each drafter judges that by its own peer's seats.
         let is_whole =

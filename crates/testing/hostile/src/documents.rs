@@ -40,6 +40,10 @@ fn true_export() -> Vec<u8> {
         log.tip.registry.registry_proof(Topic::Accounts),
         proofs::Generation(0),
     ));
+    if log.tip.leaf.header.protocol.has(proofs::Rule::DatedGenerations) {
+        let of_genesis = log.genesis.generation_dates();
+        file.extend(encode(&proofs::generations::DatesClaim { of_genesis, origins: List::default() }));
+    }
     for shard in log.tip.table.shards().all() {
         let proof = log.tip.table.prove(shard).unwrap();
         let unfolded = proof.entry.folded.height.0 + 1..=TIP;

@@ -8,7 +8,7 @@ use operator::import::{Inheritance, Loss, Source, Verified, snapshot};
 use proofs::genesis::BadGenesis;
 use proofs::provenance::Vouched;
 use proofs::registry::Name;
-use proofs::{Federation, Genesis, legacy};
+use proofs::{Genesis, legacy};
 
 use crate::cli::audit;
 
@@ -56,7 +56,7 @@ impl Origin {
             "nothing changed: {shown} is not a file that `export` wrote, and nothing else can be checked against \
              --exported-from. Get the export itself"
         );
-        let (name, federation, block, words) = verify_export(file, old).context("nothing changed")?;
+        let (name, verified, block, words) = verify_export(file, old).context("nothing changed")?;
         ensure!(
             block.checkpoint.is_none() || self.trust_witnesses,
             "nothing changed: {shown} rests on a landmark, which a few machines can sign. If the old log still answers, \
@@ -65,31 +65,35 @@ impl Origin {
         say!(
             "Verified as an export of {}, federation {}. {words}\n{}",
             name.escape_debug(),
-            federation.id,
+            verified.federation.id,
             audit::whose_word(&block)
         );
-        Ok(Source {
-            keys: None,
-            import,
-            verified: Some(Verified { root: block.header.id().root, federation }),
-        })
+        Ok(Source { keys: None, import, verified: Some(verified) })
     }
 }
 
 /// Holds the export in `file` to the genesis file at `path`. Returns whose and which block it is of, and that in words.
-fn verify_export(file: &Path, path: &Path) -> Result<(Name, Federation, Vouched, String)> {
-    let (name, federation, verified) = match legacy::Genesis::read(&home::read(path)?) {
-        Some(genesis) => {
-            (genesis.name().clone(), genesis.federation(), audit::read_legacy_snapshot(file, &genesis))
-        }
+fn verify_export(file: &Path, path: &Path) -> Result<(Name, Verified, Vouched, String)> {
+    let (name, federation, dates, verified) = match legacy::Genesis::read(&home::read(path)?) {
+        Some(genesis) => (
+            genesis.name().clone(),
+            genesis.federation(),
+            Default::default(),
+            audit::read_legacy_snapshot(file, &genesis),
+        ),
         None => {
             let genesis = read_old_genesis(path)?;
-            (genesis.founding().name.clone(), genesis.federation(), audit::read_snapshot(file, &genesis))
+            (
+                genesis.founding().name.clone(),
+                genesis.federation(),
+                genesis.generation_dates(),
+                audit::read_snapshot(file, &genesis),
+            )
         }
     };
     let (block, words) = verified
         .with_context(|| format!("{} proves nothing about federation {}", file.display(), federation.id))?;
-    Ok((name, federation, block, words))
+    Ok((name, Verified { root: block.header.id().root, federation, dates }, block, words))
 }
 
 fn read_old_genesis(path: &Path) -> Result<Genesis> {

@@ -358,7 +358,6 @@ fn webhooks_that_find_an_unsaved_stranding_at_different_heights_post_one_body() 
 }
 
 #[test]
-#[should_panic(expected = "the move has another sequence")]
 fn a_move_of_an_appointment_of_version_1_keeps_its_sequence_through_a_restore() {
     let federation = Federation::start("--protocol 1 --peers 2 --shards 2 --epoch-blocks 8");
     let (peer, path) = (&federation.peers[0], format!("/v1/appointments/{}", "1".repeat(20)));
@@ -367,5 +366,7 @@ fn a_move_of_an_appointment_of_version_1_keeps_its_sequence_through_a_restore() 
     federation.switch();
     has(&peer.post(&format!("{path}/move"), json!({"start": utc("10:00")})), json!({"result": "booked"}));
     has(&peer.get(&path), json!({"sequence": 1}));
-    assert_eq!(federation.restored().peers[0].get(&path)["sequence"], 1, "the move has another sequence");
+    let restored = federation.restored();
+    assert_eq!(restored.peers[0].get(&path)["sequence"], 1, "the move has another sequence");
+    assert_eq!(restored.restored().peers[0].get(&path)["sequence"], 1, "the second restore has changed it");
 }

@@ -636,7 +636,6 @@ fn a_visitor_that_uses_an_id_again_on_another_day_hides_nothing_from_the_owners_
 }
 
 #[test]
-#[should_panic(expected = "the lapse has another sequence")]
 fn a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next() {
     let federation = Federation::start("--peers 2 --shards 2");
     let peer = &federation.peers[0];

@@ -9,7 +9,11 @@ use crate::harness::{Federation, eventually};
 
 /// Also returns the path of an appointment that has lapsed.
 fn with_a_lapse() -> (Federation, String) {
-    let federation = Federation::start("--peers 2 --shards 2");
+    with_a_lapse_in("")
+}
+
+fn with_a_lapse_in(flags: &str) -> (Federation, String) {
+    let federation = Federation::start(&format!("--peers 2 --shards 2 {flags}"));
     let peer = &federation.peers[0];
     peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     let id = peer.appoint(with(wish("F", "10:00", 30, "L"), json!({"hold_seconds": 5})));
@@ -32,6 +36,38 @@ fn a_lapse_keeps_its_sequence_through_later_recoveries() {
         federation.resume();
         assert_eq!(federation.peers[0].get(&format!("{path}/history"))["revisions"], before);
     }
+}
+
+/// Under version 3, only the old headers say when the generation in the middle began.
+#[test]
+fn a_lapse_keeps_its_sequence_through_recoveries_an_upgrade_and_restores() {
+    let (mut federation, path) = with_a_lapse_in("--protocol 3 --epoch-blocks 8");
+    let recovered = |federation: &mut Federation| {
+        recover(federation);
+        federation.resume();
+        assert_eq!(federation.peers[0].get(&path)["sequence"], 1);
+    };
+    (0..2).for_each(|_| recovered(&mut federation));
+    federation.switch();
+    recovered(&mut federation);
+    let mut restored = federation.restored();
+    assert_eq!(restored.peers[0].get(&path)["sequence"], 1);
+    recovered(&mut restored);
+    assert_eq!(restored.restored().peers[0].get(&path)["sequence"], 1);
+}
+
+#[test]
+fn an_export_with_other_dates_for_the_generations_proves_nothing() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    let began = home::read_front(federation.dir.path()).unwrap().founding().time.0.to_le_bytes();
+    recover(&mut federation);
+    federation.resume();
+    federation.out("export snapshot");
+    let mut export = std::fs::read(federation.path("snapshot")).unwrap();
+    let at = export.windows(8).rposition(|bytes| bytes == began).unwrap();
+    export[at] ^= 1;
+    std::fs::write(federation.path("forged"), export).unwrap();
+    federation.run("verify forged --genesis genesis").says(1, "other dates");
 }
 
 #[test]
