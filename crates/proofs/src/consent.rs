@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use crate::genesis::BadGenesis;
 use crate::identity::{Signature, all_signed};
 use crate::registry::{Broker, Registry};
-use crate::{BrokerId, Genesis, Hash, SecretKey};
+use crate::{BrokerId, Genesis, Hash, Rule, SecretKey, Time};
 
 impl Genesis {
     pub(crate) fn signers(&self) -> &Registry {
@@ -27,7 +27,25 @@ impl Genesis {
 
     /// Takes the signatures from a copy of this same genesis. Says whether it was one.
     pub fn combine(&mut self, copy: &Self) -> bool {
-        (copy.id() == self.id()).then(|| self.signatures.extend(&copy.signatures)).is_some()
+        let is_same = copy.id() == self.id();
+        if is_same {
+            self.signatures.extend(&copy.signatures);
+            self.last_signed = self.last_signed.max(copy.last_signed);
+        }
+        is_same
+    }
+
+    /// When the last signature was made, by its signer's clock, if the file says. The log can have begun from then on.
+    /// Nothing vouches for this date, so it may only ever add to a peer's doubts.
+    pub fn last_signed(&self) -> Option<Time> {
+        self.last_signed
+    }
+
+    /// The genesis file of a protocol version before 4 has no room for the date.
+    pub fn date_signature(&mut self, now: Time) {
+        if self.registry().protocol().has(Rule::DatedSignatures) {
+            self.last_signed = self.last_signed.max(Some(now));
+        }
     }
 
     pub(crate) fn with_signatures(mut self, signatures: BTreeMap<BrokerId, Signature>) -> Option<Self> {

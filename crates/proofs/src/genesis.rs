@@ -62,6 +62,8 @@ pub struct Genesis {
     pool: Arc<Pool>,
     /// All good. The front of a file has none.
     pub(crate) signatures: BTreeMap<BrokerId, Signature>,
+    /// See [`Self::last_signed`].
+    pub(crate) last_signed: Option<Time>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -176,18 +178,21 @@ impl Genesis {
         let federation =
             founding.federation(Hash::of("federation", &codec::encode(&(founding.digest(), &roster))));
         let pool = Pool::of_any(federation, roster).map_err(|_| changed())?;
-        Ok(Self { founding, federation, pool, signatures: BTreeMap::new() })
+        Ok(Self { founding, federation, pool, signatures: BTreeMap::new(), last_signed: None })
     }
 
     /// Reads all of a genesis file, and checks that the first pool was fairly drawn.
     pub fn from_file(mut bytes: &[u8]) -> Result<Self, BadGenesis> {
         let front = Self::from_front(&mut bytes)?;
-        let (registry, signatures): (Arc<Registry>, _) = codec::decode(bytes)?;
+        let (registry, signatures): (Arc<Registry>, _) =
+            BorshDeserialize::deserialize(&mut bytes).map_err(|error| codec::Malformed(error.to_string()))?;
+        let dating = (!bytes.is_empty()).then(|| codec::decode::<(Time, Hash)>(bytes)).transpose()?;
         let is_whole = registry.is_whole();
-        let genesis = Self::new(Founding { registry, ..front.founding.clone() })?;
+        let mut genesis = Self::new(Founding { registry, ..front.founding.clone() })?;
+        dating.iter().for_each(|(time, _)| genesis.date_signature(*time));
         genesis
             .with_signatures(signatures)
-            .filter(|genesis| is_whole && genesis.id() == front.id())
+            .filter(|genesis| is_whole && genesis.id() == front.id() && genesis.dating() == dating)
             .ok_or_else(changed)
     }
 
@@ -231,7 +236,13 @@ impl Genesis {
     }
 
     pub fn to_file(&self) -> Vec<u8> {
-        [self.to_front(), codec::encode(&(self.registry(), &self.signatures))].concat()
+        let dating = self.dating().as_ref().map(codec::encode).unwrap_or_default();
+        [self.to_front(), codec::encode(&(self.registry(), &self.signatures)), dating].concat()
+    }
+
+    /// How a file ends if its signatures are dated. The hash shows damage.
+    fn dating(&self) -> Option<(Time, Hash)> {
+        self.last_signed.map(|time| (time, Hash::of("last signed", &(self.id(), time))))
     }
 
     pub fn id(&self) -> FederationId {

@@ -97,6 +97,8 @@ rules! {
     V4 {
         /// A genesis and an export say when earlier generations began, and a restore keeps the origin of version 1's records.
         DatedGenerations,
+        /// A genesis file says when it was last signed.
+        DatedSignatures,
         /// A broker lists its invitations, and can cancel them.
         ListedInvitations,
         /// A closed log names its one successor, and a restore's genesis says which log must name it.

@@ -35,6 +35,18 @@ first block. If such peers have over 66 seats, some need `--trust-disk` once: `a
 An image of the whole machine brings the mark back, and a folder that was left behind keeps it. Both are [restores that no one can see](old-disks.md#what-no-rule-can-close).
 The expected failure is `a_folder_that_was_left_behind_before_the_founding_is_not_told_that_it_never_voted`. An operator can [mark such folders](old-disks.md#three-narrowings).
 
+## The mark lapses
+
+From protocol version 4 the mark counts only within a day of the genesis's last signature. A log cannot begin before that signature, and its operators are at hand then. A folder that is found and accepted weeks later now waits for the log to move, or for `--trust-disk`.
+
+| the day counts from | why not |
+| --- | --- |
+| the genesis's own date | That was the first plan. But founders share no clock, so a founding is dated 0, and a restore or a recovery by the old log's last block. Every founder would be in doubt |
+| the making of the mark | Rivals may take weeks from `card` to their last signature |
+
+`sign` therefore adds its clock's date to the file, outside the identity, and `accept` takes the latest of the copies. Nothing vouches for that date. A rival that removes it gets the rule of 0.2.0, and one that falsifies it makes others give `--trust-disk`.
+The cost is that founders with over 66 seats who accept over a day late need that flag once. The test is `a_folder_that_was_left_behind_is_not_told_that_it_never_voted_a_day_after_the_signing`.
+
 ## What was tried against it
 
 **`dev recover` no longer led to a federation that runs** if survivors with over 66 seats had been wiped or copied. It said that `dev` would resume, and `dev` waited for ever,

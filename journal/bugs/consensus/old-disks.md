@@ -77,7 +77,7 @@ The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_lo
 
 ## Three narrowings
 
-A reading of the journal for known losses proposed these. The first two need an operator's act, so the hole stays in the known issues. Their tests are in `old_copies`.
+A reading of the journal for known losses proposed these. The first two need an operator's act, so the hole stays, as a condition of the first promise. Their tests are in `old_copies`.
 
 - **`stop --moving`** removes the note and the `never-voted` mark before a folder is copied, so the original counts as a copy too. A folder that is copied without it still escapes.
 - **A file named `may-roll-back`** has the peer remove its note at every start. The file is in the image, so a restored image doubts itself. It is no field of `settings.toml`, which 9647447a would refuse.
@@ -86,6 +86,12 @@ A reading of the journal for known losses proposed these. The first two need an 
 - **`dev --seed --hosts`** dated every founding at 0, so wiped machines began the same log again. A required nonce would be repeated with the rest of the command line.
   Instead the first machine dates the founding, unless another machine already runs it, and the others fetch that genesis. Having a machine that finds the log begun doubt its peers was tried and undone: a founder that was merely late then abstained for ever. So a wiped machine that rejoins a running log still takes itself for new.
   `machines_that_all_lost_their_folders_do_not_begin_the_log_of_their_seed_again` was expected to fail, and passes. The cost is that a founding waits for the first machine.
+
+## A virtual machine's generation ID
+
+A hypervisor can give its guest [a random number](https://uapi-group.org/specifications/specs/vmgenid) that changes when an image is restored or cloned, and not at a reboot. That is outside the image, so it would tell history A from B.
+But a Linux process cannot read it. The kernel's driver, `drivers/virt/vmgenid.c`, hands the number to the random generator and has no file for it. The event that some kernels send tells only a *running* guest of a change, and an image that is booted afresh gets none.
+FreeBSD has a sysctl for it, and Harborline does not run there. We did not try Windows. It would also do nothing for a file system's snapshot, or for a folder that was left behind. So it was not built.
 
 ## Tests
 

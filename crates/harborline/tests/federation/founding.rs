@@ -351,6 +351,29 @@ fn a_founder_whose_folder_was_copied_before_the_founding_begins_the_log_on_its_o
 }
 
 #[test]
+fn a_folder_that_was_left_behind_is_not_told_that_it_never_voted_a_day_after_the_signing() {
+    let dir = founder_with_an_import();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    let signed = home::read_draft(&dir.path().join("west")).unwrap();
+    let mut old = proofs::Genesis::new(signed.founding().clone()).unwrap();
+    old.sign(&operator::members::root::Keys::read(&dir.path().join("root")).unwrap().root()).unwrap();
+    old.date_signature(proofs::Time(signed.last_signed().unwrap().0 - 25 * 3_600_000));
+    fs::write(dir.path().join("west"), old.to_file()).unwrap();
+
+    ran("accept west --import rows --dir acme").says(0, "left behind");
+    let doubting = Running::start(&mut command_in(&dir, "peer --dir acme"));
+    let said = eventually("it serves, or says why it does not vote", || {
+        let said = ran("status --dir acme").out;
+        (said.contains("--trust-disk") || said.contains("is serving")).then_some(said)
+    });
+    assert!(said.contains("--trust-disk"), "the log has begun again: {said}");
+    drop(doubting);
+    let _trusted = Running::start(&mut command_in(&dir, "peer --dir acme --trust-disk"));
+    ran("status --wait 100 --dir acme").says(0, "is serving");
+}
+
+/// Within a day, no rule can tell this from a first start, as `journal/bugs/consensus/never-voted.md` shows.
+#[test]
 #[should_panic(expected = "the log has begun again")]
 fn a_folder_that_was_left_behind_before_the_founding_is_not_told_that_it_never_voted() {
     let dir = founder_with_an_import();

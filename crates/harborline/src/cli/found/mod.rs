@@ -97,6 +97,7 @@ pub fn run(command: Command) -> Result<()> {
             );
             naming.check(&genesis, trust_witnesses)?;
             signer.note_genesis(keys, &genesis, &give_up)?;
+            genesis.date_signature(home::now());
             home::write_private(&path, &genesis.to_file())?;
             say!("{name} has signed federation {}. Send {} to the others.", genesis.id(), path.display());
         }
