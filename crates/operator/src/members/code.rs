@@ -8,7 +8,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::BlockId;
 use proofs::codec::{self, List};
-use proofs::registry::{BrokerOp, Invitation, ListedInvitation, Rollout, Terms};
+use proofs::registry::{BrokerOp, Invitation, ListedInvitation, Refusal, Rollout, Terms};
 use proofs::{Contact, FederationId, Hash, SecretKey};
 
 use super::root::Root;
@@ -62,7 +62,9 @@ impl Root {
             contacts.extend(signers.into_iter().map(|id| committee.pool().member(id).contact.clone()));
         }
         if self.lists_invitations() {
-            self.order(BrokerOp::Invite(ListedInvitation { terms, rollout })).await?;
+            // A code that has expired already needs no place on the list, and `join` says why it does not work.
+            self.order_unless(Refusal::Expired, BrokerOp::Invite(ListedInvitation { terms, rollout }))
+                .await?;
         }
         Ok(Code {
             federation: federation.id,
