@@ -42,7 +42,7 @@ enum Command {
     #[command(flatten)]
     Office(office::Command),
     #[command(flatten)]
-    Roll(Box<members::Command>),
+    Roll(members::Command),
     #[command(flatten)]
     Found(found::Command),
     /// Start again under a new identity, when a third of the seats are gone for good
@@ -107,7 +107,7 @@ fn run(command: Command) -> Result<ExitCode> {
             .worker_threads(1)
             .enable_all()
             .build()?
-            .block_on(members::run(*command))?,
+            .block_on(members::run(command))?,
         Command::Care(command) => return Runtime::new()?.block_on(admin::run(command)),
         Command::Office(command) => office::run(command)?,
         Command::Found(command) => found::run(command)?,

@@ -7,13 +7,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::List;
-use crate::genesis::FoundingV4;
+use crate::genesis::{DATES_MAX, Dates, FoundingV4};
 use crate::provenance::Earlier;
-use crate::{BadProof, CertifiedHeader, Genesis, Height, Protocol, Rule, Time};
-
-const DATES_MAX: usize = 1 << 13;
-
-pub type Dates = List<Time, DATES_MAX>;
+use crate::{BadProof, CertifiedHeader, Genesis, Height, Protocol, Rule};
 
 /// What an export claims of those dates.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

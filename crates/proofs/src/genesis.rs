@@ -8,7 +8,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::BlsSignature;
 use crate::codec::{self, List};
-use crate::generations::Dates;
 use crate::identity::Signature;
 use crate::pool::{Pool, Roster};
 use crate::registry::{Name, Predecessor, Registry};
@@ -20,6 +19,11 @@ use crate::{Federation, Rule};
 
 /// A genesis file starts with this, and then one of [`version::GENESIS`].
 const MAGIC: [u8; 11] = *b"harborline\0";
+
+pub(crate) const DATES_MAX: usize = 1 << 13;
+
+/// When [generations](crate::generations) began, newest first.
+pub type Dates = List<Time, DATES_MAX>;
 
 #[derive(Clone, Debug)]
 pub struct Founding {

@@ -40,7 +40,7 @@ pub struct Source {
     #[arg(long, value_name = "FILE")]
     pub import: Option<PathBuf>,
     #[arg(skip)]
-    pub verified: Option<Verified>,
+    pub verified: Option<Box<Verified>>,
 }
 
 /// What an export was shown to be of, by its log's genesis file. The file must still be of that log.
@@ -50,7 +50,7 @@ pub struct Verified {
     pub root: Hash,
     pub federation: proofs::Federation,
     /// As that genesis file has them, which serves for an export that has none.
-    pub dates: proofs::generations::Dates,
+    pub dates: proofs::genesis::Dates,
 }
 
 type InOrder<'a> = Box<dyn Iterator<Item = Kept> + 'a>;

@@ -9,8 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use client::export::Front;
-use proofs::generations::Dates;
-use proofs::genesis::{FoundingV2, FoundingV4};
+use proofs::genesis::{Dates, FoundingV2, FoundingV4};
 use proofs::registry::{Broker, Namespace, Peer, Registry, Sharing};
 use proofs::settings::Settings;
 use proofs::{BrokerId, FederationId, Generation, Genesis, Leaf, Protocol, Rule, Time, legacy};
@@ -81,7 +80,7 @@ impl Source {
         let Some(path) = self.import.as_deref().filter(is_export) else { return Ok(None) };
         let (mut old, rest) =
             OldLog::open(path).with_context(|| format!("cannot import {}", path.display()))?;
-        if let Some(Verified { root, federation, dates }) = &self.verified {
+        if let Some(Verified { root, federation, dates }) = self.verified.as_deref() {
             ensure!(old.leaf.id().root == *root, "{} changed while it was being read", path.display());
             (old.generation, old.id) = (federation.generation, Some(federation.id));
             if old.dates.is_empty() {

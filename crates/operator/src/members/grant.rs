@@ -8,7 +8,7 @@ use proofs::transaction::{Read, TRANSACTION_BYTES_MAX, WRITES_MAX};
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
 
-use super::invitations::Doubt;
+use super::doubt::Doubt;
 use super::root::Root;
 use crate::Unfinished;
 

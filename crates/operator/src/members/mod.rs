@@ -3,6 +3,7 @@
 //! All of this speaks to the federation directly, since a broker's root key signs it and no peer is ever given that key.
 
 pub mod code;
+mod doubt;
 pub(crate) mod enrolment;
 pub mod erase;
 mod fitness;

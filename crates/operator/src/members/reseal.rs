@@ -12,8 +12,8 @@ use freight::{Keyring, SealingKey};
 use proofs::registry::{BrokerOp, NewRoot, Topic};
 use proofs::{Hash, Height, Key, PeerId, PeerKey, Value};
 
+use super::doubt::Doubt;
 use super::grant::{GRANTS_AT_ONCE, RESTARTS_MAX, write};
-use super::invitations::Doubt;
 use super::root::{Keys, NO_ROOT, Root};
 use crate::Unfinished;
 

@@ -18,7 +18,7 @@ use proofs::registry::Topic;
 use proofs::{BrokerId, Folder, Key, SecretKey, Time, Value, codec};
 use tokio::time::sleep;
 
-use super::invitations::Doubt;
+use super::doubt::Doubt;
 
 /// What a row holds until it is answered.
 const WANTED: &[u8] = b"wanted";

@@ -4,12 +4,13 @@
 //! transaction's own, and deciding the block only compares those keys with the registry's.
 
 use std::io;
-use std::num::NonZero;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BROKERS_MAX, Broker, Budget, ListedInvitation, Name, Namespace, Report, Sharing, Voter};
+use super::{
+    BROKERS_MAX, Broker, Budget, ListedInvitation, Name, Namespace, Report, Rollout, Sharing, Terms, Voter,
+};
 use crate::bls::BlsSignature;
 use crate::codec::{List, invalid};
 use crate::identity::{Signature, all_signed};
@@ -129,16 +130,6 @@ pub struct Card {
     signature: Signature,
 }
 
-/// Whoever holds `key` may enrol a peer, with these rights, until then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
-    pub broker: BrokerId,
-    pub key: PeerKey,
-    pub expires: Time,
-    pub may_write: bool,
-    pub may_vote: bool,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct Invitation {
     pub terms: Terms,
@@ -146,15 +137,6 @@ pub struct Invitation {
     pub rollout: Option<Rollout>,
     pub root: PeerKey,
     signature: Signature,
-}
-
-/// What protocol version 2 adds to an invitation's terms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Rollout {
-    /// How many peers the invitation enrols.
-    pub peers: NonZero<u16>,
-    /// Whether each is a standby voter, if its broker has a regular one.
-    pub is_standby: bool,
 }
 
 /// Version 1 wrote `may_vote` as 0 or 1. That byte's second bit says that a rollout follows.

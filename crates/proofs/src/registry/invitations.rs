@@ -4,36 +4,10 @@
 //! was used. So nothing could list it or take it back. Now a broker lists each one, and **once it has listed or cancelled
 //! any, only those on its list work**.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use super::enact::unless;
-use super::{Account, Draft, Refusal, Registry, Rollout, Terms};
+use super::{Account, Draft, Invitations, ListedInvitation, Refusal, Registry};
 use crate::codec::List;
 use crate::{BrokerId, PeerId, PeerKey, Time};
-
-/// How many invitations one broker may have open.
-const OPEN_MAX: usize = 1024;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Invitations {
-    /// Oldest first. Those that are used up or have expired are dropped when the list next changes.
-    pub(super) listed: List<ListedInvitation, OPEN_MAX>,
-    /// The first peer's number that was given out after the broker began its list. With none, any signed invitation works.
-    pub listed_since: Option<PeerId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ListedInvitation {
-    pub terms: Terms,
-    pub rollout: Option<Rollout>,
-}
-
-impl ListedInvitation {
-    /// How many peers it enrols in all.
-    pub fn peers(&self) -> usize {
-        self.rollout.map_or(1, |rollout| rollout.peers.get().into())
-    }
-}
 
 impl Account {
     /// The listed invitations that can still enrol a peer at the log's time `now`.

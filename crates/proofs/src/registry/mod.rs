@@ -18,6 +18,7 @@ mod enrolment;
 mod epoch_set;
 mod forecast;
 mod index;
+mod invitation_terms;
 mod invitations;
 mod keepers;
 mod lacks;
@@ -46,7 +47,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::action::{
     Action, Applicant, Approval, BrokerOp, Card, CommittedAction, GovernanceOp, Invitation, NewRoot,
-    PROPOSED_OPS_MAX, Refusal, Resolution, Rollout, Terms,
+    PROPOSED_OPS_MAX, Refusal, Resolution,
 };
 pub use self::budget::Budget;
 pub use self::bundle::Bundle;
@@ -59,7 +60,7 @@ pub use self::enrolment::{EnrolmentClaim, EnrolmentProof};
 pub use self::epoch_set::EpochSet;
 pub use self::forecast::{Forecast, SeatChange};
 use self::index::Index;
-pub use self::invitations::{Invitations, ListedInvitation};
+pub use self::invitation_terms::{Invitations, ListedInvitation, Rollout, Terms};
 pub use self::lacks::{Lacks, Missing};
 pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::parts::Gap;

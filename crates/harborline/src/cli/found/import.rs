@@ -68,7 +68,7 @@ impl Origin {
             verified.federation.id,
             audit::whose_word(&block)
         );
-        Ok(Source { keys: None, import, verified: Some(verified) })
+        Ok(Source { keys: None, import, verified: Some(verified.into()) })
     }
 }
 
