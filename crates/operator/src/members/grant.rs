@@ -26,6 +26,9 @@ impl Root {
         let (ordered, root) = (OnceCell::new(), self.client.broker(self.keys.root()));
         let work = async |writer: &Broker| {
             let enrolled = async |name: &str| {
+                // The order may replace the last keeper of this row.
+                let account = self.client.known_registry(Topic::Account(self.broker)).await?;
+                let doubt = Doubt::read(writer.client(), &account, self.broker).await?;
                 if let Some(order) = &order {
                     // It is given only once, or a refusal could hide that an undecided one was saved.
                     ordered.get_or_init(|| root.order(self.broker, order.clone())).await.clone()?;
@@ -33,7 +36,7 @@ impl Root {
                 // The log keeps a grant for good, so only a key that is enrolled gets one.
                 let own = self.client.registry(Topic::Broker(self.broker)).await?;
                 let (id, _) = own.find(&key).context("that peer has been revoked")?;
-                if Doubt::read(writer.client(), &own, self.broker).await?.covers(id) {
+                if doubt.covers(id) {
                     self.mark_reader(writer, name, id).await?;
                 }
                 Ok(vec![key])
