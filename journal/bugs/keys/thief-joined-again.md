@@ -29,6 +29,9 @@ Its rules are frozen, and they admit the code. We looked for a way to void it al
 So the thief can join, and what is withheld is the sealing key. Before the new key is announced, the root key writes the number that the next peer would have got. Siblings and `grant` pass over every peer from that number on, until `grant NAME` names it.
 The doubt ends with the number at which the broker began its list, so no one has to rewrite the row after the switch. The number is taken before the revocation, and is kept in the note that lets a `revoke` which was cut short run again.
 
+An attempt to break this found two faults. The doubt outlived a new root key, which voids every code, so the row now has ranges and `rekey` ends the last. And a broker's first listing ended its older codes without a word, so the commands now say so.
+A third came from an existing test: `enrol --replacing` read the row after its order, which may have replaced the row's last keeper.
+
 **What is left.** A sibling that runs 0.2.0 ignores the row. `revoke` deletes the file `inviting` in its own folder, which stops that one, and says that it cannot reach the others.
 Under any version, a peer that the thief enrolled *before* the revocation looks like any other laptop of the roll-out. `revoke` says to look for strangers.
 

@@ -99,6 +99,34 @@ fn a_code_from_before_the_switch_works_until_a_revocation() {
 }
 
 #[test]
+fn the_first_invitation_after_the_switch_says_that_it_ends_the_earlier_ones() {
+    let federation = with_a_facility("--protocol 3");
+    let code = federation.out("invite");
+    federation.switch();
+    federation.run("invite").says(0, "also cancels every code");
+    federation.refuses(&code);
+    assert!(!federation.run("invite").errors.contains("also cancels"));
+}
+
+#[test]
+fn under_version_3_a_new_root_key_ends_the_doubt_for_later_peers_only() {
+    let federation = with_a_facility("--protocol 3");
+    let code = federation.out("invite --laptops 40");
+    drop(federation.laptop(&code, "bob"));
+    federation.until_it_waits("revoke bob");
+    let _thief = federation.laptop(&code, "thief");
+    federation.out("keygen new.root --name b0");
+    federation.until_it_waits("rekey new.root");
+    federation.book_sealed("LATER");
+    let _ann = federation.laptop(&federation.out("invite --root new.root"), "ann");
+    assert!(federation.reads("ann", "LATER") && !federation.reads("thief", "LATER"));
+
+    federation.until_it_waits("revoke ann --root new.root");
+    federation.run("invite --root new.root").says(0, "grant NAME");
+    federation.run("grant --root new.root").says(0, "but for thief");
+}
+
+#[test]
 fn under_version_3_a_thief_who_joins_again_gets_no_sealing_key_and_revoke_says_what_is_left() {
     let federation = with_a_facility("--protocol 3");
     let code = federation.out("invite --laptops 40");

@@ -6,9 +6,9 @@
 use anyhow::Result;
 use client::Broker;
 use proofs::registry::{BrokerOp, Topic};
-use proofs::{PeerId, Rule, Value};
+use proofs::{PeerId, Rule};
 
-use super::doubt::{Doubt, first_doubted, place};
+use super::doubt::Doubt;
 use super::grant::write;
 use super::root::Root;
 
@@ -39,17 +39,26 @@ impl Root {
         }
         // A revocation from before the switch of versions may have left time to join.
         if !is_listed || first < listed_since.unwrap_or(own.next_peer()) {
-            let doubt = async |writer: &Broker| {
-                let (client, name) = (writer.client(), self.client.broker_name(self.broker).await?);
-                client.fresh_height().await?;
-                if first_doubted(client, &name).await?.is_none_or(|earlier| first < earlier) {
-                    write(writer, &[(place(client, &name)?, Value::new(first.0.to_string())?)]).await?;
-                }
-                Ok(())
-            };
-            self.as_writer(doubt).await?;
+            self.change_doubt(|doubt, _| doubt.begin(first)).await?;
         }
         Ok(if is_listed { ShutOut::Cancelled } else { ShutOut::Doubted })
+    }
+
+    /// For a root key that has just replaced another, and so has voided every invitation.
+    pub(super) async fn end_doubt(&self) -> Result<()> {
+        if self.lists_invitations() { Ok(()) } else { self.change_doubt(Doubt::end).await }
+    }
+
+    /// `change` is also given the number that the next peer will get.
+    async fn change_doubt(&self, change: impl Fn(&mut Doubt, PeerId)) -> Result<()> {
+        let work = async |writer: &Broker| {
+            let own = writer.client().registry(Topic::Account(self.broker)).await?;
+            let before = Doubt::read(writer.client(), &own, self.broker).await?;
+            let mut after = before.clone();
+            change(&mut after, own.next_peer());
+            if after == before { Ok(()) } else { write(writer, &[after.to_row()?]).await }
+        };
+        self.as_writer(work).await
     }
 
     /// Whether a peer that joins now is in doubt.

@@ -84,6 +84,10 @@ impl Root {
             if let Some((id, _)) = stray {
                 new.order_unless(proofs::registry::Refusal::NoSuch, BrokerOp::Revoke(id)).await?;
             }
+            // A root key that its broker has had before may have invitations that still work.
+            if !may_go_back && self.keys.0 != keys.0 {
+                new.end_doubt().await?;
+            }
             new.seal_to(Some(old)).await
         };
         finish.await.map(|()| height).context(Unfinished(

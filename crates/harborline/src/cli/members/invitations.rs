@@ -91,6 +91,20 @@ pub fn open_ids(account: &Account, now: Time) -> Vec<String> {
     open(account, now).into_iter().map(|it| it.id).collect()
 }
 
+/// Comes before an order that may begin the broker's list. The log cannot carry earlier codes over, since it knows of none
+/// that is unused.
+pub async fn warn_if_older_codes_end(root: &Root) -> Result<()> {
+    let own = root.client.known_registry(Topic::Account(root.broker)).await?;
+    let begins = own.account(root.broker).is_some_and(|it| it.invitations.listed_since.is_none());
+    if begins && root.lists_invitations() && own.protocol_since().0 > 0 {
+        warn!(
+            "This also cancels every code that your broker made before the log switched to protocol version {}",
+            Rule::ListedInvitations.since()
+        );
+    }
+    Ok(())
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::List { json, signer } => list(&signer, json).await,
@@ -139,6 +153,7 @@ async fn cancel(root: &Root, typed: Option<&str>) -> Result<()> {
         return Ok(());
     };
     let key = key_meant(root, typed.trim()).await?;
+    warn_if_older_codes_end(root).await?;
     let height = root.order(BrokerOp::CancelInvitations(Some(key))).await?;
     say!("invitation {} is cancelled: it enrols no peer after height {height}", id_of(key));
     Ok(())

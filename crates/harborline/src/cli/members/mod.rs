@@ -220,6 +220,7 @@ pub async fn run(command: Command) -> Result<()> {
             let rollout = NonZero::new(laptops)
                 .filter(|_| is_upgraded)
                 .map(|peers| Rollout { peers, is_standby: !voter });
+            invitations::warn_if_older_codes_end(&root).await?;
             let mut code = root.invite(lasts, rights, rollout).await?;
             let siblings = if kiosk { Vec::new() } else { signer.siblings(&root).await? };
             if !siblings.is_empty() && root.doubts_newcomers().await? {
@@ -507,7 +508,7 @@ async fn reseal(root: &Root, signer: &Signer, next_peer: Option<PeerId>) -> Resu
 
 fn say_resealed(invitations: ShutOut) {
     match invitations {
-        ShutOut::Cancelled => say!("{RESEALED}"),
+        ShutOut::Cancelled => say!("{RESEALED}. No earlier invitation works"),
         ShutOut::Doubted => {
             say!("{RESEALED_BUT_OPEN}");
             warn!("Warning: {}. {CODES_STILL_WORK}", invitations::CANNOT_CANCEL);
