@@ -20,6 +20,11 @@ use crate::{Federation, Rule};
 /// A genesis file starts with this, and then one of [`version::GENESIS`].
 const MAGIC: [u8; 11] = *b"harborline\0";
 
+pub(crate) const DATES_MAX: usize = 1 << 13;
+
+/// When [generations](crate::generations) began, newest first.
+pub type Dates = List<Time, DATES_MAX>;
+
 #[derive(Clone, Debug)]
 pub struct Founding {
     pub name: Name,
@@ -30,9 +35,10 @@ pub struct Founding {
     pub imported: List<Hash, { Shards::COUNT_MAX }>,
     pub predecessor: Option<Box<Predecessor>>,
     pub v2: FoundingV2,
+    pub v4: FoundingV4,
 }
 
-extended!(Founding { name, time, settings, registry, imported, predecessor } + { v2 });
+extended!(Founding { name, time, settings, registry, imported, predecessor } + { v2 } + { v4 });
 
 /// What protocol version 2 adds to a founding. Under version 1 every field has its default value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +49,15 @@ pub struct FoundingV2 {
     pub keeps_heights: bool,
 }
 
+/// What protocol version 4 adds to a founding. Under earlier versions every field has its default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FoundingV4 {
+    /// The federation whose closed log this one restores, if that log can [name its successor](crate::naming).
+    pub named_by: Option<FederationId>,
+    /// When the [generations](crate::generations) before this one began.
+    pub earlier_dates: Dates,
+}
+
 /// A founding that makes sense, and what follows from it.
 #[derive(Clone, Debug)]
 pub struct Genesis {
@@ -51,6 +66,8 @@ pub struct Genesis {
     pool: Arc<Pool>,
     /// All good. The front of a file has none.
     pub(crate) signatures: BTreeMap<BrokerId, Signature>,
+    /// See [`Self::last_signed`].
+    pub(crate) last_signed: Option<Time>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -106,7 +123,8 @@ impl Founding {
             "founding",
             &(&self.name, self.time, self.settings, self.registry.root(), &self.imported, &self.predecessor),
         );
-        if self.is_extended() { Hash::of("founding 2", &(digest, &self.v2)) } else { digest }
+        let digest = if self.is_extended() { Hash::of("founding 2", &(digest, &self.v2)) } else { digest };
+        if version::is_default(&self.v4) { digest } else { Hash::of("founding 4", &(digest, &self.v4)) }
     }
 
     fn federation(&self, id: Hash) -> Federation {
@@ -119,7 +137,9 @@ impl Founding {
     fn file_version(&self) -> Option<u8> {
         let protocol = self.registry.protocol();
         let (_, version) = version::GENESIS.into_iter().find(|(each, _)| *each == protocol)?;
-        (protocol.has(Rule::ExtendedEncodings) || !self.is_extended()).then_some(version)
+        let allows_v2 = protocol.has(Rule::ExtendedEncodings) || !self.is_extended();
+        let allows_v4 = protocol.has(Rule::NamedSuccessors) || version::is_default(&self.v4);
+        (allows_v2 && allows_v4).then_some(version)
     }
 }
 
@@ -162,18 +182,21 @@ impl Genesis {
         let federation =
             founding.federation(Hash::of("federation", &codec::encode(&(founding.digest(), &roster))));
         let pool = Pool::of_any(federation, roster).map_err(|_| changed())?;
-        Ok(Self { founding, federation, pool, signatures: BTreeMap::new() })
+        Ok(Self { founding, federation, pool, signatures: BTreeMap::new(), last_signed: None })
     }
 
     /// Reads all of a genesis file, and checks that the first pool was fairly drawn.
     pub fn from_file(mut bytes: &[u8]) -> Result<Self, BadGenesis> {
         let front = Self::from_front(&mut bytes)?;
-        let (registry, signatures): (Arc<Registry>, _) = codec::decode(bytes)?;
+        let (registry, signatures): (Arc<Registry>, _) =
+            BorshDeserialize::deserialize(&mut bytes).map_err(|error| codec::Malformed(error.to_string()))?;
+        let dating = (!bytes.is_empty()).then(|| codec::decode::<(Time, Hash)>(bytes)).transpose()?;
         let is_whole = registry.is_whole();
-        let genesis = Self::new(Founding { registry, ..front.founding.clone() })?;
+        let mut genesis = Self::new(Founding { registry, ..front.founding.clone() })?;
+        dating.iter().for_each(|(time, _)| genesis.date_signature(*time));
         genesis
             .with_signatures(signatures)
-            .filter(|genesis| is_whole && genesis.id() == front.id())
+            .filter(|genesis| is_whole && genesis.id() == front.id() && genesis.dating() == dating)
             .ok_or_else(changed)
     }
 
@@ -217,7 +240,13 @@ impl Genesis {
     }
 
     pub fn to_file(&self) -> Vec<u8> {
-        [self.to_front(), codec::encode(&(self.registry(), &self.signatures))].concat()
+        let dating = self.dating().as_ref().map(codec::encode).unwrap_or_default();
+        [self.to_front(), codec::encode(&(self.registry(), &self.signatures)), dating].concat()
+    }
+
+    /// How a file ends if its signatures are dated. The hash shows damage.
+    fn dating(&self) -> Option<(Time, Hash)> {
+        self.last_signed.map(|time| (time, Hash::of("last signed", &(self.id(), time))))
     }
 
     pub fn id(&self) -> FederationId {

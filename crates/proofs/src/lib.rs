@@ -21,6 +21,7 @@ pub mod erasure;
 mod filter;
 pub mod fold;
 pub mod fresh;
+pub mod generations;
 pub mod genesis;
 mod hash;
 mod header;
@@ -33,6 +34,7 @@ pub mod log;
 #[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]
 pub mod memo;
 pub mod mend;
+pub mod naming;
 #[cfg_attr(not(all(feature = "next-release", debug_assertions)), path = "no_next_release.rs")]
 pub mod next_release;
 mod numbers;

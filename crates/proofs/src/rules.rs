@@ -97,6 +97,14 @@ rules! {
     V4 {
         /// A request key's marker knows `1200.0` and `1200` as one number.
         RespelledNumbers,
+        /// A genesis and an export say when earlier generations began, and a restore keeps the origin of version 1's records.
+        DatedGenerations,
+        /// A genesis file says when it was last signed.
+        DatedSignatures,
+        /// A broker lists its invitations, and can cancel them.
+        ListedInvitations,
+        /// A closed log names its one successor, and a restore's genesis says which log must name it.
+        NamedSuccessors,
         /// A no-show hides a visit's times of arrival and completion, and does not erase them.
         NoShowsKeepTimes,
         /// On disk, each row has a checksum.

@@ -4,17 +4,18 @@
 //! transaction's own, and deciding the block only compares those keys with the registry's.
 
 use std::io;
-use std::num::NonZero;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BROKERS_MAX, Broker, Budget, Name, Namespace, Report, Sharing, Voter};
+use super::{
+    BROKERS_MAX, Broker, Budget, ListedInvitation, Name, Namespace, Report, Rollout, Sharing, Terms, Voter,
+};
 use crate::bls::BlsSignature;
 use crate::codec::{List, invalid};
 use crate::identity::{Signature, all_signed};
 use crate::{
-    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, SecretKey, Shard,
+    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, Rule, SecretKey, Shard,
     Shards, Time,
 };
 
@@ -92,6 +93,16 @@ pub enum BrokerOp {
     Withdraw(u32),
     /// Removes the broker as a resolution would, unless the draw cannot spare its stake.
     Resign,
+    /// Puts an invitation on the broker's [list](super::Invitations).
+    Invite(ListedInvitation),
+    /// Cancels the invitation that has this key, or else all of the broker's.
+    CancelInvitations(Option<PeerKey>),
+    /// As [`Self::Revoke`] if it `is_forced`, and otherwise as [`Self::Retire`]. It also cancels every invitation, so a
+    /// thief who sees the revocation is too late to join again.
+    RevokeStolen {
+        peer: PeerId,
+        is_forced: bool,
+    },
 }
 
 /// A key that has agreed to be one broker's root key.
@@ -119,16 +130,6 @@ pub struct Card {
     signature: Signature,
 }
 
-/// Whoever holds `key` may enrol a peer, with these rights, until then.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
-    pub broker: BrokerId,
-    pub key: PeerKey,
-    pub expires: Time,
-    pub may_write: bool,
-    pub may_vote: bool,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct Invitation {
     pub terms: Terms,
@@ -136,15 +137,6 @@ pub struct Invitation {
     pub rollout: Option<Rollout>,
     pub root: PeerKey,
     signature: Signature,
-}
-
-/// What protocol version 2 adds to an invitation's terms.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Rollout {
-    /// How many peers the invitation enrols.
-    pub peers: NonZero<u16>,
-    /// Whether each is a standby voter, if its broker has a regular one.
-    pub is_standby: bool,
 }
 
 /// Version 1 wrote `may_vote` as 0 or 1. That byte's second bit says that a rollout follows.
@@ -197,6 +189,8 @@ pub enum GovernanceOp {
     ForceSwitch(Protocol),
     /// Fixes no switch to this version before that time. This and [`Self::ForceSwitch`] each replace any earlier one of either.
     PostponeSwitch(Protocol, Time),
+    /// Names the one federation that may be restored from this log, which must be closed. See [`crate::naming`].
+    NameSuccessor(FederationId),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -272,6 +266,12 @@ pub enum Refusal {
          lower their stake in the same resolution"
     )]
     NoQuorum,
+    #[error("the invitation has been cancelled: ask for a new one")]
+    Cancelled,
+    #[error("only a closed log can name its successor: pass `harborline resolution propose --close` first")]
+    NotClosed,
+    #[error("this log has named its successor already, and that cannot be changed")]
+    HasSuccessor,
 }
 
 impl Card {
@@ -393,6 +393,7 @@ impl Action {
             | GovernanceOp::Declare(_) => Protocol::V1,
             GovernanceOp::Close | GovernanceOp::Budget(_) => Protocol::V2,
             GovernanceOp::ForceSwitch(_) | GovernanceOp::PostponeSwitch(..) => Protocol::V2,
+            GovernanceOp::NameSuccessor(_) => Rule::NamedSuccessors.since(),
         };
         match self {
             Self::BrokerOp { order, .. } => match order {
@@ -400,6 +401,9 @@ impl Action {
                 BrokerOp::Revoke(_) | BrokerOp::Retire(_) => Protocol::V1,
                 BrokerOp::EnrolStandby { .. } | BrokerOp::SetStandby(..) | BrokerOp::Resign => Protocol::V2,
                 BrokerOp::Approve(_) | BrokerOp::Withdraw(_) => Protocol::V2,
+                BrokerOp::Invite(_) | BrokerOp::CancelInvitations(_) | BrokerOp::RevokeStolen { .. } => {
+                    Rule::ListedInvitations.since()
+                }
                 BrokerOp::Propose { governance_ops, .. } => {
                     governance_ops.iter().map(of_governance_op).fold(Protocol::V2, Ord::max)
                 }

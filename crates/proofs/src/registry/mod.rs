@@ -18,6 +18,8 @@ mod enrolment;
 mod epoch_set;
 mod forecast;
 mod index;
+mod invitation_terms;
+mod invitations;
 mod keepers;
 mod lacks;
 mod mark;
@@ -45,7 +47,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::action::{
     Action, Applicant, Approval, BrokerOp, Card, CommittedAction, GovernanceOp, Invitation, NewRoot,
-    PROPOSED_OPS_MAX, Refusal, Resolution, Rollout, Terms,
+    PROPOSED_OPS_MAX, Refusal, Resolution,
 };
 pub use self::budget::Budget;
 pub use self::bundle::Bundle;
@@ -58,6 +60,7 @@ pub use self::enrolment::{EnrolmentClaim, EnrolmentProof};
 pub use self::epoch_set::EpochSet;
 pub use self::forecast::{Forecast, SeatChange};
 use self::index::Index;
+pub use self::invitation_terms::{Invitations, ListedInvitation, Rollout, Terms};
 pub use self::lacks::{Lacks, Missing};
 pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::parts::Gap;
@@ -77,7 +80,10 @@ pub use self::vault::{
 };
 use crate::codec::List;
 use crate::version::{extended, is_default};
-use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Rule, Shard, Shards, Writer};
+use crate::{
+    BrokerId, Contact, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, Rule, Shard, Shards,
+    Writer,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadRegistry {
@@ -124,9 +130,11 @@ struct HeadV2 {
     budget: Budget,
     /// The stake that has left the draw by its own act since the last resolution.
     resigned_stake: u64,
+    /// The one federation that may be restored from this closed log. Protocol version 4 adds it.
+    successor: Option<FederationId>,
 }
 
-extended!(HeadV2 { upgrade, closed_at } + { budget, resigned_stake });
+extended!(HeadV2 { upgrade, closed_at } + { budget, resigned_stake } + { successor });
 
 #[derive(Clone, Debug, Default)]
 struct Rows {
@@ -405,14 +413,14 @@ impl Registry {
         self.entry(peer).map_or(&[], |entry| &entry.shards)
     }
 
-    /// The last block that changed `entry`, or who else keeps its shards.
+    /// The last block that changed `entry`, or who else keeps its shards, or that closed the log.
     pub fn place_changed(&self, entry: &Entry) -> Height {
         let shards = entry
             .shards
             .iter()
             .chain(&entry.leaving)
             .filter_map(|shard| self.rows.keepers.get(shard.0.into()));
-        shards.map(|keepers| keepers.changed).fold(entry.changed, Height::max)
+        shards.map(|keepers| keepers.changed).chain(self.closed_at()).fold(entry.changed, Height::max)
     }
 }
 

@@ -318,6 +318,7 @@ impl Remains {
             name: old.founding().name.clone(),
             time: last.header.time,
             settings: Settings { origin: last.header.height.next(), ..settings },
+            v4: old.handed_on(registry.protocol()),
             registry: Arc::new(registry),
             // The beginnings do not tell an import that had no rows from no import.
             imported: if old.began_empty() { old.founding().imported.clone() } else { List::default() },

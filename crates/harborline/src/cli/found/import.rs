@@ -4,11 +4,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use operator::import::{Inheritance, Loss, Source, snapshot};
+use operator::import::{Inheritance, Loss, Source, Verified, snapshot};
 use proofs::genesis::BadGenesis;
 use proofs::provenance::Vouched;
 use proofs::registry::Name;
-use proofs::{Federation, Genesis, legacy};
+use proofs::{Genesis, legacy};
 
 use crate::cli::audit;
 
@@ -19,10 +19,10 @@ pub struct Origin {
     /// with no network. Use your own copy, not one that came with the export
     #[arg(long, value_name = "FILE", requires = "import")]
     exported_from: Option<PathBuf>,
-    /// Believe an export that rests on a checkpoint. One machine each of brokers with over half of the stake can forge
+    /// Believe an export, or a proof of naming, that rests on a checkpoint. One machine each of brokers with over half of the stake can forge
     /// it
     #[arg(long, requires = "exported_from")]
-    trust_witnesses: bool,
+    pub trust_witnesses: bool,
     /// Import an export despite this loss, which a run without this flag names
     #[arg(long, value_name = "KIND", requires = "import")]
     accept_loss: Option<Loss>,
@@ -56,7 +56,7 @@ impl Origin {
             "nothing changed: {shown} is not a file that `export` wrote, and nothing else can be checked against \
              --exported-from. Get the export itself"
         );
-        let (name, federation, block, words) = verify_export(file, old).context("nothing changed")?;
+        let (name, verified, block, words) = verify_export(file, old).context("nothing changed")?;
         ensure!(
             block.checkpoint.is_none() || self.trust_witnesses,
             "nothing changed: {shown} rests on a landmark, which a few machines can sign. If the old log still answers, \
@@ -65,27 +65,35 @@ impl Origin {
         say!(
             "Verified as an export of {}, federation {}. {words}\n{}",
             name.escape_debug(),
-            federation.id,
+            verified.federation.id,
             audit::whose_word(&block)
         );
-        Ok(Source { keys: None, import, verified: Some((block.header.id().root, federation.generation)) })
+        Ok(Source { keys: None, import, verified: Some(verified.into()) })
     }
 }
 
 /// Holds the export in `file` to the genesis file at `path`. Returns whose and which block it is of, and that in words.
-fn verify_export(file: &Path, path: &Path) -> Result<(Name, Federation, Vouched, String)> {
-    let (name, federation, verified) = match legacy::Genesis::read(&home::read(path)?) {
-        Some(genesis) => {
-            (genesis.name().clone(), genesis.federation(), audit::read_legacy_snapshot(file, &genesis))
-        }
+fn verify_export(file: &Path, path: &Path) -> Result<(Name, Verified, Vouched, String)> {
+    let (name, federation, dates, verified) = match legacy::Genesis::read(&home::read(path)?) {
+        Some(genesis) => (
+            genesis.name().clone(),
+            genesis.federation(),
+            Default::default(),
+            audit::read_legacy_snapshot(file, &genesis),
+        ),
         None => {
             let genesis = read_old_genesis(path)?;
-            (genesis.founding().name.clone(), genesis.federation(), audit::read_snapshot(file, &genesis))
+            (
+                genesis.founding().name.clone(),
+                genesis.federation(),
+                genesis.generation_dates(),
+                audit::read_snapshot(file, &genesis),
+            )
         }
     };
     let (block, words) = verified
         .with_context(|| format!("{} proves nothing about federation {}", file.display(), federation.id))?;
-    Ok((name, federation, block, words))
+    Ok((name, Verified { root: block.header.id().root, federation, dates }, block, words))
 }
 
 fn read_old_genesis(path: &Path) -> Result<Genesis> {
