@@ -26,8 +26,8 @@ use crate::model::site::Site;
 use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::ops::frozen::{self, Era, Unmeasured};
-use crate::ops::timeline::made;
 use crate::ops::survey::{Survey, counted, header_of};
+use crate::ops::timeline::made;
 use crate::{Error, Freight, State};
 
 /// What [`Freight::receipt`] gives.
