@@ -40,4 +40,5 @@ With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.4
 **Numbers.** A marker holds a digest of its request's text, so old spellings must still be found. A request now has both digests. A new marker gets the one without fractions only under protocol version 4, since a gateway of 0.2.0 would refuse the repeat.
 A key that was stored before then with `1200.0` is known only by that spelling: to try every spelling of n numbers takes 2^n digests.
 
-**Tests.** `second_doors.rs` in the client's tests draws 300 pairs from twelve kinds of request, races each pair through two gateways, and compares the doors with both orders in turn. `tests/test_sheets.py` has the rest against real peers.
+**Tests.** `second_doors.rs` in the client's tests draws 300 pairs from twelve kinds of request, races each pair through two gateways, and compares the doors with both orders in turn. With only the key of the start left in the lock, it fails at its 29th pair. Without the further rows' write, `of_two_versions_of_a_loads_stops_that_race_only_one_is_booked` fails.
+`tests/test_sheets.py` has the rest against real peers.

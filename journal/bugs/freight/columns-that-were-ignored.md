@@ -4,7 +4,7 @@
 
 **Cause.** A column was either a field, or a detail that meant nothing.
 
-**Fix.** `ops/sheet/meaning.rs` knows the headings that bear on a booking. A cell with one meaning is obeyed, and any other refuses its row by the column's name. `ignore` says that such a column means something else.
+**Fix.** `ops/meaning.rs` knows the headings that bear on a booking. A cell with one meaning is obeyed, and any other refuses its row by the column's name. `ignore` says that such a column means something else.
 
 | choice | why |
 | --- | --- |
@@ -16,6 +16,7 @@
 **Also read now:** a day with a time of zeros, a column `Date`, a data frame's index, `1.20E+02` minutes, and door `1.0` or `1` for `01`.
 **Still refused:** a row with too few cells, since a cell that is lost in the middle makes the driver the load.
 
-The headings are a list, so one that is not on it, as in another language, is left out like any other column. The answer names it among those.
+**A wrong guess** was that a list of whole headings would do. A separate attempt to break the fix got past it with one more word, as in `Pickup Time Zone` and `Tender refused`. Now one telling word makes a column suspect, and every word of a status must be known.
+A heading with no such word, as in another language, is left out like any other column. The answer names it among those.
 
 **Tests.** The last seven in `ops/sheet/tests.rs`, and `test_a_cancelled_row_books_nothing_and_a_door_is_found`.

@@ -1,17 +1,14 @@
 //! From a spreadsheet of appointments to requests.
 
-pub mod columns;
-pub mod meaning;
-
 use std::collections::HashMap;
 
 use csv::StringRecord;
 
-use self::columns::{Choices, Columns};
-use self::meaning::{Bearing, Kind, Meaning, day_in, may_head_loads};
 use crate::error::{quoted, require};
 use crate::ops::batch_row::{BOOKINGS_MAX, Row, Typed};
 use crate::ops::booking::Doubt;
+use crate::ops::columns::{self, Choices, Columns};
+use crate::ops::meaning::{Bearing, Kind, Meaning, day_in, may_head_loads};
 use crate::ops::same::folded_column;
 use crate::typed::{Reading, Table, TypedTime, looks_like_a_time, parse_day};
 use crate::{AppointmentRequest, Details, Error};

@@ -2,10 +2,10 @@
 
 use jiff::tz::TimeZone;
 
-use super::columns::Choices;
 use super::read_sheet;
 use crate::ops::batch_row::Row;
 use crate::ops::booking::{Order, ask_of_row};
+use crate::ops::columns::Choices;
 use crate::typed::Reading;
 
 /// Each row's number and its request or its fault, or else why the sheet is refused. `@` stands for a facility and a day.
@@ -184,6 +184,18 @@ fn a_column_that_may_change_a_rows_meaning_is_refused_by_name_unless_it_agrees()
         ("Appt Time", "08:00", "14:00", "Unsure"),
         ("Bay", "any", "7", "Unsure"),
         ("AM/PM", "", "PM", "Unsure"),
+        ("Pickup Time Zone", "America/Chicago", "America/New_York", "Wrong"),
+        ("UTC Offset (hrs)", "-6", "-5", "Wrong"),
+        ("Delivery TZ", "CT", "EST", "Wrong"),
+        ("Receiving Door", "", "3", "Unsure"),
+        ("door,Door Assignment", "3,3", "3,4", "Unsure"),
+        ("Unload End", "9:00", "11:00", "Wrong"),
+        ("Tender Status", "Paid", "Cancelled", "Wrong"),
+        ("Cancelled On", "", "2027-01-02", "Wrong"),
+        ("Status", "In transit", "Tender refused", "Wrong"),
+        ("Status", "To be scheduled", "Scheduled - DO NOT BOOK", "Unsure"),
+        ("Unload Minutes", "60", "180", "Unsure"),
+        ("Length (min)", "60", "180", "Unsure"),
     ] {
         assert!(row_with(column, agrees).starts_with("2 ["), "{column}: {}", row_with(column, agrees));
         let name = column.rsplit(',').next().unwrap();
@@ -192,6 +204,7 @@ fn a_column_that_may_change_a_rows_meaning_is_refused_by_name_unless_it_agrees()
         let text = format!("facility,day,start,minutes,load,{column}\n@,8:00,60,L1,{differs}");
         assert!(sheet_in("UTC", &text, &[], &[name]).starts_with("2 ["), "{column}");
     }
+    assert!(row_with("Min Temp,Origin State,Door %,Created (UTC)", "34,TX,3,8:00").starts_with("2 ["));
     assert_says("facility,day,start,Load (#),Load ID\n@,8:00,4,L1", "may be in the column `Load ID`");
 }
 

@@ -15,6 +15,8 @@ use crate::{AppointmentRequest, Error};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
     Zone,
+    /// It may give the clocks of this stop, or of another.
+    OtherZone,
     Door,
     End,
     Status,
@@ -46,7 +48,7 @@ const HEADINGS: [(Kind, &str); 10] = [
     (Kind::Time, "time starttime"),
     (
         Kind::Length,
-        "duration durationmin durationmins durationminutes durationhours durationhrs min mins minutes",
+        "duration durationmin durationmins durationminutes durationhours durationhrs min mins minutes lengthmin",
     ),
     (Kind::Dock, "dock bay dockbay loadingdock loadingbay"),
     (
@@ -55,15 +57,29 @@ const HEADINGS: [(Kind, &str); 10] = [
          windowend timewindow hold holduntil holdminutes tentative weeks repeat repeats recurring recurrence",
     ),
 ];
+/// Any other heading that has one of these words may bear on the booking too, though it may be of another stop. Its cell must not
+/// contradict the row.
+const TELLING_WORDS: [(Kind, &str); 6] = [
+    (Kind::OtherZone, "tz timezone utcoffset gmtoffset"),
+    (Kind::Status, "status state"),
+    (Kind::Cancelled, "cancelled canceled voided deleted"),
+    (Kind::Dock, "door doors"),
+    (Kind::End, "end endtime"),
+    (Kind::Length, "duration minutes mins"),
+];
+const UNITS: [char; 4] = ['$', '€', '£', '%'];
 const FILLERS: &str = "appt appointment booking slot requested scheduled assigned preferred planned local facility \
     no nr num number id name code is at";
 /// These head other things too, such as a destination or a part of the country. They count only over a cell that fits.
 const COMMON_HEADINGS: [&str; 4] = ["zone", "to", "state", "action"];
 
 /// The starts of the words by which a status says that no door is wanted, and then that one is.
-const DEAD: &str = "cancel cancl cxl cncl void delet remov reject declin withdr abort tonu inactive expired";
+const DEAD: &str = "cancel cancl cxl cncl void delet remov reject declin withdr abort tonu inactive expired \
+    refus denied fail error";
 const LIVE: &str = "new open active book confirm schedul plan tender accept cover dispatch assign ready request pending \
     approv creat add ok intransit enroute loaded";
+/// These may stand beside a word for a live status.
+const NEUTRAL: &str = "to be for appt appointment load carrier";
 
 const CANCELLED: &str = "says that it is cancelled, and a sheet cancels nothing. Remove the row, and cancel any appointment that it has";
 
@@ -80,6 +96,7 @@ pub struct Bearing {
 pub struct Meaning {
     /// Each with the name of its column.
     zones: Vec<(String, String)>,
+    other_zones: Vec<(String, String)>,
     ends: Vec<(String, String)>,
     pub doubt: Option<Doubt>,
 }
@@ -88,29 +105,39 @@ fn is_listed(list: &str, test: impl Fn(&str) -> bool) -> bool {
     list.split_whitespace().any(test)
 }
 
-/// `Appt. Door No` and `appointmentDoorNumber` are both `door`.
-fn gist(heading: &str) -> String {
+/// `Appt. Door No` and `appointmentDoorNumber` both have just `door`.
+fn words_of(heading: &str) -> Vec<String> {
     let (mut spaced, mut last) = (String::new(), ' ');
     for each in heading.chars() {
         spaced.extend((last.is_lowercase() && each.is_uppercase()).then_some(' '));
-        spaced.push(if each.is_alphanumeric() || "$€£%".contains(each) { each } else { ' ' });
+        spaced.push(if each.is_alphanumeric() || UNITS.contains(&each) { each } else { ' ' });
         last = each;
     }
     let spaced = spaced.to_lowercase();
-    spaced.split_whitespace().filter(|word| !is_listed(FILLERS, |filler| filler == *word)).collect()
+    spaced
+        .split_whitespace()
+        .filter(|word| !is_listed(FILLERS, |filler| filler == *word))
+        .map(Into::into)
+        .collect()
 }
 
 /// Whether `heading` is as `Load ID` or `Load No`.
 pub fn may_head_loads(heading: &str) -> bool {
-    gist(heading) == "load"
+    words_of(heading) == ["load"]
 }
 
 impl Bearing {
     pub fn of(at: usize, name: &str) -> Option<Self> {
-        let gist = gist(name);
-        let (kind, _) = HEADINGS.iter().find(|(_, all)| is_listed(all, |heading| heading == gist))?;
-        let name = name.chars().take(60).collect();
-        Some(Self { at, kind: *kind, name, is_common: COMMON_HEADINGS.contains(&&*gist) })
+        let words = words_of(name);
+        let gist = words.concat();
+        let listed = HEADINGS.iter().find(|(_, all)| is_listed(all, |heading| heading == gist));
+        let has = |word: &str| {
+            words.iter().any(|it| it == word) || words.windows(2).any(|two| two.concat() == word)
+        };
+        let telling = || TELLING_WORDS.iter().find(|(_, all)| !gist.contains(UNITS) && is_listed(all, has));
+        let (kind, _) = listed.or_else(telling)?;
+        let is_common = listed.is_none() || COMMON_HEADINGS.contains(&&*gist);
+        Some(Self { at, kind: *kind, name: name.chars().take(60).collect(), is_common })
     }
 }
 
@@ -228,6 +255,7 @@ impl Meaning {
         match kind {
             Kind::Zone if *is_common && !looks_like_a_zone(cell) => {}
             Kind::Zone => self.zones.push((name.clone(), cell.into())),
+            Kind::OtherZone => self.other_zones.push((name.clone(), cell.into())),
             Kind::Door | Kind::Dock if request.door.as_ref().is_some_and(is_door) => {}
             Kind::Door | Kind::Dock if is_listed("any tbd tba - n/a", |it| it == text) => {}
             Kind::Door if request.door.is_some() => {
@@ -235,7 +263,7 @@ impl Meaning {
             }
             Kind::Door if Name::new("door", cell).is_err() => return wrong("names no one door"),
             Kind::Door => request.door = Some(cell.into()),
-            Kind::Dock if request.door.is_some() => {}
+            Kind::Dock if request.door.is_some() && !is_common => {}
             Kind::Dock => return unsure("may name a door. If so, call it `door`"),
             Kind::End if day.is_some() && day == start.as_ref().map(TypedTime::day) => {}
             Kind::End if time.is_some() && !(*is_common && cell.len() < 3) => {
@@ -244,12 +272,16 @@ impl Meaning {
             Kind::End if *is_common => {}
             Kind::End => return unsure("is not a time at which the appointment could end"),
             Kind::Status => {
-                let mut its = text.split(|each: char| !each.is_alphanumeric());
-                if its.any(|word| is_listed(DEAD, |dead| word.starts_with(dead))) {
+                let text = text.replace("in transit", "intransit").replace("en route", "enroute");
+                let its = Vec::from_iter(
+                    text.split(|each: char| !each.is_alphanumeric()).filter(|it| !it.is_empty()),
+                );
+                let is_among = |starts, word: &str| is_listed(starts, |start| word.starts_with(start));
+                if its.iter().any(|word| is_among(DEAD, word)) {
                     return wrong(CANCELLED);
                 }
-                let joined = text.replace(|each: char| !each.is_alphanumeric(), "");
-                if !is_common && !is_listed(LIVE, |live| joined.starts_with(live)) {
+                let is_live = |word: &&str| is_among(LIVE, word) || is_listed(NEUTRAL, |it| it == *word);
+                if !is_common && !its.iter().all(is_live) {
                     return unsure("has a status that may mean that no door is wanted");
                 }
             }
@@ -276,15 +308,17 @@ impl Meaning {
     pub fn apply(&self, request: &mut AppointmentRequest, own: &TimeZone) -> Result<TimeZone, Doubt> {
         let Ok(start) = TypedTime::parse(&request.start) else { return Ok(own.clone()) };
         let Ok(near) = start.resolve(&start.clocks(&TimeZone::UTC)) else { return Ok(own.clone()) };
-        let mut named = None::<TimeZone>;
-        for (column, cell) in self.zones.iter().filter(|_| start.needs_zone()) {
+        let mut named = self.zones.is_empty().then(|| own.clone());
+        for (column, cell) in self.zones.iter().chain(&self.other_zones).filter(|_| start.needs_zone()) {
             let wrong = |why| Doubt::Wrong(words(column, why));
             let zone = zone_in(cell).or_else(|| is_short_for(cell, own, near).then(|| own.clone()));
             let zone = zone.ok_or_else(|| {
                 wrong("names clocks that are not the facility's, or not clearly. Write them as in America/Chicago or -06:00")
             })?;
             if named.as_ref().is_some_and(|other| start.resolve(other).ok() != start.resolve(&zone).ok()) {
-                return Err(wrong("names other clocks than the row has already"));
+                return Err(wrong(
+                    "names other clocks than the row is read by. If those are meant, call just that column `time_zone`",
+                ));
             }
             named.get_or_insert(zone);
         }
