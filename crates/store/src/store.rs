@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, Protocol, codec, version};
+use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, Protocol, Rule, codec, version};
 use protocol::Stored;
 use protocol::ledger::Snapshot;
 use protocol::runtime::{Disk, SyncId};
