@@ -97,6 +97,10 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
 | [windows-and-packages](decisions/windows-and-packages.md) | What Windows needed beyond compiling, what Wine can show, and what the packages cost CI |
+| [pinning-version-3](testing/pinning-version-3.md) | The federations that release 0.2.0 made, what their test compares, and the runs beside that release |
+| [dropping-old-programs](decisions/dropping-old-programs.md) | Why serving beside programs older than 0.2.0 was deleted, and what is still read |
+| [one-rule-for-second-doors](decisions/one-rule-for-second-doors.md) | One rule and one lock for a load's second door |
+| [where-the-time-goes](measurements/where-the-time-goes.md) | A booking's stages and the machines' time, among 20,000 peers |
 
 ## Bugs
 
@@ -239,6 +243,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Kiosks take the last copies of shards from offices](bugs/storage/kiosks-take-the-shards.md)
 - [A sound copy was never tried again once a refill had begun](bugs/storage/sound-copy-never-tried-again.md)
 - [A test counted an office's shards before the log had given them back](bugs/storage/office-counted-before-it-refilled.md)
+- [The archive stopped, and every check said that all was well](bugs/archive/stopped-and-looked-healthy.md)
 
 **Recovery and restore**
 
@@ -273,6 +278,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A recovery stranded the blocks of retired peers](bugs/recovery/retired-seats-were-stranded.md)
 - [A restored office forgot its invitations, and more small faults](bugs/recovery/small-faults-of-the-tools.md)
 - [A closed log said that a confirmed booking had lapsed](bugs/recovery/closed-log-told-of-lapses.md)
+- [A copied root key signed two restores of one closed log](bugs/recovery/closed-log-names-its-successor.md)
+- [A restore raised the sequence of an unchanged appointment](bugs/freight/generations-have-dates.md)
 
 **Requests and their answers**
 
@@ -340,6 +347,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A peer's gateway did not keep to `upload_kb_per_s`](bugs/gateway/upload-limit-left-out-the-gateway.md)
 - [One webhook id for two changes, and two for one](bugs/gateway/webhook-ids.md)
 - [Webhooks out of turn, and small wrong answers of the gateway](bugs/gateway/webhooks-and-small-answers.md)
+- [An old refusal passed for a present fact](bugs/client/an-old-refusal-passed-for-a-fact.md)
 
 **Freight and the console**
 
@@ -450,6 +458,14 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The console dropped presses, and four smaller faults](bugs/gateway/console-redraws-and-small-ones.md)
 - [Making a facility read every facility](bugs/freight/making-read-every-facility.md)
 - [A stray no-show erased a visit's times](bugs/freight/no-show-erased-times.md)
+- [An import showed the firm's rates to a rival](bugs/freight/an-import-showed-rates-to-a-rival.md)
+- [A sheet's time zone, door or status was ignored](bugs/freight/columns-that-were-ignored.md)
+- [An edited receipt said that a standing appointment had ended](bugs/freight/receipt-ended-by-a-note.md)
+- [A slow double tap evicted everything](bugs/gateway/console-slow-double-tap.md)
+- [The console gave a load a second door, and a rival the firm's rates](bugs/gateway/console-second-doors.md)
+- [Six things that the console said late, faintly or not at all](bugs/gateway/console-said-too-little.md)
+- [A laptop that ran through a closing called the log live](bugs/gateway/laptop-missed-the-closing.md)
+- [Two gateways gave one stranding two heights, or two ids](bugs/gateway/when-an-owner-left.md)
 
 **Keys and tokens**
 
@@ -480,6 +496,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A restored peer had lost its operator's consent to an upgrade](bugs/keys/backup-lacked-two-marks.md)
 - [A backup that was restored into its emptied folder revived revoked tokens](bugs/keys/stamp-outlived-a-restore.md)
 - [On macOS a secret's file was open to others for a moment](bugs/keys/inherited-access-list.md)
+- [A revoked laptop joined again by its firm's open invitation](bugs/keys/thief-joined-again.md)
 
 **Floods and bounds**
 
