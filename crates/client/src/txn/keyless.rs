@@ -12,9 +12,7 @@
 //!
 //! A row counts once it has been written, whatever it holds, so a thief gains nothing by deleting one.
 
-use std::sync::OnceLock;
-
-use proofs::{Height, Key, Position, Value};
+use proofs::{Key, Position, Value};
 
 use crate::{Broker, Error, MarkerIndex, RequestKey, Tx, marker_key};
 
@@ -37,9 +35,6 @@ pub(crate) enum Due {
     /// [Another transaction](Broker::begin_side) writes it first.
     Ahead,
 }
-
-/// What a program knows once it has seen the hidden side's row: the keyless markers, if there may be any.
-pub(crate) type KeylessMarkers = OnceLock<Option<(Height, MarkerIndex)>>;
 
 impl Side {
     /// Both rows lie in one folder, so one proof shows them.

@@ -61,6 +61,10 @@ impl MarkerIndex {
     }
 }
 
+/// The markers of programs that lack the sealing key, if there may be any, and a height after which none was stored. This is set once
+/// no more can be.
+pub(crate) type KeylessMarkers = std::sync::OnceLock<Option<(Height, MarkerIndex)>>;
+
 /// Where protocol version 1's markers may lie: in an index, or in blocks that that version has decided since.
 pub(crate) struct OldMarkers {
     /// The index is of this height or later ones.
