@@ -141,7 +141,7 @@ class Broker:
     def get(self, key: str, *, min_height: int = 0, fresh: bool = False) -> Row | None:
         """The key's newest value. That it has none is proved too.
 
-        It reflects every write that was confirmed before this call, which takes a block to prove. With a
+        It reflects every write that was confirmed before this call, which takes a quorum to prove. With a
         `min_height` it is of that height or a later one, and is answered at once, also while the log is stalled.
         Its `block_time` then says how old it is. With `fresh` too, it is proved fresh all the same.
         """

@@ -51,10 +51,11 @@ pub enum Kind {
     Registry,
     Transactions,
     Log,
+    Indexes,
 }
 
 impl Kind {
-    const ALL: [Self; 13] = {
+    const ALL: [Self; 14] = {
         use Kind::*;
         [
             Votes,
@@ -70,6 +71,7 @@ impl Kind {
             Registry,
             Transactions,
             Log,
+            Indexes,
         ]
     };
 
@@ -77,7 +79,10 @@ impl Kind {
         use SeatMessage::*;
         match message {
             Message::Seat(Vote { .. } | Certificates(_)) => Self::Votes,
-            Message::Seat(Proposal(_) | NonceRoots(_) | RootsTaken(_) | StepTimes(..)) => Self::Leading,
+            Message::Seat(Proposal(_) | NonceRoots(_) | SpareRoots(_) | RootsTaken(_) | StepTimes(..)) => {
+                Self::Leading
+            }
+            Message::Seat(WantIndex(_) | IndexSignature(..) | RootsIndexed(..)) => Self::Indexes,
             Message::Seat(
                 Fold(_)
                 | Witness { .. }

@@ -107,22 +107,50 @@ impl Aggregate {
 
     /// Accepts all or none, at about half the cost of one at a time.
     pub fn verify_all(all: &[Self], pool: &Arc<Pool>) -> Result<Vec<Certificate>, BadProof> {
-        pool.check_known().map_err(crate::version::Outdated::refusal)?;
-        let claim = |Self { statement, seats, signature }: &Self| {
-            BadProof::unless(statement.epoch == pool.epoch(), "the certificate is of another epoch")?;
-            BadProof::unless(seats.is_quorum(), "fewer than 134 seats signed")?;
-            // A peer signs once, however many seats it holds.
-            let signers = pool.committee(statement.round).holders_of(seats.iter());
-            let keys = signers.into_iter().map(|signer| &pool.member(signer).voting).collect();
-            Ok((*signature, keys, statement.digest(pool.federation().id)))
-        };
-        let digests = all.iter().map(|each| (each, Hash::of("verified certificate", each)));
-        let unseen = Vec::from_iter(digests.filter(|(_, digest)| !pool.verified.has(digest)));
-        let claims = unseen.iter().map(|(each, _)| claim(each)).collect::<Result<Vec<_>, _>>()?;
-        BadProof::unless(BlsSignature::are_by(&claims), "the seats named did not sign this")?;
-        unseen.into_iter().for_each(|(_, digest)| pool.verified.add(digest));
+        verify_quorums(all.iter().map(|each| each.signed(pool)), pool)?;
         Ok(all.iter().copied().map(Certificate).collect())
     }
+
+    pub(crate) fn signed(&self, pool: &Pool) -> Signed {
+        let Self { statement, seats, signature } = *self;
+        Signed {
+            round: (statement.epoch, statement.round),
+            seats,
+            signature,
+            digest: statement.digest(pool.federation().id),
+        }
+    }
+}
+
+/// A claim that some seats of a round signed a digest.
+#[derive(BorshSerialize)]
+pub(crate) struct Signed {
+    pub round: (Epoch, Round),
+    pub seats: Seats,
+    pub signature: BlsSignature,
+    pub digest: Hash,
+}
+
+/// Accepts `all` if a quorum really signed each. The pool remembers the last few, which are not checked again.
+pub(crate) fn verify_quorums(
+    all: impl IntoIterator<Item = Signed>,
+    pool: &Arc<Pool>,
+) -> Result<(), BadProof> {
+    pool.check_known().map_err(crate::version::Outdated::refusal)?;
+    let claim = |Signed { round: (epoch, round), seats, signature, digest }: &Signed| {
+        BadProof::unless(*epoch == pool.epoch(), "the certificate is of another epoch")?;
+        BadProof::unless(seats.is_quorum(), "fewer than 134 seats signed")?;
+        // A peer signs once, however many seats it holds.
+        let signers = pool.committee(*round).holders_of(seats.iter());
+        let keys = signers.into_iter().map(|signer| &pool.member(signer).voting).collect();
+        Ok((*signature, keys, *digest))
+    };
+    let named = all.into_iter().map(|each| (Hash::of("verified certificate", &each), each));
+    let unseen = Vec::from_iter(named.filter(|(name, _)| !pool.verified.has(name)));
+    let claims = unseen.iter().map(|(_, each)| claim(each)).collect::<Result<Vec<_>, _>>()?;
+    BadProof::unless(BlsSignature::are_by(&claims), "the seats named did not sign this")?;
+    unseen.into_iter().for_each(|(name, _)| pool.verified.add(name));
+    Ok(())
 }
 
 impl Deref for Certificate {

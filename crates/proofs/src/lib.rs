@@ -44,6 +44,7 @@ pub mod pieces;
 pub mod pool;
 pub mod provenance;
 pub mod read;
+pub mod read_index;
 pub mod registry;
 pub mod row;
 mod rules;

@@ -111,6 +111,8 @@ rules! {
         RowChecksums,
         /// On disk, each file of blocks has a state of the ledger.
         StatesWithBlocks,
+        /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
+        ReadIndex,
     }
 }
 

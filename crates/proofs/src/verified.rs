@@ -6,8 +6,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::Hash;
 
-/// An idle peer hears of a block up to 16 blocks after its gateway, and a member sees two certificates for each.
-const REMEMBERED: usize = 32;
+/// An idle peer hears of a block up to 16 blocks after its gateway, and a member sees two certificates and up to four
+/// read indexes for each.
+const REMEMBERED: usize = 96;
 
 /// Their digests, newest first.
 #[derive(Debug, Default)]

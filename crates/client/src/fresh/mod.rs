@@ -1,12 +1,13 @@
 //! Freshness. An answer that names no height reflects every write that was confirmed before it was asked for.
 //!
-//! An old header is as well signed as a new one, and its date is only its leader's word. But a block that commits to a
-//! random nonce was made after that nonce was drawn, and so comes after every block that was certified by then. So
-//! the proof is a [path](proofs::fresh) from a nonce to a certified header. It rests on no clock and on no one peer.
+//! An old header is as well signed as a new one, and its date is only its leader's word. So the proof is a
+//! [path](proofs::fresh) from a random nonce to something that a quorum signed after the nonce was drawn: a certified header,
+//! or a [read index](proofs::read_index), which is quicker. It rests on no clock and on no one peer.
 
 pub mod nonces;
 pub mod renewal;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
@@ -44,12 +45,17 @@ impl Freshness {
 }
 
 impl Client {
-    /// A height that is above every write that was confirmed before this call, to anyone. It takes a block, so it fails
+    /// A height that is at or above every write that was confirmed before this call, to anyone. It takes a quorum, so it fails
     /// while the log is stalled or out of reach. Reads that are given it as their `min_height` need no proof of their own.
     #[boxed]
     pub async fn fresh_height(&self) -> Result<Height, Error> {
         let height = self.core.fresh_height(self.core.deadline()).await?;
         self.core.report(self.tip()).await.map(|_| height)
+    }
+
+    /// The latest time that this client has seen a quorum sign: the date of its tip, or of its last proof of freshness.
+    pub fn log_time(&self) -> Time {
+        self.core.log_time()
     }
 
     /// As [`Self::fresh_height`], for [requests](crate::Request::fresh_by) to share.
@@ -88,6 +94,10 @@ impl Client {
 }
 
 impl Core {
+    pub fn log_time(&self) -> Time {
+        self.tip().time.max(Time(self.freshness.date_ms.load(Relaxed)))
+    }
+
     /// The lowest height that a read may be of. A `min_height` of 0 names none, so that read must be fresh.
     #[boxed]
     pub async fn floor(&self, min_height: Height, deadline: Instant) -> Result<Height, Error> {

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
@@ -13,8 +14,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use proofs::fresh::FreshHeader;
-use proofs::{Hash, Height, PeerKey};
-use protocol::wire::{Answer, Query};
+use proofs::{Hash, Header, Height, PeerKey};
+use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::{Instant, timeout};
 
 use crate::client::Core;
@@ -169,14 +170,28 @@ impl<'a> Sender<'a> {
 
 impl Core {
     async fn prove_by_nonce(&self, member: &Remote, urgency: Urgency) -> Result<FreshHeader, Trouble> {
-        let (drawn, nonce) = (self.clocks(), Hash::of("nonce", &self.nonce()));
+        let (drawn, known, nonce) = (self.clocks(), self.height(), Hash::of("nonce", &self.nonce()));
         let reply = self.ask(member, Query::Fresh { nonce, is_urgent: urgency == Urgency::Urgent }).await?;
-        let (Some(advance), Answer::Fresh(path)) = (reply.advance, reply.answer) else {
-            return Err(Trouble::OFF_THE_POINT);
+        let (advance, path, index) = match (reply.advance, reply.answer) {
+            (Some(advance), Answer::Fresh(path)) => (advance, path, None),
+            (Some(advance), Answer::Indexed(path, index)) => (advance, path, Some(index)),
+            _ => return Err(Trouble::OFF_THE_POINT),
         };
-        let header = self.certify(member, advance.header.leaf.header.height, Some(advance)).await?;
-        let fresh = path.verify(nonce, header)?;
-        self.add_lease(drawn, fresh.header());
+        let Header { height, epoch, .. } = advance.header.leaf.header;
+        let pool = || self.trust.read().pool(epoch).cloned();
+        if let Some((index, pool)) = index.as_ref().filter(|_| height > self.height()).zip(pool()) {
+            index.check_ahead(&advance.header, &pool);
+        }
+        let header = self.certify(member, height, Some(advance)).await?;
+        let fresh = match index {
+            None => path.verify(nonce, header)?,
+            Some(index) => {
+                let pool = pool().ok_or(Trouble::Cannot(Cannot::NotHeld))?;
+                path.verify_indexed((nonce, known), header, (&index, &pool))?
+            }
+        };
+        self.add_lease(drawn, height, fresh.date());
+        self.freshness.date_ms.fetch_max(fresh.date().0, Relaxed);
         Ok(fresh)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
-use proofs::CertifiedHeader;
+use proofs::{Height, Time};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Core;
@@ -33,7 +33,7 @@ impl Client {
     }
 
     /// The age of a block of this `date` by the log's clock, which the client knows only while it has a lease.
-    pub fn age_by_the_log(&self, date: proofs::Time) -> Option<Duration> {
+    pub fn age_by_the_log(&self, date: Time) -> Option<Duration> {
         Some(self.core.lease()?.age_of(date, self.core.clocks()))
     }
 
@@ -65,13 +65,13 @@ impl Core {
     /// `fate` is that of a transaction whose nonce this client drew after `drawn`.
     pub(crate) fn renew_lease(&self, drawn: Clocks, fate: &Fate) {
         if let Fate::Included(receipt) = fate {
-            self.add_lease(drawn, receipt.header());
+            self.add_lease(drawn, receipt.header().height, receipt.header().time);
         }
     }
 
-    /// `header` commits to a nonce that this client drew after `drawn`.
-    pub(super) fn add_lease(&self, drawn: Clocks, header: &CertifiedHeader) {
-        let lease = Lease::new(drawn, self.clocks(), header.height, header.time);
+    /// A proof of this `date` has shown `height` to be fresh for a nonce that this client drew after `drawn`.
+    pub(super) fn add_lease(&self, drawn: Clocks, height: Height, date: Time) {
+        let lease = Lease::new(drawn, self.clocks(), height, date);
         self.recency.leases.lock().add(lease);
     }
 

@@ -175,7 +175,7 @@ impl Core {
             let asked_at = self.transport.time();
             self.fresh_height(deadline).await?;
             // No one can raise this by holding the receipt back.
-            let least_lag_ms = asked_at.0.wrapping_sub(self.tip().time.0) as i64;
+            let least_lag_ms = asked_at.0.wrapping_sub(self.log_time().0) as i64;
             let crawls = (progress.usual_lag_ms.saturating_add(LAG_MAX_MS / 2)..0).contains(&least_lag_ms);
             progress.false_alarms = if crawls { progress.false_alarms + 1 } else { 0 };
             progress.usual_lag_ms = lag_ms(&self.tip());

@@ -1,6 +1,7 @@
 //! Who is waiting for a proof of freshness. Nonces are numbered from 1, and the proof of any one serves all the callers
 //! who came before it was drawn.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
@@ -28,6 +29,8 @@ pub struct Freshness {
     pub round_trip: Mutex<Duration>,
     /// When an urgent nonce was last proved late.
     pub late_at: Mutex<Option<Instant>>,
+    /// The latest date of any proof.
+    pub date_ms: AtomicU64,
 }
 
 #[derive(Default)]

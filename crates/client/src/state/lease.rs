@@ -1,7 +1,7 @@
 //! A lease: a proof of freshness that lasts a minute. It only bounds how old the sealing keys may be when a load is
 //! sealed. No answer rests on a lease, and so none rests on a clock.
 //!
-//! A proof's block comes after every write that was confirmed before its nonce was drawn. So while a lease holds, a
+//! A proof's block is at or after every write that was confirmed before its nonce was drawn. So while a lease holds, a
 //! read at its height reflects every write that was confirmed more than [`Lease::TERM`] ago.
 
 use std::time::Duration;

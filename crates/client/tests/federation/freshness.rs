@@ -64,6 +64,58 @@ async fn a_fresh_read_wakes_an_idle_log_and_puts_no_transaction_in_it() {
     assert!(blocks.iter().all(|header| header.transactions == 0));
 }
 
+/// Runs `work` while a broker writes to the log without a pause.
+async fn beside_writes<T>(federation: &Federation, work: impl Future<Output = T>) -> T {
+    let writer = federation.broker(3).0;
+    let writes = async {
+        loop {
+            put(&writer, "dock/busy/key", "L").await;
+        }
+    };
+    tokio::select! {
+        done = async { sleep(Duration::from_secs(1)).await; work.await } => done,
+        () = writes => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_read_of_a_busy_log_waits_for_no_block_and_misses_no_write() {
+    let federation = idle_federation().await;
+    let (client, writer) = (federation.client().0, federation.broker(0).0);
+    let reads = async {
+        time_proof(&client).await;
+        for nth in 0..40 {
+            put(&writer, SLOT, &format!("L{nth}")).await;
+            sleep(Duration::from_millis(5 * nth)).await;
+            assert!(time_proof(&client).await < Duration::from_millis(70), "{nth}");
+            assert_eq!(get(&client, SLOT).await, Some(format!("L{nth}")));
+        }
+    };
+    beside_writes(&federation, reads).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_replayed_or_shown_with_an_older_block_is_refused() {
+    for replays_index in [false, true] {
+        let federation = idle_federation().await;
+        let ((client, wire), mut first) = (federation.client(), None);
+        wire.tamper(move |_, message| match message {
+            Message::Answer { id, advance, answer: answer @ Answer::Indexed(..) } => {
+                let (advance, old) = first.get_or_insert((advance, answer.clone())).clone();
+                vec![Message::Answer { id, advance, answer: if replays_index { old } else { answer } }]
+            }
+            Message::Answer { answer: Answer::Fresh(_), .. } => Vec::new(),
+            message => vec![message],
+        });
+        let proofs = async {
+            client.fresh_height().await.unwrap();
+            put(&federation.broker(0).0, SLOT, "L1").await;
+            assert!(matches!(client.fresh_height().await, Err(Error::Stale { .. })));
+        };
+        beside_writes(&federation, proofs).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn reads_are_fresh_on_version_1_too() {
     let federation = Federation::for_freight_on_version_1().await;
@@ -285,13 +337,13 @@ async fn a_proof_that_was_held_back_serves_no_caller_who_came_after_its_nonce() 
     let federation = idle_federation().await;
     let writer = federation.broker(0).0;
     let client = federation.slow_client(|_, message| match message {
-        Message::Answer { answer: Answer::Fresh(_), .. } => Duration::from_secs(2),
+        Message::Answer { answer: Answer::Fresh(_) | Answer::Indexed(..), .. } => Duration::from_secs(2),
         _ => Duration::ZERO,
     });
     let prove = async |nth| {
         sleep(Duration::from_millis(70) * nth).await;
         let written = put(&writer, &format!("dock/d/{nth}"), "L1").await;
-        assert!(client.fresh_height().await.unwrap() > written, "caller {nth}");
+        assert!(client.fresh_height().await.unwrap() >= written, "caller {nth}");
     };
     join_all((0..60).map(prove)).await;
 }

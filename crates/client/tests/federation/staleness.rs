@@ -98,7 +98,7 @@ async fn in_a_long_stall_a_read_with_a_min_height_gives_its_date_and_a_fresh_one
     let ((behind, _), (rival, _)) = (federation.broker(0), federation.broker(1));
     let held_at = put(&rival, A, "L2").await;
     federation.reach(held_at.plus(2)).await;
-    assert!(behind.client().fresh_from(held_at).await.unwrap() > held_at.plus(2));
+    assert!(behind.client().fresh_from(held_at).await.unwrap() >= held_at.plus(2));
     // No client can tell this from peers that withhold the newer blocks.
     federation.stall();
     assert_eq!(read_each_way(&behind, held_at).await, [None, None, None, None]);

@@ -423,7 +423,7 @@ impl Freight {
         let space = self.space_at(&survey, &candidates, &[]).await?;
         let mut claims = self.take_door(tx, &survey, space, &candidates, id).await?;
         claims.guards = list(claims.guards.into_iter().chain(guards))?;
-        let lapse = |seconds| Time((survey.header.time.0.div_ceil(1000) + u64::from(seconds)) * 1000);
+        let lapse = |seconds| Time((self.client().log_time().0.div_ceil(1000) + u64::from(seconds)) * 1000);
         let hold = order.hold_seconds.map(|seconds| Hold { lapse: lapse(seconds), confirmer: Party::Holder });
         Placing::new(id, candidates, claims, hold, 0)
     }

@@ -37,7 +37,7 @@ impl Freight {
                 return body(tx).await;
             };
             has_paused.store(true, Relaxed);
-            let until = Time(self.client().tip().time.0 + length.as_millis() as u64);
+            let until = Time(self.client().log_time().0 + length.as_millis() as u64);
             Box::pin(self.pause(resource, until)).await;
             // This attempt has already read below the pause.
             let (name, changed_at) = (resource.name.to_string(), self.client().tip().height);

@@ -53,7 +53,7 @@ fn before(time: Time, by: Duration) -> Time {
 /// Bounds on the log's time at the instant `at`, since this machine's clock may be wrong too. A stalled log gives none.
 async fn log_time(client: &Client, at: Instant) -> RangeInclusive<Time> {
     let time = match timeout(CALL_TIME_MAX, client.fresh_height()).await {
-        Ok(Ok(_)) => client.tip().time,
+        Ok(Ok(_)) => client.log_time(),
         _ => home::now(),
     };
     before(time, at.elapsed())..=time

@@ -5,9 +5,11 @@
 mod late_votes;
 mod pacemaker;
 mod schedule;
+mod spoilers;
 mod uploads;
 
 pub(crate) use self::late_votes::PROBE_ROUNDS;
+pub(crate) use self::spoilers::{Signed, adds_up, spoilers};
 pub use self::uploads::{Upload, slow_upload_time};
 pub use pacemaker::{BLOCK_GAP, CLOCK_SKEW_MAX, Filling, Pacemaker, Progress, SEALING_ROUNDS_MAX, Timing};
 pub use schedule::{LEADER_WARNING_ROUNDS, ROUNDS_AHEAD, Schedule};

@@ -167,7 +167,7 @@ impl Pacemaker {
     }
 
     /// About how long a message takes. Voting takes two.
-    fn hop(&self) -> Duration {
+    pub fn hop(&self) -> Duration {
         self.voting.usual / 2
     }
 

@@ -1,8 +1,10 @@
 //! One tree of nonces, from its sealing until each asker has been answered.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use proofs::fresh::{NoncePath, NonceTree};
+use proofs::read_index::ReadIndex;
 use proofs::{CertifiedHeader, Epoch, Hash, Header, Height, PeerKey, Round, SealedHeader};
 
 use crate::mempool::Client;
@@ -33,8 +35,13 @@ pub struct Batch {
     pub sent_in: Option<(Epoch, Round)>,
     /// For each round whose leader says that it took the root: that block's root, and the way there.
     pub taken: BTreeMap<(Epoch, Round), (Hash, NoncePath)>,
+    /// For each round whose leader has sent an index of the root, the way there, until it has been tried.
+    pub indexed: BTreeMap<(Epoch, Round), Option<Proof>>,
     pub forwarded: Option<Forwarded>,
 }
+
+/// The way from a root to a header's, or else to an index's.
+pub type Proof = (NoncePath, Option<Arc<ReadIndex>>);
 
 /// A root that was handed to a batcher.
 pub struct Forwarded {
@@ -43,14 +50,15 @@ pub struct Forwarded {
     /// Our tip at the time.
     pub since: Height,
     /// The answer waits for our own chain to reach its block, since a client needs that block tied to its own.
-    pub answer: Option<(SealedHeader, NoncePath)>,
+    pub answer: Option<(SealedHeader, Proof)>,
 }
 
 impl Batch {
     pub fn new(requests: Vec<Request>) -> Self {
         let tree = NonceTree::new(requests.iter().map(|each| each.nonce).collect());
         let (root, is_urgent) = (tree.root(), requests.iter().any(|each| each.is_urgent));
-        Self { requests, tree, root, is_urgent, sent_in: None, taken: BTreeMap::new(), forwarded: None }
+        let (sent_in, taken, indexed, forwarded) = Default::default();
+        Self { requests, tree, root, is_urgent, sent_in, taken, indexed, forwarded }
     }
 
     /// Forgets what leaders said of the rounds that `parent`, which the `present` round extends, shows to lack the root.
@@ -59,26 +67,41 @@ impl Batch {
         self.taken.retain(|round, (root, _)| !ended.contains(round) || parent.has_nonces(*root));
     }
 
-    /// Answers every asker if `header` is of a block whose leader took the root. Returns whether it did.
+    /// Answers every asker if `header` is of a block whose leader took the root, or that an index of the root follows.
+    /// Returns whether it did.
     pub fn settle(&mut self, cx: &mut Context<impl RoleHost>, header: &CertifiedHeader) -> bool {
         let taken = self.taken.remove(&(header.epoch, header.round));
         self.taken.retain(|round, _| *round > (header.epoch, header.round));
-        taken.is_some_and(|(_, path)| self.answer(cx, header, &path).is_some())
+        self.indexed.retain(|round, _| *round > (header.epoch, header.round));
+        let indexed = self.indexed.get_mut(&(header.epoch, header.round.next())).and_then(Option::take);
+        let mut proofs = taken.map(|(_, path)| (path, None)).into_iter().chain(indexed);
+        proofs.any(|proof| self.answer(cx, header, &proof).is_some())
     }
 
-    /// Answers every asker, if `path` leads from the root to `header`, which our chain has reached.
+    /// Answers every asker, if the proof shows that `header`, which our chain has reached, is fresh for the root.
     pub fn answer(
         &self,
         cx: &mut Context<impl RoleHost>,
         header: &CertifiedHeader,
-        path: &NoncePath,
+        (path, index): &Proof,
     ) -> Option<()> {
-        path.verify(self.root, header.clone()).ok().filter(|_| header.is_sealed())?;
+        let fresh = match index {
+            None => path.verify(self.root, header.clone()),
+            Some(index) => path.verify_indexed(
+                (self.root, Height(0)),
+                header.clone(),
+                (index, cx.chain.pool(header.epoch)?),
+            ),
+        };
+        fresh.ok().filter(|_| header.is_sealed())?;
         let mut advances = BTreeMap::new();
         for (Request { client, id, .. }, branch) in self.requests.iter().zip(self.tree.branches()) {
             let advance = || cx.chain.recent.advance(client.known, header);
             let advance = Some(advances.entry(client.known).or_insert_with(advance).clone());
-            let answer = Answer::Fresh(path.above(branch)?);
+            let answer = match (path.above(branch)?, index.clone()) {
+                (path, None) => Answer::Fresh(path),
+                (path, Some(index)) => Answer::Indexed(path, index),
+            };
             cx.out.send(client.key, Message::Answer { id: *id, advance, answer });
         }
         Some(())

@@ -2,14 +2,17 @@
 //!
 //! Any member of the pool is a [`prover`]. It queues nonces fairly, and seals each [`batch`] of them in a Merkle tree. A
 //! member that is no batcher hands its root to one, as a nonce like any other. A batcher sends its roots to the
-//! [`leader`], who joins them into one as it proposes. Nothing is signed or stored, and no seat checks the root.
+//! [`leader`], who joins them into one as it proposes. Until then its [`indexer`] has the seats sign them, which is sooner.
+//! Nothing is stored, and no seat checks a root.
 //!
-//! Only speed depends on this module. [`proofs::fresh`] says why a path that verifies is enough.
+//! Only speed depends on this module. [`proofs::fresh`] and [`proofs::read_index`] say why a proof that verifies is enough.
 
 mod batch;
+mod indexer;
 mod leader;
 mod prover;
 
 pub(crate) use self::batch::Request;
+pub(crate) use self::indexer::{CountedIndex, INDEX_GAP, Indexer};
 pub(crate) use self::leader::Gathered;
 pub(crate) use self::prover::Prover;

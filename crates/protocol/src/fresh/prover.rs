@@ -1,15 +1,17 @@
-//! A member's part: it keeps each nonce until a certified block commits to it.
+//! A member's part: it keeps each nonce until a read index or a certified block commits to it.
 //!
 //! Nonces wait in a [`fair::Queue`], so a flood displaces only itself. Trees are small and are sealed a gap apart, which
 //! bounds the work that any flood can cause: about 5,000 answers a second, and 80 messages to leaders.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::caller::{Class, Payer};
 use proofs::codec::List;
 use proofs::fresh::{NoncePath, NonceTree};
 use proofs::pool::MemberId;
+use proofs::read_index::ReadIndex;
 use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Rule};
 
 use super::batch::{Batch, Forwarded, Request};
@@ -78,7 +80,13 @@ impl Prover {
         }
     }
 
-    pub fn handle_taken(&mut self, from: MemberId, taken: RootsTaken) -> Option<()> {
+    /// A leader has put roots of ours in its proposal, or in an `index`.
+    pub fn handle_taken(
+        &mut self,
+        from: MemberId,
+        taken: RootsTaken,
+        index: Option<Arc<ReadIndex>>,
+    ) -> Option<()> {
         let round = (taken.epoch, taken.round);
         self.leaders.get(&round).filter(|leader| **leader == from)?;
         let (tree, above) = (NonceTree::new(taken.roots.to_vec()), NoncePath::default().above(taken.branch)?);
@@ -86,7 +94,11 @@ impl Prover {
         for (root, branch) in taken.roots.into_iter().zip(tree.branches()) {
             let path = above.above(branch)?;
             for batch in self.batches.iter_mut().filter(|batch| batch.root == root) {
-                batch.taken.insert(round, (block_root, path.clone()));
+                match &index {
+                    // Only the first is tried, since each costs a pairing.
+                    Some(_) => _ = batch.indexed.entry(round).or_insert(Some((path.clone(), index.clone()))),
+                    None => _ = batch.taken.insert(round, (block_root, path.clone())),
+                }
             }
         }
         // The block's certificate may have overtaken this message.
@@ -103,13 +115,15 @@ impl Prover {
         answer: Answer,
     ) {
         let is_asked = |each: &Forwarded| (each.to, each.id) == (from, id) && each.answer.is_none();
-        let (Some(advance), Answer::Fresh(path)) = (advance, answer) else {
-            return self.give_up(cx, is_asked);
+        let (advance, proof) = match (advance, answer) {
+            (Some(advance), Answer::Fresh(path)) => (advance, (path, None)),
+            (Some(advance), Answer::Indexed(path, index)) => (advance, (path, Some(index))),
+            _ => return self.give_up(cx, is_asked),
         };
         let mut forwarded = self.batches.iter_mut().flat_map(|batch| &mut batch.forwarded);
         if let Some(forwarded) = forwarded.find(|each| is_asked(each)) {
             cx.chain.handle_header(cx.now.tick, from, advance.header.clone(), cx.out);
-            forwarded.answer = Some((advance.header, path));
+            forwarded.answer = Some((advance.header, proof));
         }
     }
 
@@ -155,13 +169,13 @@ impl Prover {
         }
         let mut refuted = Vec::new();
         self.batches.retain(|batch| {
-            let Some(Forwarded { id, answer: Some((sealed, path)), .. }) = &batch.forwarded else {
+            let Some(Forwarded { id, answer: Some((sealed, proof)), .. }) = &batch.forwarded else {
                 return true;
             };
             if sealed.leaf.header.height > tip {
                 return true;
             }
-            let answered = cx.chain.check(sealed).and_then(|header| batch.answer(cx, &header, path));
+            let answered = cx.chain.check(sealed).and_then(|header| batch.answer(cx, &header, proof));
             refuted.extend(answered.is_none().then_some(*id));
             answered.is_none()
         });
@@ -185,11 +199,17 @@ impl Prover {
             return;
         }
         let roots = List::new(roots).expect("there are no more batches");
-        for (round, is_urgent) in [(present, is_urgent), (present.next(), false)] {
+        let has_index = schedule.pool().protocol().has(Rule::ReadIndex);
+        for round in [present, present.next()] {
             let leader = schedule.leader_of(round).expect("the next leader is known");
             self.leaders.insert((epoch, round), leader);
             let sent = NonceRoots { epoch, round, roots: roots.clone(), is_urgent };
-            cx.out.send(schedule.pool().key(leader), SeatMessage::NonceRoots(sent));
+            let message = match round == present {
+                true => SeatMessage::NonceRoots(sent),
+                false if has_index => SeatMessage::SpareRoots(sent),
+                false => SeatMessage::NonceRoots(NonceRoots { is_urgent: false, ..sent }),
+            };
+            cx.out.send(schedule.pool().key(leader), message);
         }
         while self.leaders.len() > LEADERS_MAX {
             self.leaders.pop_first();

@@ -4,10 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use proofs::fresh::{NoncePath, NonceTree};
+use proofs::read_index::Unvoted;
 use proofs::{Hash, Nonces, PeerKey};
 
-use super::{Liar, Lie, remember};
+use super::{Delayed, Liar, Lie, remember};
+use crate::consensus::BLOCK_GAP;
 use crate::node::Effects;
+use crate::runtime::{Tick, ms};
 use crate::wire::{Advance, Answer, AskId, Cannot, Content, Message, Proposal, RootsTaken, SeatMessage};
 
 #[derive(Default)]
@@ -79,6 +82,24 @@ impl Liar {
                 Message::Answer { id, advance: Some(advance.clone()), answer: Answer::Fresh(path) },
             );
         }
+        Some(())
+    }
+
+    pub(super) fn ask_for_late_index(
+        &mut self,
+        now: Tick,
+        seats: &[PeerKey],
+        message: &Message,
+    ) -> Option<()> {
+        let Message::Seat(SeatMessage::Proposal(proposal)) = message else { return None };
+        let (date, lie) = (proposal.content.as_ref()?.time, self.choose(&[Lie::LateIndex])?);
+        let statement = Unvoted { epoch: proposal.epoch, round: proposal.round, date, root: self.entropy };
+        let at = now + ms(self.below(BLOCK_GAP.as_millis() as usize) as u64);
+        remember(
+            &mut self.delayed,
+            (at, Delayed::Send(seats.into(), SeatMessage::WantIndex(statement).into())),
+        );
+        self.tally(lie);
         Some(())
     }
 

@@ -100,6 +100,8 @@ pub enum Lie {
     EarlyReceipt,
     /// An old transaction is submitted again, or an old proof of freshness answers a new nonce.
     Replay,
+    /// A leader asks for an index of its round after it has proposed, when its seats may have voted.
+    LateIndex,
     OldValue,
     FalseAbsence,
     MissingRows,
@@ -124,7 +126,7 @@ pub enum Lie {
 
 impl Lie {
     /// A peer that tells one of these counts towards the 66 faulty seats.
-    pub const OF_MEMBERS: [Self; 38] = {
+    pub const OF_MEMBERS: [Self; 39] = {
         use Lie::*;
         [
             TwoBlocks,
@@ -165,6 +167,7 @@ impl Lie {
             FalseRefusal,
             EarlyReceipt,
             Replay,
+            LateIndex,
         ]
     };
     /// Any number of peers may tell these.

@@ -19,6 +19,7 @@ impl Liar {
     /// Sends the truth, a lie or nothing in place of `message`.
     pub(super) fn say(&mut self, now: Tick, to: Vec<PeerKey>, message: Message, out: &mut Effects) {
         use Lie::*;
+        self.ask_for_late_index(now, &to, &message);
         let message = self.censor_nonces(&message).unwrap_or(message);
         let among: &[Lie] = match &message {
             Message::Seat(SeatMessage::Proposal(_)) => &[
@@ -43,8 +44,14 @@ impl Liar {
             }
             Message::Seat(SeatMessage::Shred { .. }) => &[SilentRelay, SelectiveRelay, LateShreds, Garbled],
             Message::Seat(
-                SeatMessage::NonceRoots(_) | SeatMessage::RootsTaken(_) | SeatMessage::StepTimes(..),
+                SeatMessage::NonceRoots(_)
+                | SeatMessage::SpareRoots(_)
+                | SeatMessage::RootsTaken(_)
+                | SeatMessage::RootsIndexed(..)
+                | SeatMessage::WantIndex(_)
+                | SeatMessage::StepTimes(..),
             ) => &[Garbled],
+            Message::Seat(SeatMessage::IndexSignature(..)) => &[SpoiledVote, NoVote],
             Message::Answer { advance: Some(advance), answer: Answer::Fresh(path), .. } => {
                 self.proofs.last = Some((advance.clone(), path.clone()));
                 &[Garbled]
@@ -118,6 +125,9 @@ impl Liar {
             (_, Message::Seat(SeatMessage::Vote { vote, is_resent })) => {
                 SeatMessage::Vote { vote: self.spoil_vote(lie, vote.statement)?, is_resent: *is_resent }
                     .into()
+            }
+            (_, Message::Seat(SeatMessage::IndexSignature(statement, _))) => {
+                SeatMessage::IndexSignature(*statement, self.voting.as_ref()?.sign(&self.entropy)).into()
             }
             (_, Message::Seat(SeatMessage::Certificates(all))) => {
                 let mut forged = *all.last()?;

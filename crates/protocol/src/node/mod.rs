@@ -132,6 +132,7 @@ finished! {
     Seat(dissemination::Sealed),
     Seat(dissemination::Rebuilt),
     Seat(dissemination::CheckedFold),
+    Seat(fresh::CountedIndex),
     Archive(archive::Done),
     Headers(Verified),
     Served(Served),

@@ -14,6 +14,7 @@ use proofs::pool::MemberId;
 use proofs::seats::{SEATS, Seats};
 
 use super::{Done, Host};
+use crate::consensus::{Signed, adds_up, spoilers};
 use crate::runtime::{Effects, Urgency};
 
 /// So many votes are checked together, ahead of the count.
@@ -21,7 +22,6 @@ const EARLY_VOTES: usize = 24;
 
 /// A vote's signature. The first job that needs its point decodes it for all.
 type Signature = Arc<(BlsSignature, OnceLock<DecodedSignature>)>;
-type Signed = (MemberId, DecodedSignature);
 
 fn decode(votes: &[(MemberId, Signature)]) -> Vec<Signed> {
     votes.iter().map(|(voter, shared)| (*voter, *shared.1.get_or_init(|| shared.0.into()))).collect()
@@ -162,10 +162,11 @@ impl Ballot {
         let checked = self.unchecked.remove(&statement.vote_kind).unwrap_or_default();
         let committee = self.committee.clone();
         out.work(Urgency::Now, move || {
+            let (pool, digest) = (committee.pool(), statement.digest(committee.pool().federation().id));
             let checked = decode(&checked);
-            let spoilers = match adds_up(&committee, statement, &checked) {
+            let spoilers = match adds_up(pool, digest, &checked) {
                 true => Vec::new(),
-                false => spoilers(&committee, statement, &checked),
+                false => spoilers(pool, digest, &checked),
             };
             Done::Counted(Box::new(Counted {
                 statement,
@@ -186,42 +187,21 @@ impl Ballot {
         let checked: Vec<_> =
             signed.iter().filter(|(voter, _)| !self.sound.contains(&(vote_kind, *voter))).cloned().collect();
         out.work(Urgency::Now, move || {
+            let (pool, digest) = (committee.pool(), statement.digest(committee.pool().federation().id));
             let (signed, checked) = (decode(&signed), decode(&checked));
             let aggregate = Aggregate::of(statement, &committee, &signed);
-            let certificate = aggregate.and_then(|aggregate| aggregate.verify(committee.pool()).ok());
+            let certificate = aggregate.and_then(|aggregate| aggregate.verify(pool).ok());
             let spoilers = match certificate {
                 Some(_) => Vec::new(),
                 // Two liars' errors can cancel out, so even votes that passed together may be to blame.
-                None if checked.is_empty() || adds_up(&committee, statement, &checked) => {
-                    spoilers(&committee, statement, &signed)
+                None if checked.is_empty() || adds_up(pool, digest, &checked) => {
+                    spoilers(pool, digest, &signed)
                 }
-                None => spoilers(&committee, statement, &checked),
+                None => spoilers(pool, digest, &checked),
             };
             Done::Counted(Box::new(Counted { statement, certificate, was_whole: true, checked, spoilers }))
         });
     }
-}
-
-fn adds_up(committee: &Committee, statement: Statement, signed: &[Signed]) -> bool {
-    let pool = committee.pool();
-    let keys = signed.iter().map(|(voter, _)| &pool.member(*voter).voting);
-    let sum = BlsSignature::aggregate(signed.iter().map(|(_, signature)| *signature));
-    sum.is_some_and(|sum| sum.is_by(keys, &statement.digest(pool.federation().id)))
-}
-
-/// Finds who spoiled `signed`, which is known not to add up, by halving it.
-fn spoilers(committee: &Committee, statement: Statement, signed: &[Signed]) -> Vec<MemberId> {
-    let adds_up = |part| adds_up(committee, statement, part);
-    if signed.len() <= 1 {
-        return signed.iter().map(|(voter, _)| *voter).collect();
-    }
-    let (left, right) = signed.split_at(signed.len() / 2);
-    let bad = if adds_up(left) {
-        [None, Some(right)]
-    } else {
-        [Some(left), Some(right).filter(|right| !adds_up(right))]
-    };
-    bad.into_iter().flatten().flat_map(|half| spoilers(committee, statement, half)).collect()
 }
 
 #[cfg(test)]

@@ -47,6 +47,8 @@ pub struct Heartbeat {
     sent: usize,
     /// The block that it is in. That and all later ones were made since this peer started.
     pub saved: Option<Height>,
+    /// The round after the one that certified that block. Only this run of the program can have voted from then on.
+    pub covers_from: Option<(Epoch, Round)>,
 }
 
 #[derive(Default)]
@@ -143,7 +145,9 @@ impl Heartbeat {
         let header = header.verify(pool).ok()?;
         outcomes.receipts(&header).ok()?;
         (self.signed, self.saved) = (None, Some(header.height));
-        Some(VoteEligibility::Sure(header.epoch, header.certified_by().statement.round.next()))
+        let (epoch, round) =
+            *self.covers_from.insert((header.epoch, header.certified_by().statement.round.next()));
+        Some(VoteEligibility::Sure(epoch, round))
     }
 }
 

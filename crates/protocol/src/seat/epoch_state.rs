@@ -22,7 +22,7 @@ use super::{Held, Host, timings};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, PROBE_ROUNDS, Pacemaker, Progress, Schedule, Upload};
 use crate::dissemination::{Payloads, Supply};
-use crate::fresh::Gathered;
+use crate::fresh::{Gathered, Indexer};
 use crate::mempool::Builder;
 use crate::runtime::{Context, Disk, Tick};
 use crate::storage::BlockStoreItem;
@@ -52,6 +52,7 @@ pub struct EpochState {
     turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
     nonces: Gathered,
+    pub indexer: Indexer,
     /// Our votes that are on disk, and so may be sent.
     sent: Vec<Vote>,
     /// The last round that we voted to skip.
@@ -100,6 +101,7 @@ impl EpochState {
             collector: Collector::default(),
             proposals: BTreeMap::new(),
             nonces: Gathered::default(),
+            indexer: Indexer::default(),
             builder: Builder::default(),
             payloads: Payloads::default(),
             deferred: Deferred::default(),
@@ -156,7 +158,15 @@ impl EpochState {
             SeatMessage::Part(part) => {
                 self.builder.handle_part((&self.schedule, &held.blocks.tip), held.cap.weight(), from, part)
             }
-            SeatMessage::NonceRoots(roots) => self.nonces.receive(&self.schedule, from, roots),
+            SeatMessage::NonceRoots(roots) => {
+                self.nonces.receive(cx.now.tick, &self.schedule, from, roots, false)
+            }
+            SeatMessage::SpareRoots(roots) => {
+                self.nonces.receive(cx.now.tick, &self.schedule, from, roots, true)
+            }
+            SeatMessage::IndexSignature(statement, signature) => {
+                self.indexer.handle_signature(cx, from, statement, signature)
+            }
             SeatMessage::FoldCertificate { certificate, .. } => {
                 self.builder.handle_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
             }
@@ -449,6 +459,7 @@ impl EpochState {
             |round| self.agreement.may_fill(round),
         );
         self.lead(cx, held);
+        self.indexer.advance(cx, &self.schedule, &mut self.nonces, held.pacemaker.hop());
         if self.schedule.is_on_duty() {
             self.payloads.advance(cx, &self.schedule, &held.pacemaker);
             self.vote(cx, held);

@@ -15,6 +15,7 @@ mod eligibility;
 mod epoch_state;
 mod feeder;
 mod folds;
+mod index;
 mod prelude;
 mod proposal;
 mod route;
@@ -47,7 +48,7 @@ use self::prelude::Prelude;
 use self::wal::Wal;
 use crate::consensus::Pacemaker;
 use crate::dissemination::{self, CheckedFold, Rebuilt, Sealed};
-use crate::fresh::Prover;
+use crate::fresh::{CountedIndex, Prover};
 use crate::keeper;
 use crate::ledger::{Block, State};
 use crate::mempool::{self, Arrival, Cap, CheckedParts, Client, Mempool, RecentOutcomes};
@@ -69,7 +70,9 @@ const SERVE_GAP: Duration = ms(200);
 
 /// A host that takes the results of the seat's jobs.
 pub(crate) trait Host:
-    RoleHost<Done: From<Done>, KeeperInput = keeper::Input> + mempool::Host + dissemination::Host
+    RoleHost<Done: From<Done> + From<CountedIndex>, KeeperInput = keeper::Input>
+    + mempool::Host
+    + dissemination::Host
 {
 }
 
@@ -85,6 +88,7 @@ pub(crate) enum Done {
     AppliedEarly(Box<early_deltas::AppliedEarly>),
     Applied { id: BlockId, from: Option<PeerKey>, block: Option<Box<Block>> },
     Counted(Box<collector::Counted>),
+    Indexed(Box<CountedIndex>),
 }
 
 macro_rules! done {
@@ -97,7 +101,14 @@ macro_rules! done {
     )*};
 }
 
-done!(Verified(Vec<Arrival>), Parts(CheckedParts), Sealed(Sealed), Rebuilt(Rebuilt), Fold(CheckedFold));
+done!(
+    Verified(Vec<Arrival>),
+    Parts(CheckedParts),
+    Sealed(Sealed),
+    Rebuilt(Rebuilt),
+    Fold(CheckedFold),
+    Indexed(CountedIndex)
+);
 
 /// What a seat keeps from one epoch to the next.
 struct Held {
@@ -207,6 +218,8 @@ impl Seat {
                 held.blocks.serve(cx, from, after, to)
             }
             _ if message.epoch() == Some(self.epoch) => self.handle_on_duty(cx, from, message),
+            // It would be stale by then, and might crowd out a proposal.
+            SeatMessage::WantIndex(_) => {}
             _ if message.epoch() > Some(self.epoch) => {
                 if let Some(prelude) = self.prelude.as_mut().filter(|prelude| prelude.takes(&message)) {
                     return prelude.receive(cx, (held, &mut self.mempool.batcher), from, message);
@@ -252,7 +265,9 @@ impl Seat {
             SeatMessage::Taken(taken) => {
                 self.mempool.batcher.handle_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
             }
-            SeatMessage::RootsTaken(taken) => _ = self.prover.handle_taken(from, taken),
+            SeatMessage::RootsTaken(taken) => _ = self.prover.handle_taken(from, taken, None),
+            SeatMessage::RootsIndexed(taken, index) => _ = self.prover.handle_taken(from, taken, Some(index)),
+            SeatMessage::WantIndex(statement) => _ = index::sign(cx, duty, &self.heartbeat, from, statement),
             SeatMessage::Witness { round, fold, .. } => {
                 self.folds.handle_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
             }
@@ -416,8 +431,12 @@ impl Seat {
             (Done::Counted(counted), Some(duty)) if counted.statement.epoch == epoch => {
                 duty.counted(cx, held, &counted)
             }
+            (Done::Indexed(counted), Some(duty)) if counted.statement.epoch == epoch => {
+                duty.indexer.counted(cx, *counted);
+            }
             (
                 Done::Counted(_)
+                | Done::Indexed(_)
                 | Done::DecidedEarly(_)
                 | Done::Parts(_)
                 | Done::Sealed(_)

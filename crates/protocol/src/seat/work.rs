@@ -34,7 +34,7 @@ impl Done {
             }
             Self::Applied { block, .. } => Work::Applied(block.iter().map(|block| count(block)).sum()),
             Self::AppliedEarly(applied) => Work::Applied(applied.block.iter().map(count).sum()),
-            Self::Counted(_) => Work::Counted,
+            Self::Counted(_) | Self::Indexed(_) => Work::Counted,
         }
     }
 }

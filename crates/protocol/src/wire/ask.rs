@@ -1,5 +1,7 @@
 //! The queries that anyone may ask a peer, and their answers.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::Manifest;
 use proofs::checkpoint::Route;
@@ -9,6 +11,7 @@ use proofs::log::ConsistencyProof;
 use proofs::outcome::Search;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
+use proofs::read_index::ReadIndex;
 use proofs::registry::{Bundle, RegistryProof, Topic};
 use proofs::transaction::TransactionId;
 use proofs::{BlockId, Contact, Epoch, Hash, Height, Leaf, SealedHeader, Shard, Shards, Time};
@@ -71,7 +74,7 @@ pub enum Query {
     Checkpoint {
         from: Height,
     },
-    /// Any member of the pool answers once a certified block commits to `nonce`, with that block's header as the advance.
+    /// Any member of the pool answers once a read index or a certified block commits to `nonce`, with a header as the advance.
     Fresh {
         nonce: Hash,
         /// Whether a caller is waiting. Otherwise an idle log is not woken, and its next block will do.
@@ -152,6 +155,8 @@ pub enum Answer {
         clock: Time,
         may_vote: bool,
     },
+    /// Answers [`Query::Fresh`] with the way to an index's root. The advance is the block of the round before the index's.
+    Indexed(NoncePath, Arc<ReadIndex>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -124,9 +124,9 @@ impl Message {
         use Query::*;
         match self {
             Self::Receipts { advance, .. }
-            | Self::Answer { advance: Some(advance), answer: Answer::Fresh(_), .. } => {
-                advance.header.leaf.header.height > tip
-            }
+            | Self::Answer {
+                advance: Some(advance), answer: Answer::Fresh(_) | Answer::Indexed(..), ..
+            } => advance.header.leaf.header.height > tip,
             Self::Ask { query, known, .. } => match query {
                 Feed { height, .. } | Segments { height, .. } | Consistency { new: height, .. } => {
                     *height > tip

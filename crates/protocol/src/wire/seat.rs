@@ -8,6 +8,7 @@ use proofs::certificate::{Aggregate, Vote};
 use proofs::codec::List;
 use proofs::compressed_fold::CompressedFold;
 use proofs::identity::Signature;
+use proofs::read_index::{ReadIndex, Unvoted};
 use proofs::seats::Seats;
 use proofs::{BlockId, Epoch, Height, Nonces, Round, Shard, Time};
 
@@ -104,6 +105,13 @@ pub enum SeatMessage {
     RootsTaken(RootsTaken),
     /// From a seat of this round, to a leader or an incoming member that has no seat to measure them from.
     StepTimes(Round, StepTimes),
+    /// The next leader's copy of a batcher's roots, in a log that has a read index. Urgent ones are indexed, and wake no one.
+    SpareRoots(NonceRoots),
+    /// From a leader to its seats, which answer with an `IndexSignature`.
+    WantIndex(Unvoted),
+    IndexSignature(Unvoted, BlsSignature),
+    /// From a leader to a batcher. The branch leads to the index's root.
+    RootsIndexed(RootsTaken, Arc<ReadIndex>),
 }
 
 /// How long each step of a round has usually taken of late.
@@ -125,7 +133,11 @@ impl SeatMessage {
             | Self::Part(Part { epoch, .. })
             | Self::Taken(Taken { epoch, .. })
             | Self::NonceRoots(NonceRoots { epoch, .. })
+            | Self::SpareRoots(NonceRoots { epoch, .. })
             | Self::RootsTaken(RootsTaken { epoch, .. })
+            | Self::RootsIndexed(RootsTaken { epoch, .. }, _)
+            | Self::WantIndex(Unvoted { epoch, .. })
+            | Self::IndexSignature(Unvoted { epoch, .. }, _)
             | Self::WantShreds { epoch, .. }
             | Self::WantCertificates { epoch, .. }
             | Self::Abstaining { epoch, .. }

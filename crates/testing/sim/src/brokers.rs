@@ -127,7 +127,9 @@ impl Office {
             self.sim.count("reads that waited their 2 s before there was a block");
         }
         let read = result?;
-        assert!(self.height() > saved, "a read was proved fresh by a block that was saved before it began");
+        // An index proves the last saved block itself, and the oracle checks each of its signatures.
+        let is_proved = self.height() > saved || read.header.protocol.has(proofs::Rule::ReadIndex);
+        assert!(is_proved, "a read was proved fresh by a block that was saved before it began");
         self.check_header(&read.header, floor);
         let rows: Vec<_> = read.rows.iter().map(|row| row.row()).collect();
         let oracle = self.sim.oracle();

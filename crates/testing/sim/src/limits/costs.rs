@@ -61,7 +61,12 @@ impl Costs {
                 ("shreds", 1.0, 0, 15.0 + bytes as f64 / 1000.0)
             }
             Message::Seat(StateDelta(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
-            Message::Seat(NonceRoots(_) | RootsTaken(_) | StepTimes(..)) => ("leading", 1.0, 0, 10.0),
+            Message::Seat(NonceRoots(_) | SpareRoots(_) | RootsTaken(_) | StepTimes(..)) => {
+                ("leading", 1.0, 0, 10.0)
+            }
+            Message::Seat(WantIndex(_)) => ("leading", 1.0, 0, PAIRING_US / 8.0),
+            Message::Seat(IndexSignature(..)) => ("leading", 1.0, 0, 10.0),
+            Message::Seat(RootsIndexed(..)) => ("leading", 1.0, 0, PAIRING_US),
             Message::Seat(_) => ("deltas", 1.0, 0, 10.0),
             Message::Feed { .. } => ("feeds", 1.0, 0, 100.0),
             // Each block in a backlog is priced as a feed is, and the newest one's certificate is checked.
@@ -77,7 +82,9 @@ impl Costs {
                 ("reads", self.scale, bytes, 10.0)
             }
             Message::Ask { query: Query::Fresh { .. }, .. }
-            | Message::Answer { answer: Answer::Fresh(_), .. } => ("clients", self.scale, bytes, 10.0),
+            | Message::Answer { answer: Answer::Fresh(_) | Answer::Indexed(..), .. } => {
+                ("clients", self.scale, bytes, 10.0)
+            }
             Message::Submit { .. } => ("clients", self.scale, 0, 10.0),
             Message::Receipts { .. }
             | Message::Rejection(_)

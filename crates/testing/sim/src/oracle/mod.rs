@@ -128,13 +128,17 @@ impl Oracle {
             Effect::Send(_, Message::Seat(SeatMessage::Vote { vote, .. })) => {
                 self.vote(place, vote.statement)
             }
+            Effect::Send(_, Message::Seat(SeatMessage::IndexSignature(signed, _))) if !lies => {
+                let has_voted = self.votes.has_voted(self.machines[place].key, signed.epoch, signed.round);
+                assert!(!has_voted, "honest peer {place} signed {signed:?}, and had voted in that round");
+            }
             // Only a peer that the log is stuck without falls back on its WAL.
             Effect::Send(_, Message::Seat(SeatMessage::Recall { .. })) => {
                 assert!(self.disks.has_wal(place), "peer {place} has no journal, and falls back on it");
                 self.votes.excuse(place, &std::mem::take(&mut self.machines[place].forgotten));
             }
             Effect::Send(_, Message::Answer { advance, answer, .. }) if !lies => {
-                if let (Some(advance), Answer::Fresh(_)) = (advance, answer) {
+                if let (Some(advance), Answer::Fresh(_) | Answer::Indexed(..)) = (advance, answer) {
                     self.expect_certified(advance.header.leaf.id(), "a member sent a proof of freshness");
                 }
                 let listed = if let Answer::Headers(headers) = answer { &headers[..] } else { &[] };

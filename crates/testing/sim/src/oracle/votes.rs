@@ -30,6 +30,13 @@ impl Votes {
         cast.is_some_and(|cast| cast.contains(&statement))
     }
 
+    /// Whether `voter` has ever sent a vote of that round, even one that it has since forgotten.
+    pub fn has_voted(&self, voter: PeerKey, epoch: Epoch, round: Round) -> bool {
+        let up_to_skip = self.tallies.range(..=Statement { epoch, round, vote_kind: VoteKind::Skip }).rev();
+        let mut of_round = up_to_skip.take_while(|(each, _)| (each.epoch, each.round) == (epoch, round));
+        of_round.any(|(_, (voters, _))| voters.contains(&voter))
+    }
+
     pub fn check_honest(&mut self, place: Place, statement: Statement) {
         let cast = self.honest.entry((place, statement.epoch, statement.round)).or_default();
         if let Some(earlier) = cast.iter().find(|earlier| conflict(**earlier, statement)) {
