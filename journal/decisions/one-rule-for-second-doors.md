@@ -37,6 +37,8 @@ With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.4
 
 **A wrong guess** was that those further rows need write nothing. Another version of the sheet could then match the first row, and book beside a later row that committed after its read. So they write a second key, which everyone else reads.
 
+**Another wrong guess** was that sharing the key of the start was enough beside 0.2.0. A separate test raced a gateway of each release at overlapping times, and two sheets got two doors in 8 tries of 8. So until protocol version 4, rows and forms take that release's key for each day too.
+
 **Numbers.** A marker holds a digest of its request's text, so old spellings must still be found. A request now has both digests. A new marker gets the one without fractions only under protocol version 4, since a gateway of 0.2.0 would refuse the repeat.
 A key that was stored before then with `1200.0` is known only by that spelling: to try every spelling of n numbers takes 2^n digests.
 

@@ -128,8 +128,7 @@ impl Freight {
             return Ok(Decision::storing((), &()));
         }
         if old.is_none_or(|old| !old.is_same(&new)) {
-            Box::pin(self.check_first_load(tx, ask, placed.site.resource(), (&new, placed.span.start)))
-                .await?;
+            Box::pin(self.check_first_load(tx, ask, placed.site.resource(), (&new, placed.span))).await?;
         }
         let place = keys::edited_load(self.broker_name(), id);
         let sealed = self.seal_to_owner(tx, ask, (&new, &place), (&placed.site.title, None)).await?;

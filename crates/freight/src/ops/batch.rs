@@ -34,6 +34,7 @@ use crate::ops::booking::twin::{introduce, other_appointment};
 use crate::ops::booking::{Doubt, Forecast, Order, Source, ask_of_row};
 use crate::ops::columns::Choices;
 use crate::ops::limited::Limited;
+use crate::ops::load::Load;
 use crate::ops::same::respell_numbers;
 use crate::ops::sheet::{Sheet, read_sheet};
 use crate::ops::site::no_facility;
@@ -223,7 +224,8 @@ fn each_week<'a>(
         let first = *seen.entry((place.clone(), typed.marked_load(&order))).or_insert(*number);
         require!(first == *number, "row {first} asks for the very same appointment");
         if !order.is_wrong() && !may_take_second_doors {
-            let first = *alike.entry((place, order.likeness())).or_insert(*number);
+            let same = Load { load: order.load.identity(), ..order.load.clone() }.likeness();
+            let first = *alike.entry((place, same)).or_insert(*number);
             let why = format!(
                 "row {first} asks for the same appointment, but for spelling or for columns that are not shared. If the load needs \
                  both doors, ask for a second one (`second_door`, `--second-door`)"

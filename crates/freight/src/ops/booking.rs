@@ -24,7 +24,8 @@ use crate::error::require;
 use crate::model::booked::Booked;
 use crate::model::keys;
 use crate::model::name::{Id, Name};
-use crate::model::time::Minute;
+use crate::model::site::Site;
+use crate::model::time::{Minute, Span};
 use crate::ops::doors::{Placing, Wanted};
 use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
@@ -183,9 +184,9 @@ impl Order {
         matches!(self.doubt, Some(Doubt::Wrong(_)))
     }
 
-    /// Its first and its last start.
-    pub fn starts(&self) -> [Minute; 2] {
-        [self.wanted.span().start, self.wanted.latest]
+    /// All the time that it may get at `site`, and its last start.
+    pub fn reach(&self, site: &Site) -> (Span, Minute) {
+        (self.wanted.sized(site.published.as_ref()).window(), self.wanted.latest)
     }
 
     /// The same for every spelling. Markers keep its digest, so what a request leaves out adds nothing.
@@ -355,7 +356,7 @@ impl Freight {
             self.place(tx, survey, (id, order), planned, guards).await?
         };
         if looks_for_twin || search.is_some() {
-            Box::pin(lock.take(tx, order.starts(), search.map(OtherDoors::name))).await?;
+            Box::pin(lock.take(tx, order.reach(&site), search.map(OtherDoors::name))).await?;
         }
         tx.claim(placing.claims.clone());
         let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;

@@ -40,15 +40,22 @@ impl Load {
     /// What is left of the load's name however a dispatcher has typed it or a spreadsheet has saved it: its letters, and its
     /// numbers without their leading zeros. `L-0048` and `l 48` are the same, and so are `48213.0` and `48,213`.
     pub fn identity(&self) -> String {
-        let is_number = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
-        let name = match self.load.trim().split_once('.') {
+        let name = String::from_iter(self.load.trim().to_lowercase().nfkd());
+        let is_number = |text: &str| text.chars().all(|each| each.is_ascii_digit() || ",. '".contains(each));
+        // Three zeros may be thousands.
+        let name = match name.rsplit_once(['.', ',']) {
             Some((whole, "0" | "00")) if is_number(whole) => whole,
-            _ => &self.load,
+            _ => &name,
         };
-        let kept = Vec::from_iter(name.to_lowercase().nfd().filter(|each| each.is_alphanumeric()));
+        let kept = Vec::from_iter(name.chars().filter(|each| each.is_alphanumeric()));
         let runs = kept.chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit());
         runs.flat_map(|run| &run[run.iter().position(|each| *each != '0').unwrap_or(run.len() - 1)..])
             .collect()
+    }
+
+    /// What release 0.2.0 has for an identity.
+    pub fn letters_and_digits(&self) -> String {
+        self.load.to_lowercase().nfd().filter(|each| each.is_alphanumeric()).collect()
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
@@ -83,7 +90,9 @@ mod tests {
     #[test]
     fn a_load_is_the_same_however_it_is_typed_or_saved() {
         let are_same = |one, other| load(one, "{}").is_same(&load(other, "{}"));
-        for other in ["48213", " 48,213 ", "48213.0", "#0048213", "004-8213"] {
+        for other in
+            ["48213", " 48,213 ", "48213.0", "48,213.00", "48213,00", "４８２１３", "#0048213", "004-8213"]
+        {
             assert!(are_same("0048213", other), "{other}");
         }
         assert!(are_same("L-0048/Ä", "l 48 a") && are_same("L000", "L0"));

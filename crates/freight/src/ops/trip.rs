@@ -164,7 +164,7 @@ impl Freight {
                     .map_err(about(index))?;
             }
             if ask.looks_for_twins() || search.is_some() {
-                lock.take(tx, order.starts(), search.as_ref().map(OtherDoors::name)).await?;
+                lock.take(tx, order.reach(&survey.site), search.as_ref().map(OtherDoors::name)).await?;
             }
         }
         let stops = Vec::from_iter(legs.orders.iter().zip(read.iter().map(|(_, survey)| survey)));

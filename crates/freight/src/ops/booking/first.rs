@@ -7,7 +7,7 @@ use client::Tx;
 use proofs::claims::{Resource, Target};
 
 use crate::model::name::Id;
-use crate::model::time::{Minute, Span};
+use crate::model::time::Span;
 use crate::ops::booking::lock::Lock;
 use crate::ops::booking::twin::{OtherDoors, Wish};
 use crate::ops::load::Load;
@@ -25,15 +25,15 @@ pub struct OwnPallets {
 }
 
 impl Freight {
-    /// If `ask` must be first, refuses it if `load`, which an edit is to give an appointment at `start`, has a door at `resource`.
+    /// If `ask` must be first, refuses it if `load`, which an edit is to give an appointment at `span`, has a door at `resource`.
     pub(crate) async fn check_first_load(
         &self,
         tx: &Tx,
         ask: &Ask<'_>,
         resource: &Resource,
-        (load, start): (&Load, Minute),
+        (load, span): (&Load, Span),
     ) -> Result<(), Error> {
-        self.check_first_change(tx, ask, resource, (load, start), Wish::Door).await
+        self.check_first_change(tx, ask, resource, (load, span), Wish::Door).await
     }
 
     /// If `ask` must be first, refuses to move appointment `id` to `span` if its `load` has another door then.
@@ -44,7 +44,7 @@ impl Freight {
         resource: &Resource,
         (id, load, span): (Id, &Load, Span),
     ) -> Result<(), Error> {
-        self.check_first_change(tx, ask, resource, (load, span.start), Wish::Move(id, span)).await
+        self.check_first_change(tx, ask, resource, (load, span), Wish::Move(id, span)).await
     }
 
     async fn check_first_change(
@@ -52,7 +52,7 @@ impl Freight {
         tx: &Tx,
         ask: &Ask<'_>,
         resource: &Resource,
-        (load, start): (&Load, Minute),
+        (load, span): (&Load, Span),
         wish: Wish<'_>,
     ) -> Result<(), Error> {
         if ask.must_be_first() {
@@ -60,7 +60,7 @@ impl Freight {
             let (secret, doors) = (&self.present_key(tx, ask).await?, OtherDoors::default());
             let lock = &Lock { freight: self, secret, resource, load };
             self.check_no_second_door(tx, lock, &doors, wish).await?;
-            lock.take(tx, [start; 2], Some(doors.name())).await?;
+            lock.take(tx, (span, span.start), Some(doors.name())).await?;
         }
         Ok(())
     }

@@ -17,12 +17,12 @@
 
 use client::Tx;
 use proofs::claims::{Page, Resource};
-use proofs::{Height, Key, Value};
+use proofs::{Height, Key, Rule, Value};
 use serde::Serialize;
 
 use crate::json::json;
 use crate::model::keys;
-use crate::model::time::Minute;
+use crate::model::time::{Minute, Span};
 use crate::ops::load::Load;
 use crate::{Error, Freight, SealingKey};
 
@@ -67,14 +67,19 @@ impl Lock<'_> {
         Ok(if is_own { Taker::Own } else { Taker::Other(last.unwrap_or_default()) })
     }
 
-    /// For a request that may get any start from `first` to `last`, and has looked for its twin there. One that has also looked at
+    /// For a request that may get any start in `window` up to `last`, and has looked for its twin there. One that has also looked at
     /// all of the load's appointments names its `search`.
     pub async fn take(
         &self,
         tx: &Tx,
-        [first, last]: [Minute; 2],
+        (window, last): (Span, Minute),
         search: Option<&[u8]>,
     ) -> Result<(), Error> {
+        let ([first_page, last_page], first) = (window.pages(), window.start);
+        first_page
+            .through(last_page)
+            .filter(|_| search.is_some())
+            .for_each(|page| self.take_as_0_2_0(tx, page));
         // Twins may differ in whether they name their door or their length. Release 0.2.0 takes this key too.
         let (facility, likeness) = (self.resource.name.label.as_str(), self.load.likeness().to_string());
         let (of_start, [of_load, wide]) =
@@ -103,5 +108,16 @@ impl Lock<'_> {
         let key = self.key_of(page.day());
         tx.depend_on_key(&key);
         put(tx, key, &[]);
+        self.take_as_0_2_0(tx, page);
+    }
+
+    /// A gateway of release 0.2.0 may serve until protocol version 4. Its rows and forms know only a key for each page.
+    fn take_as_0_2_0(&self, tx: &Tx, page: Page) {
+        if !self.freight.client().tip().protocol.has(Rule::RespelledNumbers) {
+            let deed = self.resource.name.deed_key();
+            let key = self.key(&("lock", deed.as_str(), page.day(), self.load.letters_and_digits()));
+            tx.depend_on_key(&key);
+            put(tx, key, &[]);
+        }
     }
 }
