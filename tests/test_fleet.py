@@ -26,6 +26,7 @@ def test_two_machines_sum_up_and_check_each_phase_and_then_another_on_the_same_f
     try:
         first, second = run(1, "50:3", "50:2:race:period-ms=2000"), run(2, "50:2")
         third = run(3, "--facilities", "20", "20:2:appointments", "40:2:appointments")
+        fourth = run(4, "--no-load", "1", "20:2:appointments")
     finally:
         for place in "01":
             subprocess.run([*FLEET, "stop", tmp_path / place])
@@ -44,5 +45,6 @@ def test_two_machines_sum_up_and_check_each_phase_and_then_another_on_the_same_f
     assert sum(each["work"] for each in third["steps"]["set-up"]["last"].values()) == 20
     assert sum(phase["trace"]["writes"] for phase in third["phases"]) > 0
     assert any(phase["trace"]["typical_ms"].get("commit") and phase["trace"]["batcher_ms"] for phase in third["phases"])
+    assert fourth["check"]["ok"] and list(fourth["steps"]["load"]["last"]) == [f"{network}.1"]
     assert steady["peers_by_role"]["members"]["spreads"]["sent_mbit_per_s"][0] > 0
     assert steady["machines_by_role"]["members and load"]["count"] == 2 and steady["worst_seconds"]

@@ -47,6 +47,10 @@ def test_a_bucket_counts_in_part_when_only_some_of_its_writes_are_among_the_slow
     assert (trace["slowest_ms"]["commit"], trace["slowest_ms"]["reads"]) == (150, 2500)
 
 
+def test_refused_calls_are_counted():
+    assert stages.figures(counters({"admission": 0.9}, {"admission": 0.9}, {"commit": 0.3}))["unsubmitted"] == 2
+
+
 def test_a_time_beyond_the_last_bound_gives_that_bound_and_its_true_mean():
     assert stages.figures(counters({"commit": 30}))["write_ms"]["commit"] == {"mean": 30_000, "p50": 10_000, "p90": 10_000, "p99": 10_000}
 
@@ -55,7 +59,7 @@ def test_rates_become_counts_and_closings_are_named_by_gate_and_signal():
     rates = {'gate_closings_total{gate="writes",signal="reads"}': 0.5, 'gate_closings_total{gate="writes",signal="log"}': 0}
     trace = stages.figures(rates, 10)
     assert trace["gate_closings"] == {"writes": {"reads": 5, "log": 0}}
-    assert list(stages.lines(trace)) == ["gates     closings: writes by reads 5"]
+    assert list(stages.lines(trace)) == ["gates     closings: writes by reads 5. 0 writes ended before they were submitted"]
 
 
 def test_a_release_without_the_metrics_has_no_trace():

@@ -22,6 +22,8 @@ FIRST = 0
 # How long `bench` may go on after the last operation is due.
 DRAIN_SECONDS = 120
 SEEDS_A_RUN = 100
+# On all machines together. With 50,000 at once most were refused, and told to come back after up to a minute.
+SET_UPS_AT_ONCE = 8000
 LOAD_ENDED = "The load has ended."
 
 
@@ -63,6 +65,7 @@ class Run:
         self.recorder = machine.Recorder()
         # The lowest parts have the busiest brokers, and the first hosts the most peers.
         self.loaders = list(reversed(range(len(args.hosts))))[: args.load_only or args.loaders]
+        self.loaders = [place for place in self.loaders if place not in args.no_load]
         if is_freight(args):
             self.loaders.reverse()
         self.part = f"{self.loaders.index(args.place)}/{len(self.loaders)}" if args.place in self.loaders else None
@@ -71,9 +74,9 @@ class Run:
             self.part, self.stride = f"{args.place}/{len(args.hosts)}", len(args.hosts)
 
     def write_traces(self, first_seed: int) -> None:
-        """Freight passes over the brokers whose gateways are on the first hosts, if those offer no load."""
-        loaders = len(self.loaders)
-        brokers = [broker for broker in range(self.args.brokers) if broker % self.stride >= self.stride - loaders]
+        """Freight passes over the brokers whose gateways are on hosts that offer no load."""
+        places = self.loaders if is_freight(self.args) else range(self.stride)
+        brokers = [broker for broker in range(self.args.brokers) if broker % self.stride in places]
         lines = phases.trace(self.args.phases, len(brokers), self.workload_part, first_seed, self.args.facilities)
         self.ops = phases.write_traces(self.folder, lines, brokers.__getitem__)
 
@@ -95,9 +98,13 @@ class Run:
     def set_up(self):
         """Makes this machine's facilities and trailers' runs. No load is due until every machine has."""
         began, log = time.time(), self.args.out / f"{self.name}.set-up.log"
-        with open(log, "w") as output:
-            if subprocess.run(self.bench("set-up"), stdout=output, stderr=output).returncode:
-                raise Trouble(f"bench failed: {last_words(log)}")
+        lines, at_once = (self.folder / "set-up.trace").read_bytes().splitlines(True), -(-SET_UPS_AT_ONCE // len(self.loaders))
+        with open(log, "w") as output, open(self.folder / "set-up.history", "wb") as history:
+            for first in range(0, len(lines), at_once):
+                (self.folder / "some.trace").write_bytes(b"".join(lines[first : first + at_once]))
+                if subprocess.run(self.bench("some"), stdout=output, stderr=output).returncode:
+                    raise Trouble(f"bench failed: {last_words(log)}")
+                history.write((self.folder / "some.history").read_bytes())
         self.recorder.finish("set-up", began, self.ops["set-up"])
 
     def follow_bench(self, bench, log):
@@ -211,7 +218,7 @@ class Run:
         splits = [split for each in checked for split in each["splits"]]
         verdict = check.conclude(self.folder, splits, [each["replay"] for each in checked])
         is_whole = set(self.loaders) <= set(finished) and len(checked) == len(finished)
-        is_excused = not self.troubles or bool(self.args.loaders) and is_whole
+        is_excused = not self.troubles or bool(self.args.loaders or self.args.no_load) and is_whole
         verdict |= {"troubles": self.troubles, "ok": verdict["ok"] and verdict["committed"] > 0 and is_excused}
         words = [*tails.step_lines(steps), summary.verdict_text(verdict), f"{self.name} took {time.time() - self.began:.0f} s"]
         self.report(result | {"steps": steps, "check": verdict}, "\n".join(words))

@@ -77,6 +77,8 @@ def figures(counts: Counts, scale: float = 1) -> dict[str, Any] | None:
     writes = spreads(counts, "write_stage", (*WRITE_STAGES, "whole"))
     return {
         "writes": round(counts.get('write_stage_seconds_count{stage="whole"}', 0)),
+        # No commit is as quick as the first bucket, so those calls were refused before one.
+        "unsubmitted": round(buckets_of(counts, "write_stage", "commit")[0][1]) if writes else 0,
         "write_ms": writes,
         **{f"{group}_ms": blame(counts, *ranks) if writes else {} for group, ranks in GROUPS.items()},
         "batcher_ms": spreads(counts, "batcher_stage", BATCHER_STAGES),
@@ -104,4 +106,4 @@ def lines(trace: dict[str, Any] | None) -> Iterator[str]:
     if trace["writes"]:
         yield f"typical   mean ms in the middle fifth of {trace['writes']:,} writes: {listing(trace['typical_ms'])}"
         yield f"slowest   mean ms in the slowest 1%: {listing(trace['slowest_ms'])}"
-    yield f"gates     closings: {closings_text(trace)}"
+    yield f"gates     closings: {closings_text(trace)}. {trace['unsubmitted']:,} writes ended before they were submitted"
