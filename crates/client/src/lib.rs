@@ -72,11 +72,9 @@ pub use ticket::{BadTicket, Fate, Ticket};
 pub use txn::attempt::{Attempt, Outcome};
 pub use txn::booking::{Booked, Booking, Won};
 pub use txn::condition::{Condition, Conditional, Version};
-pub use txn::idempotency::{
-    Evidence, changed_anything, is_marker, leaves, marker_key, stored_result, unnamed_result,
-};
+pub use txn::idempotency::{Evidence, changed_anything, is_marker, leaves, stored_result, unnamed_result};
 pub use txn::marker::{HiddenMarkers, MarkerPlace, Namer};
-pub use txn::marker_index::MarkerIndex;
+pub use txn::marker_index::{MarkerIndex, marker_key};
 pub use txn::move_note::{MoveNote, is_move_note};
 pub use txn::offer::Choice;
 pub use txn::request::{Broker, Done, Request};

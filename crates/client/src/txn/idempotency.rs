@@ -24,7 +24,7 @@ use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
 use crate::txn::keyless::{Due, Side};
 use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
-use crate::txn::marker_index::marker_number;
+use crate::txn::marker_index::marker_key;
 use crate::txn::move_note::is_move_note;
 use crate::txn::plain_markers::{is_reservation, is_reserved_ahead, reserve};
 use crate::{At, Broker, Client, Done, Error, FirstUse, MarkerIndex, Request, RequestKey, Tx};
@@ -432,15 +432,7 @@ pub fn is_marker(key: &Key) -> bool {
     Key::is_marker(key.as_str().as_bytes())
 }
 
-/// Where the marker of `broker`'s request key `name` lies.
-pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
-    let digits = format!("{:032x}", marker_number(name));
-    // Markers are spread over folders, since a folder lies in one shard.
-    let (folder, rest) = digits.split_at(2);
-    Ok(Key::new(&format!("@{broker}{}{folder}/{rest}", Key::MARKERS))?)
-}
-
-/// Each place where that marker may lie, by the spellings of `name`. A new marker goes in the first.
+/// Each place where the marker of `name` may lie, by its spellings. A new marker goes in the first.
 pub(crate) fn marker_keys(client: &Client, broker: &str, name: &RequestKey) -> Result<Vec<Key>, Error> {
     name.spellings(client.may_have_old_rows())
         .iter()

@@ -24,8 +24,16 @@ impl Default for MarkerIndex {
 }
 
 /// What the marker of the request key `name` is named by.
-pub(crate) fn marker_number(name: &str) -> u128 {
+fn marker_number(name: &str) -> u128 {
     u128::from_be_bytes(*Hash::of("request key", name).0.first_chunk().expect("a hash is longer"))
+}
+
+/// Where the marker of `broker`'s request key `name` lies.
+pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
+    let digits = format!("{:032x}", marker_number(name));
+    // Markers are spread over folders, since a folder lies in one shard.
+    let (folder, rest) = digits.split_at(2);
+    Ok(Key::new(&format!("@{broker}{}{folder}/{rest}", Key::MARKERS))?)
 }
 
 /// The digits of a marker's folder and name. Freight's names are shorter, and the folder must be the first byte.
