@@ -130,7 +130,7 @@ impl Client {
     }
 
     /// Like [`Self::connect`], but a damaged header file is first made again, from a height that is proved fresh and so is
-    /// above all that the file can have held. That takes a block, so it fails while the log is stalled or out of reach.
+    /// no lower than all that the file can have held. That takes a quorum, so it fails while the log is stalled or out of reach.
     #[boxed]
     pub async fn connect_mending(config: Config) -> Result<Self, Error> {
         let (path, genesis) = match Self::connect(config.clone()) {

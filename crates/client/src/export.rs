@@ -45,7 +45,7 @@ fn read_row(input: &mut impl Read) -> io::Result<Option<Kept>> {
 impl Client {
     /// Writes the file to `out`. The shards are first copied to `scratch`, which must be empty.
     ///
-    /// Its block is at `min_height` or later. With none, it is proved to come after every write that has been confirmed
+    /// Its block is at `min_height` or later. With none, it is proved to reflect every write that has been confirmed
     /// to anyone, which fails in a stall.
     pub async fn export<E: From<Error> + From<io::Error>>(
         &self,

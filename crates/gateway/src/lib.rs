@@ -209,7 +209,7 @@ impl Gateway {
         Ok(client)
     }
 
-    /// A block that is proved to have been made since this gateway started.
+    /// A height that is proved to be at or above every write that was confirmed before this gateway started.
     fn first_height(&self) -> Option<Height> {
         self.proved.get().copied().or_else(|| self.peer.status().node.fresh_height)
     }

@@ -46,7 +46,7 @@ pub async fn caught_up(dir: &Path) -> Result<(Client, Vec<Contact>)> {
 /// The newest block that a command could get.
 pub struct Newest {
     pub height: Height,
-    /// Whether it is proved to come after every write that had been confirmed. If not, the command must say so.
+    /// Whether it is proved to reflect every write that had been confirmed. If not, the command must say so.
     pub is_proved: bool,
 }
 

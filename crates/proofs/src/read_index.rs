@@ -57,8 +57,9 @@ impl ReadIndex {
         // The seats of rounds that an epoch never reached can sign for ever.
         let is_closing = header.height == pool.federation().settings.closing(epoch);
         BadProof::unless(!is_closing, "no index follows an epoch's last block")?;
-        let apart = date.since(header.time).max(header.time.since(date));
-        BadProof::unless(apart <= Unvoted::HEADER_AGE_MAX, "the index and its block are far apart in time")?;
+        // The block may be dated later than the index, since one fast clock moves the log's time ahead.
+        let is_recent = date.since(header.time) <= Unvoted::HEADER_AGE_MAX;
+        BadProof::unless(is_recent, "the index is dated long after its block")?;
         verify_quorums([self.signed(pool)], pool)
     }
 

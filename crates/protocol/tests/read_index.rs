@@ -81,7 +81,15 @@ fn an_index_has_its_own_date_which_is_near_its_blocks() {
         verdict(&log, log.certified(2), index(&log, 2, statement), 0).map(|date| Time(date.0 - ms))
     };
     assert_eq!(dated(2000), Ok(log.certified(2).time));
-    assert_refused(dated(2001), "far apart");
+    assert_refused(dated(2001), "long after");
+}
+
+#[test]
+fn an_index_proves_a_block_that_a_fast_clock_has_dated() {
+    let log = log_on(Protocol::NEWEST);
+    let time = log.certified(2).time;
+    let statement = Unvoted { date: Time(time.0 - 9000), ..after(&log, 2) };
+    assert_eq!(verdict(&log, log.certified(2), index(&log, 2, statement), 0), Ok(time));
 }
 
 #[test]

@@ -342,8 +342,9 @@ async fn a_proof_that_was_held_back_serves_no_caller_who_came_after_its_nonce() 
     });
     let prove = async |nth| {
         sleep(Duration::from_millis(70) * nth).await;
-        let written = put(&writer, &format!("dock/d/{nth}"), "L1").await;
+        let (written, began) = (put(&writer, &format!("dock/d/{nth}"), "L1").await, Instant::now());
         assert!(client.fresh_height().await.unwrap() >= written, "caller {nth}");
+        assert!(began.elapsed() >= Duration::from_secs(2), "caller {nth} was served by an earlier nonce");
     };
     join_all((0..60).map(prove)).await;
 }
@@ -358,13 +359,16 @@ async fn proofs_are_fresh_and_prompt_while_the_log_switches_versions() {
         sleep(Duration::from_millis(130) * nth).await;
         let (written, began) = (put(&writer, &format!("dock/d/{nth}"), "L1").await, Instant::now());
         let proved = client.fresh_height().await.unwrap();
-        assert!(
-            proved > written && began.elapsed() < Duration::from_secs(1),
-            "caller {nth}: {:?}",
-            began.elapsed()
-        );
+        assert!(began.elapsed() < Duration::from_secs(1), "caller {nth}: {:?}", began.elapsed());
         let header = client.header(proved).await.unwrap();
-        (header.protocol, header.nonces.is_some())
+        let has_index = header.protocol.has(proofs::Rule::ReadIndex);
+        assert!(proved > written || has_index && proved == written, "caller {nth}: {proved} for {written}");
+        // An index proves the block before the one that has its nonces.
+        let next_has_nonces = async || {
+            federation.reach(proved.next()).await;
+            federation.client().0.header(proved.next()).await.unwrap().nonces.is_some()
+        };
+        (header.protocol, header.nonces.is_some() || has_index && next_has_nonces().await)
     };
     let kinds = join_all((1..250).map(|nth| prove(&client, nth))).await;
     assert_eq!((kinds[0], kinds[248]), ((Protocol::V1, false), (Protocol::NEWEST, true)));

@@ -74,8 +74,9 @@ impl Indexer {
         if round > schedule.round() {
             gathered.forgo_index(round, schedule.timing.due.minus(hop));
         }
-        (gathered.wants_index(round) && self.asked.len() < ASKED_MAX && cx.is_time(self.ask_at))
-            .then_some(())?;
+        // A count that false signatures spoil is slow, and the next count gains from what it finds.
+        let has_room = self.asked.len() < ASKED_MAX && !self.asked.iter().any(|each| each.is_counting);
+        (gathered.wants_index(round) && has_room && cx.is_time(self.ask_at)).then_some(())?;
         self.ask_at = cx.now.tick + INDEX_GAP;
         let (pool, joined) = (schedule.pool(), gathered.take_for_index(schedule.pool().epoch(), round));
         let statement = Unvoted { epoch: pool.epoch(), round, date: cx.now.wall, root: joined.root };

@@ -126,7 +126,7 @@ pub enum Lie {
 
 impl Lie {
     /// A peer that tells one of these counts towards the 66 faulty seats.
-    pub const OF_MEMBERS: [Self; 39] = {
+    pub const OF_MEMBERS: [Self; 38] = {
         use Lie::*;
         [
             TwoBlocks,
@@ -167,7 +167,6 @@ impl Lie {
             FalseRefusal,
             EarlyReceipt,
             Replay,
-            LateIndex,
         ]
     };
     /// Any number of peers may tell these.
@@ -186,7 +185,7 @@ pub struct Habits {
 
 impl Default for Habits {
     fn default() -> Self {
-        Self { lies: [&Lie::OF_MEMBERS[..], &Lie::OF_KEEPERS].concat(), percent: 80 }
+        Self { lies: [&Lie::OF_MEMBERS[..], &[Lie::LateIndex], &Lie::OF_KEEPERS].concat(), percent: 80 }
     }
 }
 

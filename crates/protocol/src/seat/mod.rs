@@ -266,7 +266,12 @@ impl Seat {
                 self.mempool.batcher.handle_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
             }
             SeatMessage::RootsTaken(taken) => _ = self.prover.handle_taken(from, taken, None),
-            SeatMessage::RootsIndexed(taken, index) => _ = self.prover.handle_taken(from, taken, Some(index)),
+            // A batch forgets that it has tried a round's index once that round's block is saved.
+            SeatMessage::RootsIndexed(taken, index) => {
+                if (taken.epoch, taken.round) > (cx.chain.tip().epoch, cx.chain.tip().round) {
+                    self.prover.handle_taken(from, taken, Some(index));
+                }
+            }
             SeatMessage::WantIndex(statement) => _ = index::sign(cx, duty, &self.heartbeat, from, statement),
             SeatMessage::Witness { round, fold, .. } => {
                 self.folds.handle_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)

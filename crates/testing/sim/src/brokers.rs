@@ -120,16 +120,17 @@ impl Office {
 
     pub async fn get(&self, keys: &[Key]) -> Result<(), Error> {
         let (floor, saved) = (self.fresh_floor(), self.sim.oracle().saved);
-        let began = self.sim.now_ms();
+        let (began, signatures) = (self.sim.now_ms(), self.sim.oracle().index_signatures);
         let result = self.client.get(keys, Height(0)).await;
         self.note("read", &result);
         if result.is_err() && self.sim.oracle().saved == Height(0) && self.sim.now_ms() == began + 2000 {
             self.sim.count("reads that waited their 2 s before there was a block");
         }
         let read = result?;
-        // An index proves the last saved block itself, and the oracle checks each of its signatures.
-        let is_proved = self.height() > saved || read.header.protocol.has(proofs::Rule::ReadIndex);
-        assert!(is_proved, "a read was proved fresh by a block that was saved before it began");
+        // An index proves the last saved block itself.
+        let is_proved =
+            self.height() > saved || self.sim.oracle().has_indexed_since(&read.header, signatures);
+        assert!(is_proved, "a read was proved fresh by what was signed before it began");
         self.check_header(&read.header, floor);
         let rows: Vec<_> = read.rows.iter().map(|row| row.row()).collect();
         let oracle = self.sim.oracle();

@@ -233,8 +233,9 @@ impl Plan {
         let mut of_keepers = one_of(&[0.0, 0.0, 0.5, 0.9, 1.0], rng);
         let percent = one_of(&[30, 80, 100], rng);
         let (mut member_lies, keeper_lies) = (some_of(&Lie::OF_MEMBERS, rng), some_of(&Lie::OF_KEEPERS, rng));
-        // This takes no draw, so the seeds that tests name keep the plans that they were named for.
+        // These take no draw, so the seeds that tests name keep the plans that they were named for.
         member_lies.extend((self.seed % 7 < 2).then_some(Lie::PayloadForEachSeat));
+        member_lies.extend(member_lies.contains(&Lie::Replay).then_some(Lie::LateIndex));
         let mut seats = one_of(&[0, 0, 14, 40, FAULTY_SEATS_MAX, FAULTY_SEATS_MAX], rng);
         let is_scheming = self.seed.is_multiple_of(5) && !self.seed.is_multiple_of(100);
         let schemes = if is_scheming { some_of(Scheme::ALL, rng) } else { Vec::new() };

@@ -1,13 +1,14 @@
 //! A real client whose every message is kept, as its receiver sees it once TLS is off.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::{Client, Transport};
+use client::{Broker, Client, Transport};
 use freight::Freight;
 use parking_lot::Mutex;
 use proofs::transaction::Offer;
-use proofs::{Contact, Height, Time};
+use proofs::{Contact, Hash, Height, Time};
 use protocol::wire::keeper::At;
 use protocol::wire::{Message, Query, keeper};
 
@@ -95,9 +96,11 @@ pub struct Sleep {
     pub slept: Duration,
     /// How long it is to sleep when it next asks a keeper.
     pub at_next_read: Duration,
+    /// Each nonce is held back while another client writes. A proof of that nonce must reach the write's height.
+    pub written_before: BTreeMap<Hash, Height>,
 }
 
-struct Sleeper(Tap, Arc<Mutex<Sleep>>);
+struct Sleeper(Tap, Arc<Mutex<Sleep>>, Broker);
 
 impl Transport for Sleeper {
     fn send(&self, to: &Contact, message: Message) {
@@ -105,7 +108,18 @@ impl Transport for Sleeper {
             let sleep = &mut *self.1.lock();
             sleep.slept += std::mem::take(&mut sleep.at_next_read);
         }
-        self.0.send(to, message);
+        let Message::Ask { query: Query::Fresh { nonce, .. }, .. } = message else {
+            return self.0.send(to, message);
+        };
+        self.0.sent.lock().push((Instant::now(), message.clone()));
+        let (network, to, sleep, writer) =
+            (self.0.network.clone(), to.clone(), self.1.clone(), self.2.clone());
+        tokio::spawn(async move {
+            let writes = [("dock/tick".parse().unwrap(), Some("now".parse().unwrap()))];
+            let written = writer.request().put(&writes).await.unwrap().position.unwrap().height;
+            sleep.lock().written_before.entry(nonce).or_insert(written);
+            network.send(&to, message);
+        });
     }
 
     fn time(&self) -> Time {
@@ -114,10 +128,12 @@ impl Transport for Sleeper {
 }
 
 impl Federation {
-    pub(super) fn sleeping_client(&self) -> (Client, Sent, Arc<Mutex<Sleep>>) {
+    pub(super) async fn sleeping_client(&self) -> (Client, Sent, Arc<Mutex<Sleep>>) {
+        let (writer, _) = self.program(&self.tapped_client(Duration::ZERO).0, 0).await;
         let (sent, sleep) = (Sent::default(), Arc::<Mutex<Sleep>>::default());
-        let tap =
-            |network| Sleeper(Tap { network, sent: sent.clone(), delay: Duration::ZERO }, sleep.clone());
+        let tap = |network| {
+            Sleeper(Tap { network, sent: sent.clone(), delay: Duration::ZERO }, sleep.clone(), writer)
+        };
         (Client::connect_through(self.client_config(), tap).unwrap(), sent, sleep)
     }
 

@@ -21,7 +21,7 @@ use proofs::row::Row;
 use proofs::seats::SEATS;
 use proofs::settings::Settings;
 use proofs::terms::Leaders;
-use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Hash, Header, Height, Leaf, PeerKey, codec};
+use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Hash, Header, Height, Leaf, PeerKey, Round, codec};
 use protocol::node::Effect;
 use protocol::runtime::Disk;
 use protocol::storage::{BlockStoreItem, Record};
@@ -78,6 +78,9 @@ pub struct Oracle {
     /// A script means to go past the 66 faulty seats. The log is still held to one root at each height.
     pub may_damage_a_quorum: bool,
     votes: Votes,
+    /// How many signatures of indexes honest seats have sent, and which of those was the last of each round.
+    pub index_signatures: u64,
+    last_signed: BTreeMap<(Epoch, Round), u64>,
     disks: Disks,
     /// Each block that any seat has decided, and when one first did.
     leaves: BTreeMap<BlockId, (Leaf, u64)>,
@@ -114,12 +117,19 @@ impl Oracle {
             machines: machines.map(suspect).collect(),
             pools: [(Epoch(1), genesis.pool().clone())].into(),
             votes: Votes::default(),
+            index_signatures: 0,
+            last_signed: BTreeMap::new(),
             disks: Disks::default(),
             leaves: BTreeMap::new(),
             log: vec![CertifiedHeader::genesis(&genesis).id()],
             splits: BTreeMap::new(),
             model: Model::new(genesis, imported),
         }
+    }
+
+    /// Whether an honest seat has signed an index for `header` since [`Self::index_signatures`] was `count`.
+    pub fn has_indexed_since(&self, header: &Header, count: u64) -> bool {
+        self.last_signed.get(&(header.epoch, header.round.next())).is_some_and(|last| *last > count)
     }
 
     pub fn watch(&mut self, now: u64, place: Place, effect: &Effect) {
@@ -131,6 +141,8 @@ impl Oracle {
             Effect::Send(_, Message::Seat(SeatMessage::IndexSignature(signed, _))) if !lies => {
                 let has_voted = self.votes.has_voted(self.machines[place].key, signed.epoch, signed.round);
                 assert!(!has_voted, "honest peer {place} signed {signed:?}, and had voted in that round");
+                self.index_signatures += 1;
+                self.last_signed.insert((signed.epoch, signed.round), self.index_signatures);
             }
             // Only a peer that the log is stuck without falls back on its WAL.
             Effect::Send(_, Message::Seat(SeatMessage::Recall { .. })) => {
