@@ -6,7 +6,7 @@ import uuid
 import jsonschema_rs
 import schemathesis
 
-SHEET = "facility,start,minutes,load\nORD-17,2100-01-04 08:00,60,L1\n"
+SHEET = "facility,start,minutes,load,share,ignore\nORD-17,2100-01-04 08:00,60,L1,a,b\n"
 
 
 @schemathesis.hook
@@ -26,6 +26,10 @@ def keep_rules_between_fields(context, case, kwargs):
         case.query["to"] = case.query["from"]
     if operation == "book_batch":
         case.body["csv"] = None if case.body.get("appointments") else SHEET
+        # These lists name columns that the sheet has, and that a booking does not need.
+        for names in ("share", "ignore"):
+            if case.body.get(names):
+                case.body[names] = [names] if case.body["csv"] else []
 
 
 @schemathesis.hook("before_call")

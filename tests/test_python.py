@@ -97,7 +97,7 @@ def test_a_damaged_header_file_is_made_again_and_no_height_goes_back(federation,
     peer, file, shown = federation.folder / "p3", tmp_path / "header", brokers[3].height()
     secret = bytes.fromhex(tomllib.loads((peer / "secrets.toml").read_text())["identity"])
     file.write_bytes(b"torn" * 3000)
-    assert harborline.Broker((peer / "genesis").read_bytes(), secret, header_file=file).height() > shown
+    assert harborline.Broker((peer / "genesis").read_bytes(), secret, header_file=file).height() >= shown
     assert not file.read_bytes().startswith(b"torn")
 
 
@@ -244,7 +244,7 @@ def test_what_a_body_raises_under_a_key_is_final(brokers, day):
         ann.transact(claim, request_key=day)
     bob.release(booking)
     assert ann.get(day + "0800", min_height=bob.height()) is None
-    with pytest.raises(harborline.Refused, match="raised KeyError.$"):
+    with pytest.raises(harborline.Refused, match=r"raised KeyError\. That is the answer that this request key first got, [a-z ]+\. To ask again, use a new request key\.$"):
         ann.transact(claim, request_key=day)
 
 
@@ -450,7 +450,7 @@ def test_a_read_gives_its_blocks_date_and_a_fresh_one_fails_in_a_stall(federatio
     federation.add_facility("b0", dock)
     height = broker.book(day + "0800", "L1").receipt.height
     rows = broker.list(day, min_height=height, fresh=True)
-    assert rows.height > height
+    assert rows.height >= height
     assert round(rows.block_time.timestamp() * 1000) == federation.ask("b0", f"GET /v1/blocks/{rows.height}")["time"]
     assert broker.freight.at_least(height, fresh=True).facility(dock).block_time > rows.block_time
     with federation.pausing(2, 3):

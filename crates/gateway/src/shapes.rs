@@ -447,10 +447,10 @@ mod tests {
     #[test]
     fn the_status_of_a_peer_of_the_last_release_is_read() {
         let old = r#"{"name": "p0", "broker": "b0", "federation": "f", "height": 1, "root": "r", "age_ms": 1, "epoch": 1,
-            "round": 1, "serving": true, "mending": false, "revoked": false, "present_percent": 100, "shards": [],
+            "round": 1, "protocol": 3, "newest_protocol": 3, "serving": true, "mending": false, "revoked": false, "present_percent": 100, "shards": [],
             "archive": {"archived_epoch": 0, "repairing_vaults": 0, "fragile_vaults": 0, "snapshots": 0, "bytes": 0,
             "filling": 0}}"#;
         let status: super::Status = serde_json::from_str(old).unwrap();
-        assert_eq!((status.protocol, status.generation), (1, None));
+        assert_eq!((status.protocol, status.archive_warning, status.archive.overdue_epochs), (3, None, 0));
     }
 }

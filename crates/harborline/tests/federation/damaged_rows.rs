@@ -138,3 +138,20 @@ fn the_import_is_kept_until_the_archive_has_a_snapshot_of_it() {
     });
     has(&peer.get("/v1/status")["archive"], json!({"snapshots": 1}));
 }
+
+#[test]
+#[should_panic(expected = "the shard is served again")]
+fn the_import_fills_a_shard_whose_rows_every_disk_loses_after_a_recovery() {
+    let (mut federation, _) = founded("--peers 2 --epoch-blocks 1000 --fold-period 4");
+    (0..20).for_each(|nth| _ = federation.peers[0].put(json!({format!("dock/yard/new/{nth}"): "folded"})));
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    federation.peers[0].put(json!({"dock/yard/later": "written"}));
+    federation.stop(Signal::TERM);
+    federation.peers.iter().for_each(|peer| fs::remove_file(peer.data.join("rows")).unwrap());
+    let _running = Vec::from_iter(federation.peers.iter().map(Peer::restart));
+    eventually("the shard is served again", || {
+        federation.run("get dock/yard/001 --dir p0").out.contains("load 001").then_some(())
+    });
+}

@@ -34,6 +34,7 @@ use client::{Client, Config};
 use futures::future::{join_all, try_join_all};
 use load::history::{Ending, Outcome, Record};
 use operator::audit;
+use operator::members::root::{Keys, ROOTS};
 use proofs::registry::{Health, Topic};
 use proofs::{Epoch, Shard};
 use serde_json::json;
@@ -192,7 +193,9 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let folders: Vec<_> = traffic.iter().map(Traffic::busiest_folders).collect::<Result<_>>()?;
     let mut watches: Vec<_> = folders.into_iter().flatten().map(|each| Followed::new(each, first)).collect();
     let contacts = (args.churn || args.destroy.is_some()).then(|| federation.clone());
-    let mut caller = Caller::new(genesis, contacts, writer(&federation, 0)?, args.seed);
+    let root_keys = args.appointments.map(|_| Keys::read_line(&federation.join(ROOTS), 0)).transpose()?;
+    let keys = (writer(&federation, 0)?, root_keys.map(|keys| keys.sealing()));
+    let mut caller = Caller::new(genesis, contacts, keys, args.seed);
     let broker = |number| writer(&federation, number).map(|secret| client.broker(secret));
     let mut neighbours = Neighbours::new(broker(0)?, broker(1)?, args.seed);
     let mut callers = (!gateways.is_empty()).then(|| Callers::start(&gateways, args.seed, first));

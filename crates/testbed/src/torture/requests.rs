@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use client::{Booked, Booking, Broker, Client, Config};
+use freight::{SealingKey, Secret};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::{Genesis, Height, SecretKey};
@@ -28,6 +29,8 @@ pub struct Caller {
     /// The folder that lists the newest peers, if the founders may go.
     contacts: Option<PathBuf>,
     secret: SecretKey,
+    /// Its broker's sealing key, if that broker also books freight.
+    sealing: Option<SealingKey>,
     seed: u64,
     pub requests: Vec<Request>,
     pub crashes: u64,
@@ -47,15 +50,24 @@ struct Answer {
 }
 
 impl Caller {
-    pub fn new(genesis: Arc<Genesis>, contacts: Option<PathBuf>, secret: SecretKey, seed: u64) -> Self {
-        Self { genesis, contacts, secret, seed, requests: Vec::new(), crashes: 0 }
+    pub fn new(
+        genesis: Arc<Genesis>,
+        contacts: Option<PathBuf>,
+        (secret, sealing): (SecretKey, Option<SealingKey>),
+        seed: u64,
+    ) -> Self {
+        Self { genesis, contacts, secret, sealing, seed, requests: Vec::new(), crashes: 0 }
     }
 
     /// A client that remembers nothing.
     fn restart(&self) -> Result<Broker> {
         let contacts = self.contacts.as_deref().map(load::bench::contacts).transpose()?.unwrap_or_default();
-        Ok(Client::connect(Config { contacts, ..Config::new(self.genesis.clone()) })?
-            .broker(self.secret.clone()))
+        let broker = Client::connect(Config { contacts, ..Config::new(self.genesis.clone()) })?
+            .broker(self.secret.clone());
+        Ok(match &self.sealing {
+            Some(sealing) => Secret::new(&self.secret, Some(sealing.clone())).guard_request_keys(broker),
+            None => broker,
+        })
     }
 
     /// Goes on for ever, and may be cancelled at any point.

@@ -135,7 +135,7 @@ fn expect_to_see(sights: &[String], plan: impl Fn(u64) -> Plan) {
 
 #[test]
 fn every_lie_is_told_and_does_no_harm() {
-    for lies in Lie::OF_MEMBERS.chunks(4).chain(Lie::OF_KEEPERS.chunks(4)) {
+    for lies in Lie::OF_MEMBERS.chunks(4).chain(Lie::OF_KEEPERS.chunks(4)).chain([&[Lie::LateIndex][..]]) {
         expect_to_see(&Vec::from_iter(lies.iter().map(|lie| format!("lie: {lie:?}"))), |seed| {
             // A keeper that restarts asks its fellows for what it missed.
             let mut plan = Plan { faults: vec![Fault::Crash, Fault::LostRow], ..with_liar(seed, lies) };
@@ -287,9 +287,12 @@ fn a_read_needs_one_honest_keeper_and_with_none_is_never_wrong() {
     }
 }
 
+/// Founders with no mark that they never voted make their first block after 2.5 s, and a client may wait only 2 s. So this holds
+/// only for a story in which no such client reads first, and the story depends on the genesis. The next test has ten of the newest version.
 #[test]
 fn a_read_needs_one_honest_keeper_from_a_federations_first_moment() {
-    let report = pass(Plan { awaits_first_block: false, ..with_lying_keepers(1, 3) });
+    let protocol = proofs::Protocol::V3;
+    let report = pass(Plan { awaits_first_block: false, protocol, ..with_lying_keepers(1, 3) });
     assert!(report.count("read: done") > 20 && report.count("read: Failed") == 0, "{report:?}");
 }
 

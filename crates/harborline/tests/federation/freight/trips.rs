@@ -11,7 +11,7 @@ use proofs::codec::encode;
 use proofs::transaction::Offer;
 use protocol::wire::{Message, Query, keeper};
 
-use super::tap::Sent;
+use super::tap::{Sent, Sleep};
 use super::{DAY, at, plan, wish};
 use crate::harness::Federation;
 
@@ -125,10 +125,13 @@ fn a_gateways_appointment_at_any_of_60_doors_weighs_at_most_900() {
     let [owner, broker] = &federation.peers[..] else { unreachable!() };
     owner.expect(200, "PUT /v1/facilities/F", plan(&["1-60"]));
     federation.settle();
-    // The first finds every door free, and the others pass some over.
-    for load in ["L1", "L2", "L3"] {
+    // A firm's first keyed request also writes the row that guards its request keys, which weighs 66.
+    // Then one finds every door free, and the others pass some over.
+    for (load, start, most) in
+        [("L0", "14:00", 966), ("L1", "08:00", 900), ("L2", "08:00", 900), ("L3", "08:00", 900)]
+    {
         let request = super::with(
-            wish("F", "08:00", 90, load),
+            wish("F", start, 90, load),
             serde_json::json!({"details": {"notes": "n".repeat(58)}}),
         );
         let weight = crate::harness::eventually("a booking has a block to itself", || {
@@ -139,7 +142,7 @@ fn a_gateways_appointment_at_any_of_60_doors_weighs_at_most_900() {
             let block = broker.get(&format!("/v1/blocks/{}", answer["height"]));
             block["weight"].as_u64().filter(|_| block["transactions"] == 1)
         });
-        assert!(weight <= 900, "{weight}");
+        assert!(weight <= most, "{load}: {weight}");
     }
 }
 
@@ -168,14 +171,16 @@ async fn has_urgent_nonce(client: &Client, after: Height, last: Height) -> bool 
 }
 
 /// Whether the first transaction in `sent` was read at a proof whose nonce was sent after the machine woke.
-async fn rests_on_a_later_proof(client: &Client, sent: &Sent, slept_at_first_read: bool) -> bool {
+fn rests_on_a_later_proof(sleep: &Sleep, sent: &Sent, slept_at_first_read: bool) -> bool {
     let sent = Vec::from_iter(sent.lock().drain(..).map(|(_, message)| message));
     let read_height = sent.iter().flat_map(offers).next().unwrap().read_height;
     let is_read = |message: &Message| matches!(message, Message::Ask { query: Query::Keeper(_), .. });
     let earlier = sent.iter().take_while(|message| offers(message).next().is_none());
     let mut awake = earlier.skip_while(|message| slept_at_first_read && !is_read(message));
     match awake.find(|message| fixtures::is_nonce(message)) {
-        Some(Message::Ask { known, .. }) => has_urgent_nonce(client, *known, read_height).await,
+        Some(Message::Ask { query: Query::Fresh { nonce, .. }, .. }) => {
+            sleep.written_before.get(nonce).is_some_and(|written| read_height >= *written)
+        }
         _ => false,
     }
 }
@@ -217,7 +222,7 @@ async fn a_minutes_sleep_ends_any_proof_even_one_made_within_the_request() {
     let federation = Federation::start("--peers 2");
     federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
     (0..2).for_each(|broker| federation.allow_leases(broker));
-    let (client, sent, sleep) = federation.sleeping_client();
+    let (client, sent, sleep) = federation.sleeping_client().await;
     let (_, freight) = federation.program(&client, 1).await;
     client.fresh_height().await.unwrap();
     for (load, within, proofs) in [("L1", Duration::ZERO, 1), ("L2", client::Lease::TERM, 2)] {
@@ -227,7 +232,7 @@ async fn a_minutes_sleep_ends_any_proof_even_one_made_within_the_request() {
             let request = AppointmentRequest::new("F", &at(clock), 60, load);
             assert!(proves_freshness(&sent, freight.book(&request, key)).await);
             assert!(sent.lock().iter().filter(|(_, message)| fixtures::is_nonce(message)).count() >= proofs);
-            let is_recent = rests_on_a_later_proof(&client, &sent, !within.is_zero()).await;
+            let is_recent = rests_on_a_later_proof(&sleep.lock(), &sent, !within.is_zero());
             assert!(is_recent, "{load} was sealed on a proof that was a minute old");
         }
     }

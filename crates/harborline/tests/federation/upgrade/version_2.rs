@@ -225,7 +225,9 @@ fn a_key_that_booked_a_batch_under_release_9647447a_takes_no_rows_of_another_yea
     let old = Version2::open();
     old.federation.switch();
     let made = &old.made["requests"]["paged"];
-    let body = json!({"csv": made["body"]["csv"].as_str().unwrap().replace("2100-", "2106-")}).to_string();
+    // The same loads would be refused, since each has a door.
+    let csv = made["body"]["csv"].as_str().unwrap().replace("2100-", "2106-").replace("paged-", "other-");
+    let body = json!({"csv": csv}).to_string();
     let (_, answer) =
         peer_of(&old, made).ask("POST /v1/appointment-batches", &[("idempotency-key", "paged")], &body);
     assert_ne!(answer["rows"][0]["result"], "booked", "the key has taken other rows");

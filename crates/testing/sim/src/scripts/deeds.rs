@@ -4,7 +4,7 @@ use freight::{AppointmentRequest, Freight, SealingKey, Secret};
 use proofs::codec::List;
 use proofs::registry::{Action, GovernanceOp, Namespace, Resolution, Sharing};
 use proofs::row::Past;
-use proofs::{BrokerId, Protocol};
+use proofs::{BrokerId, Protocol, Rule};
 
 use super::*;
 use crate::plan::text;
@@ -50,7 +50,7 @@ fn book_at_a_rival_with_a_late_deed(rewrites: usize) {
             put(&rival, "facility/f/plan", Some(STORED_PLAN)).await;
         }
         crate::upgrade::consent(sim.clone()).await;
-        while client.latest().await.unwrap().protocol == Protocol::V1 {
+        while !client.latest().await.unwrap().protocol.has(Rule::FreightWrites) {
             sim.rest_ms(1000..=1000).await;
         }
         let refusal = book().await.expect_err("a load is sealed to the rival").to_string();

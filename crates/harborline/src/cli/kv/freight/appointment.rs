@@ -427,3 +427,26 @@ pub fn in_words(appointment: &Appointment) -> String {
         String::from_iter(more.into_iter().filter_map(|(word, text)| Some(format!("  {word} {}", text?))));
     format!("{id}  {state}  {start}  {minutes} minutes  door {door} at {facility}{load}{stranded}{more}")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watch_names_what_cannot_be_read_once_and_says_when_that_is_over() {
+        let printed = |unread: &[String], before: &[String]| {
+            let step = AppointmentChanges { height: 7, unread: unread.into(), ..Default::default() };
+            let lines = lines_of(&step, before).into_iter();
+            Vec::from_iter(
+                lines.map(|(line, words)| format!("{} {words}", serde_json::json!(line)["unread"])),
+            )
+        };
+        let one = &["facility g".to_owned()];
+        assert_eq!(
+            printed(one, &[]),
+            [r#"["facility g"] height 7  CANNOT READ facility g, whose changes wait"#]
+        );
+        assert_eq!(printed(one, one), [""; 0]);
+        assert_eq!(printed(&[], one), ["[] height 7  everything can be read again"]);
+    }
+}
