@@ -26,6 +26,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [one-trip](decisions/one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking. It is [no longer the default](bugs/keys/sealed-under-a-lease.md) |
 | [turns](decisions/turns.md) | A writer that keeps losing a key gets a turn at it |
 | [shared-freshness](decisions/shared-freshness.md) | One root of nonces in each header, in place of a transaction for each proof |
+| [read-index](decisions/read-index.md) | Seats sign that their round has not ended, so a fresh read waits for no block |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |

@@ -44,3 +44,11 @@ A key that was stored before then with `1200.0` is known only by that spelling: 
 
 **Tests.** `second_doors.rs` in the client's tests draws 300 pairs from twelve kinds of request, races each pair through two gateways, and compares the doors with both orders in turn. With only the key of the start left in the lock, it fails at its 29th pair. Without the further rows' write, `of_two_versions_of_a_loads_stops_that_race_only_one_is_booked` fails.
 `tests/test_sheets.py` has the rest against real peers.
+
+## What is left
+
+**A form's cost grows with its broker's appointments to come,** since each attempt lists them for all facilities. In an unoptimized build, with 71,500, a form took 1.4 s at an empty facility, against 0.39 for a keyed booking, and eight at once took 6.5 s each.
+The first form at a facility with 47,500 of them ended `unknown` after 53 s, since the search outlived its snapshot and began again. 0.2.0 looked only at the wanted time, and took 0.5 s.
+Keeping one search for all of a form's attempts would end the `unknown`. That was not done, since a gateway of 0.2.0 does not take the lock that shows a listing to be out of date. The growth needs a listing that the gateway keeps and brings up to date, or an index of loads.
+
+Loads such as `48213-01` and `48213-1`, or `48213` and `48213.000`, are still two loads.
