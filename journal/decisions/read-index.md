@@ -49,7 +49,7 @@ That commit also has this release's fixes, so the race does not give the index's
 A reviewer who had not written it read the code, modelled it and ran it under faults. None of that found a stale read.
 
 - A model of the rules, with forks, lost disks, old images and recoveries, passed 20,000 seeds. Each of its 15 conditions failed some seed when it was removed.
-- Real peers answered 63,082 reads under 114 faults, and 4,787 across a switch from 0.2.0. None was stale. Of 2,247 bookings across 64 sealing keys, none was sealed to a key older than one that a gateway had shown.
+- Real peers answered 63,082 reads under 128 faults, and 4,787 across a switch from 0.2.0. None was stale. Of 2,247 bookings across 64 sealing keys, none was sealed to a key older than one that a gateway had shown.
 
 It found three costs, which are fixed:
 
@@ -75,4 +75,6 @@ A proof used to be above every earlier write, and now may be at the last one. Te
 ## What is left
 
 - The simulation's liars cannot bring a false index to a client, so only unit tests and tampered answers try the client's checks. No test names a seat's rule on heartbeats, or its limit on a leader's rate.
+- Pools of over 64 were tried only on an overloaded machine, and recoveries only in the model. The cost of an index that fails was not measured.
+- A hold of 3 s could still read as `held` 0.05 s after it lapsed.
 - The index has not run on many machines.

@@ -96,7 +96,7 @@ This pass did not compare `recovery.rs`, `serial.rs`, `gaps.rs`, `last_copies.rs
 
 | test | what happened | now |
 | --- | --- | --- |
-| `a_read_needs_one_honest_keeper_from_a_federations_first_moment` | A new genesis gave seed 1 a story in which two reads gave up after their 2 s, before the first block. That block takes 2.5 s in every version, and seeds 3, 4, 7 and 9 always failed so | It runs on version 3, with its seed and its assertion. Ten seeds of the newest version allow only reads that gave up before there was a block |
+| `a_read_needs_one_honest_keeper_from_a_federations_first_moment` | A new genesis gave seed 1 a story in which two reads gave up after their 2 s, before the first block. That block takes 2.5 s in every version, and seeds 3, 4, 7 and 9 always failed so | It is an expected failure, which excuses only those reads. A copy runs on version 3, with the same seed and the whole assertion |
 | `a_gateways_appointment_at_any_of_60_doors_weighs_at_most_900` | A firm's first keyed request writes one more row | That request may weigh 966, and the three after it 900 |
 | `no_load_is_sealed_to_a_rival_with_a_late_deed` | Freight is no longer written under version 2 | It books once the log has version 3 |
 | `no_appointment_is_lost_or_doubled_while_gateways_die_and_lose_their_disks` | Its caller had no sealing key, in a firm that books freight, and is now refused | The caller takes the changelog's upgrade step. Without `--appointments` it stays keyless |

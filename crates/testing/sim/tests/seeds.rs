@@ -287,10 +287,17 @@ fn a_read_needs_one_honest_keeper_and_with_none_is_never_wrong() {
     }
 }
 
-/// Founders with no mark that they never voted make their first block after 2.5 s, and a client may wait only 2 s. So this holds
-/// only for a story in which no such client reads first, and the story depends on the genesis. The next test has ten of the newest version.
 #[test]
 fn a_read_needs_one_honest_keeper_from_a_federations_first_moment() {
+    let report = pass(Plan { awaits_first_block: false, ..with_lying_keepers(1, 3) });
+    let (failed, early) =
+        (report.count("read: Failed"), report.count("reads that waited their 2 s before there was a block"));
+    assert!(report.count("read: done") > 20 && failed == early, "{report:?}");
+    may_fail(failed == 0, format!("{failed} reads gave up before the first block"));
+}
+
+#[test]
+fn a_read_needs_one_honest_keeper_from_the_first_moment_of_a_log_of_version_3() {
     let protocol = proofs::Protocol::V3;
     let report = pass(Plan { awaits_first_block: false, protocol, ..with_lying_keepers(1, 3) });
     assert!(report.count("read: done") > 20 && report.count("read: Failed") == 0, "{report:?}");
