@@ -300,7 +300,7 @@ for cs in by_op("book"):
         a = c["answer"]
         if a.get("result") == "booked" and (c["key"] or not a["repeat"]):
             check_booked(c, ask, a["appointment"], a["height"], "book")
-        if a.get("repeat") and "error" not in a and a["appointment"]["id"] in revisions:
+        if a.get("result") == "booked" and a["repeat"] and a["appointment"]["id"] in revisions:
             check_current(c, a["appointment"], a.get("current"))
         if a.get("result") == "taken":
             need(any(not free_starts(ask, c["broker"], h) for h in heights(c)), "P33,P110/taken", c)
