@@ -452,6 +452,8 @@ def test_a_read_gives_its_blocks_date_and_a_fresh_one_fails_in_a_stall(federatio
     rows = broker.list(day, min_height=height, fresh=True)
     assert rows.height >= height
     assert round(rows.block_time.timestamp() * 1000) == federation.ask("b0", f"GET /v1/blocks/{rows.height}")["time"]
+    # This goes through a gateway, so only a proof can tell the broker of its block.
+    federation.add_facility("b0", dock + "-2")
     assert broker.freight.at_least(height, fresh=True).facility(dock).block_time > rows.block_time
     with federation.pausing(2, 3):
         assert broker.get(day + "0800", min_height=height).block_time >= rows.block_time

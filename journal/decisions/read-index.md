@@ -51,12 +51,12 @@ A reviewer who had not written it read the code, modelled it and ran it under fa
 - A model of the rules, with forks, lost disks, old images and recoveries, passed 20,000 seeds. Each of its 15 conditions failed some seed when it was removed.
 - Real peers answered 63,082 reads under 128 faults, and 4,787 across a switch from 0.2.0. None was stale. Of 2,247 bookings across 64 sealing keys, none was sealed to a key older than one that a gateway had shown.
 
-It found three costs, which are fixed:
+It found three costs. Two are fixed, and the third is narrowed:
 
 1. **One fast clock turned the index off, and it stayed off.** A client refused a header that was dated over 2 s from the index, either way. One block that is dated ahead drags every later one with it, and a busy log never gives that lead back.
    With one clock 5 s fast, a read's p50 went from 19 ms to 156, and was 175 ms 17 s after the clock was put right. Only an old header is a danger, so the check now has one side. Lying leaders misdate blocks, so this may explain the miss among 600 peers.
 2. **A lying leader could make a batcher do pairings without limit,** by sending false indexes of a round whose block was saved. Those are now dropped. This was found by reading, and has no test.
-3. **Up to four searches for false signatures ran at once,** just before the leader's own proposal. A leader now asks for no index while it counts one. This too was found by reading, and has no test.
+3. **Up to four searches for false signatures ran at once,** just before the leader's own proposal. A leader now asks for no index while it counts one, but several may be out already if signatures take over 50 ms. This too was found by reading, and has no test.
 
 ## Tests that changed
 
@@ -70,7 +70,7 @@ A proof used to be above every earlier write, and now may be at the last one. Te
 | `proofs_are_fresh_and_prompt_while_the_log_switches_versions` | "Above" is kept before version 4 |
 | two of Python's tests, and one of staleness | "At or above", which is the promise. A read in a stall must still fail |
 
-**A wrong step.** The new lie, `LateIndex`, was first added to the list from which the simulation draws. That changed the story of every seed with a liar, and lifetime 27 then met [a known issue](../testing/route-never-signed.md). The lie now takes no draw.
+**A wrong step.** The new lie, `LateIndex`, was first added to the list from which the simulation draws. That changed the story of every seed with a liar, and lifetime 27 then met [a known issue](../testing/route-never-signed.md). The lie now takes no draw: it goes with `Replay` in random seeds, and lifetimes do not tell it.
 
 ## What is left
 

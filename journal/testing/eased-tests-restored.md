@@ -100,3 +100,7 @@ This pass did not compare `recovery.rs`, `serial.rs`, `gaps.rs`, `last_copies.rs
 | `a_gateways_appointment_at_any_of_60_doors_weighs_at_most_900` | A firm's first keyed request writes one more row | That request may weigh 966, and the three after it 900 |
 | `no_load_is_sealed_to_a_rival_with_a_late_deed` | Freight is no longer written under version 2 | It books once the log has version 3 |
 | `no_appointment_is_lost_or_doubled_while_gateways_die_and_lose_their_disks` | Its caller had no sealing key, in a firm that books freight, and is now refused | The caller takes the changelog's upgrade step. Without `--appointments` it stays keyless |
+| `a_key_that_booked_a_batch_under_release_9647447a_takes_no_rows_of_another_year` | Its loads were refused for another reason, since each has a door | It sends other loads, and still fails as expected |
+| `the_status_of_a_peer_of_the_last_release_is_read` | The last release is now 0.2.0 | It reads a status of 0.2.0 |
+| `test_the_gateway_keeps_to_its_document` | `share` and `ignore` must name columns of the sheet, which no schema can say | A hook makes them do so |
+| the outside check of requests | A replayed refusal now has `repeat`, and no appointment | `current` is checked in every repeat that has an appointment |
