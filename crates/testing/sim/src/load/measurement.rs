@@ -19,6 +19,8 @@ pub struct Measurement {
     pub failed: usize,
     /// Those that were refused only after more than a second.
     pub refused_late: usize,
+    /// Those that were refused at first, and came back.
+    pub came_back: usize,
     /// The wait of each of the quiet broker's bookings, if it succeeded.
     pub quiet_waits_ms: Vec<Option<u64>>,
     /// The simulated bookings that had not ended when this time did.
@@ -109,6 +111,9 @@ impl fmt::Display for Measurement {
             self.client_bytes() / 1000,
             self.client_messages()
         )?;
+        if self.came_back > 0 {
+            write!(f, ", {:.1}% came back", 100.0 * self.came_back as f64 / self.due() as f64)?;
+        }
         if let Some(slowest) = self.quiet_waits_ms.iter().max_by_key(|ms| ms.unwrap_or(u64::MAX)) {
             write!(
                 f,

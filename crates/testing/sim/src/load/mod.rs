@@ -32,6 +32,8 @@ use crate::{Character, Plan, Scheme, story};
 const START: Duration = Duration::from_secs(5);
 /// How long a client goes on trying, besides any stall.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a refused caller goes on coming back, as in `bench`.
+const CALLERS_PATIENCE_MS: u64 = 60_000;
 const DOORS: u32 = 3000;
 
 /// A federation in which each peer has a broker of its own, and the load that the honest ones offer.
@@ -82,6 +84,14 @@ pub struct Load {
     /// How many members --down-at takes down.
     #[arg(long, default_value_t = 1)]
     pub down: usize,
+    /// For the rates at these places in --rates, each sync of a member's disk takes up to --slow-ms.
+    #[arg(long, value_delimiter = ',')]
+    pub slow_at: Vec<usize>,
+    #[arg(long, default_value_t = 500)]
+    pub slow_ms: u64,
+    /// A refused caller comes back when it is asked to, unless that is over a minute after its first call.
+    #[arg(long)]
+    pub come_back: bool,
     /// The last broker takes no part in --rates, and books this many a second instead.
     #[arg(long)]
     pub quiet: Option<u64>,
@@ -163,6 +173,10 @@ impl Load {
         });
     }
 
+    fn manner(&self) -> Manner {
+        Manner { limits: self.limits, literal: self.literal, come_back: self.come_back }
+    }
+
     async fn offer(&self, sim: &Sim) -> Vec<Measurement> {
         let patience = PATIENCE + Duration::from_secs(self.seconds * self.stall_at.len() as u64);
         let clients =
@@ -193,11 +207,13 @@ impl Load {
                 sim.with(|world| world.hosts[..self.pool].iter_mut().step_by(2).for_each(pause));
             }
             self.switch_power(sim, nth);
+            let sync_ms = if self.slow_at.contains(&nth) { self.slow_ms } else { sim.plan.slowness_ms };
+            sim.with(|world| world.hosts[..self.pool].iter_mut().for_each(|host| host.slowness_ms = sync_ms));
             if let Some((rate, office)) = &quiet {
                 let count = rate * self.seconds / self.limits.scale;
                 for after in (0..count).map(|at| Duration::from_millis(at * 1000 * self.seconds / count)) {
                     let (booked, all) =
-                        (book(office.clone(), all.clone(), nth, self.limits, self.literal), all.clone());
+                        (book(office.clone(), all.clone(), nth, self.manner()), all.clone());
                     bookings.spawn_local(async move {
                         sleep(after).await;
                         let wait_ms = booked.await;
@@ -210,7 +226,7 @@ impl Load {
             for at in due {
                 sleep(Duration::from_millis(at.saturating_sub(sim.now_ms()))).await;
                 bookings.spawn_local(
-                    book(sim.one_of(&offices), all.clone(), nth, self.limits, self.literal).map(drop),
+                    book(sim.one_of(&offices), all.clone(), nth, self.manner()).map(drop),
                 );
             }
             sleep(Duration::from_millis((began + 1000 * self.seconds).saturating_sub(sim.now_ms()))).await;
@@ -259,14 +275,20 @@ async fn skip_a_round(sim: Sim) {
     sim.with(|world| world.outside.network.partitions.clear());
 }
 
+/// How each booking of a [`Load`] is made.
+struct Manner {
+    limits: Limits,
+    literal: bool,
+    come_back: bool,
+}
+
 /// Books one of three free slots at some door. Its wait counts for the `nth` rate, and its commit for the present one.
 /// Returns that wait, if it succeeded.
 async fn book(
     office: Rc<Office>,
     all: Rc<RefCell<Vec<Measurement>>>,
     nth: usize,
-    limits: Limits,
-    literal: bool,
+    Manner { limits, literal, come_back }: Manner,
 ) -> Option<u64> {
     let (sim, value) = (&office.sim, office.fresh_value());
     let (door, began) = (sim.within(0..DOORS), sim.now_ms());
@@ -274,7 +296,20 @@ async fn book(
     let booking = Booking::new(choices, text(limits.pad(&value.to_string())));
     let book =
         async |request: Request| if literal { request.literal() } else { request }.book(&booking).await;
-    let booked = office.request("booking", None, book).await;
+    let mut calls = 0;
+    let booked = loop {
+        calls += 1;
+        match office.request("booking", None, &book).await {
+            Err(Error::Overloaded { retry_after })
+                if come_back
+                    && sim.now_ms() - began + retry_after.as_millis() as u64 <= CALLERS_PATIENCE_MS =>
+            {
+                sleep(retry_after).await;
+            }
+            booked => break booked,
+        }
+    };
+    all.borrow_mut()[nth].came_back += usize::from(calls > 1);
     let all = &mut *all.borrow_mut();
     match booked.map(|done| done.value) {
         Ok(Booked::Choice(_)) => {
