@@ -7,6 +7,8 @@
 //! - A wait is the longest of three, so that it shows whichever stage is the bottleneck: this server's queues, the lag that
 //!   the client reports of its reads, and rounds that load has lengthened.
 //! - A backlog that a stall or another's flood explains sets no limit.
+//! - Work that waits for threads or reads delays the log too, so that backlog is cut at once. Work that only waits for the log
+//!   harms nothing, so its first window still carries the load that came before the backlog.
 //!
 //! The gate refuses nothing itself. A client that ignores its allowance meets the bounds of the fair queues.
 //! See journal/decisions/admission.md.
@@ -125,6 +127,7 @@ fn median(loads: &[Load]) -> Option<Load> {
         rate: of(|load| load.rate),
         wait: of(|load| load.wait),
         unexcused_wait: of(|load| load.unexcused_wait),
+        besides_log: of(|load| load.besides_log),
         is_refused: of(|load| load.is_refused.into()) > 0.0,
     })
 }
@@ -308,12 +311,13 @@ impl Link {
             rate: self.rate,
             wait,
             unexcused_wait: besides_log.max(wait - excused),
+            besides_log,
             is_refused,
         })
     }
 
     fn allowance(&self, common: Throttle) -> Allowance {
-        let is_late = [self.own, common].iter().any(|throttle| matches!(throttle, Throttle::Late(_)));
+        let is_late = [self.own, common].iter().any(|throttle| matches!(throttle, Throttle::Late { .. }));
         let surge = is_late.then(|| (self.rate * SURGE_SECONDS).max(LINK_WINDOW_MIN));
         let common = common.window().filter(|_| self.has_waited != Some(false));
         let part = common.map(|all| all / f64::from(1 + self.siblings));

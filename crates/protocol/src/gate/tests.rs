@@ -152,3 +152,22 @@ fn root_keys_and_members_are_never_limited() {
         );
     }
 }
+
+/// A hundred brokers each bring an operation every 2 s. After 20 s their work has this `wait`. Returns the first common window.
+fn first_window_of_quiet_brokers(wait: Wait) -> f64 {
+    let mut gate = Gate::default();
+    let window = (0..2000).find_map(|nth| {
+        let (now, link) = (Tick(ms(20 * nth)), PeerKey([(nth % 100) as u8; 32]));
+        let payer = (Class::Enrolled, Some(BrokerId(nth as u32 % 100)), link);
+        gate.receive(now, (link, payer), 1, if nth < 1000 { Wait::default() } else { wait });
+        gate.common.window()
+    });
+    window.expect("the backlog sets a limit")
+}
+
+#[test]
+fn a_quiet_brokers_first_window_carries_its_load_if_only_the_log_is_late() {
+    let [log, threads] =
+        [for_log(LATE), Wait { here: LATE, ..Wait::default() }].map(first_window_of_quiet_brokers);
+    assert!((0.9..1.1).contains(&log) && threads < 0.3, "{log} and {threads}");
+}

@@ -12,6 +12,8 @@ pub const BACKLOG_WAIT: f64 = 0.105;
 pub const SAMPLE_LIFE: Duration = ms(1500);
 /// A backlog that lasts this long is no burst.
 const BURST: Duration = ms(800);
+/// How many seconds a booking takes while the log has a backlog, from its admission to its receipt.
+const OPERATION_SECONDS: f64 = 2.0;
 /// A limit is lifted once waits have been short for this long. Its window grows meanwhile.
 pub const CALM: Duration = ms(8000);
 /// A window is never cut to less than this many seconds of the work that has been coming, and is lifted early at this many.
@@ -29,8 +31,12 @@ const GROWTH: f64 = 0.2;
 pub enum Throttle {
     #[default]
     Open,
-    /// Work has waited too long since this time, which may still be a burst. Only a surge is kept out.
-    Late(Tick),
+    /// Work waits too long, which may still be a burst. Only a surge is kept out.
+    Late {
+        since: Tick,
+        /// The load's rate at that time, which has little of a surge in it.
+        rate_before: f64,
+    },
     Limited {
         window: f64,
         /// How long waits have been under the target with nothing refused. Time near the target counts for little.
@@ -59,19 +65,25 @@ pub struct Load {
     pub wait: f64,
     /// The part of `wait` that neither a stall nor another's flood explains. Only that sets a limit.
     pub unexcused_wait: f64,
+    /// The part of `wait` that is for threads or reads.
+    pub besides_log: f64,
     pub is_refused: bool,
 }
 
 impl Load {
     /// Work that does not wait.
     pub fn at(rate: f64) -> Self {
-        Self { rate, wait: 0.0, unexcused_wait: 0.0, is_refused: false }
+        Self { rate, wait: 0.0, unexcused_wait: 0.0, besides_log: 0.0, is_refused: false }
     }
 
     pub fn beyond(self, other: Self) -> Self {
-        let [wait, unexcused_wait] =
-            [self.wait - other.wait, self.unexcused_wait - other.unexcused_wait].map(|wait| wait.max(0.0));
-        Self { wait, unexcused_wait, ..self }
+        let excess = |figure: fn(&Self) -> f64| (figure(&self) - figure(&other)).max(0.0);
+        Self {
+            wait: excess(|load| load.wait),
+            unexcused_wait: excess(|load| load.unexcused_wait),
+            besides_log: excess(|load| load.besides_log),
+            ..self
+        }
     }
 }
 
@@ -82,17 +94,24 @@ impl Throttle {
 
     /// What becomes of the throttle after an interval with that load. No window is cut below `least`.
     pub fn steer(self, interval: Interval, load: Load, least: f64) -> Self {
-        let Load { rate, wait, unexcused_wait, is_refused } = load;
+        let Load { rate, wait, unexcused_wait, besides_log, is_refused } = load;
         let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
         // An operation takes about a second, but a fraction of a window is counted only against a client's short rests.
         let fitting = rate * rate.clamp(0.2, 1.0);
+        let limited = |window: f64| Self::Limited {
+            window: window.max(least),
+            calm: Duration::ZERO,
+            peak: wait,
+            streak: 0.0,
+        };
         match self {
-            Self::Open if unexcused_wait > TARGET_WAIT => Self::Late(interval.end),
-            Self::Late(since) if interval.end.since(since) < BURST => self,
-            Self::Late(_) if unexcused_wait <= BACKLOG_WAIT => Self::Open,
-            Self::Late(_) => {
-                Self::Limited { window: fitting.max(least), calm: Duration::ZERO, peak: wait, streak: 0.0 }
+            Self::Open if unexcused_wait > TARGET_WAIT => {
+                Self::Late { since: interval.end, rate_before: rate }
             }
+            Self::Late { since, .. } if interval.end.since(since) < BURST => self,
+            Self::Late { .. } if unexcused_wait <= BACKLOG_WAIT => Self::Open,
+            Self::Late { .. } if besides_log > BACKLOG_WAIT => limited(fitting),
+            Self::Late { rate_before, .. } => limited(fitting.max(rate_before.min(rate) * OPERATION_SECONDS)),
             Self::Limited { window, peak, streak, .. } if wait > TARGET_WAIT => {
                 // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
                 let floor = (fitting * FLOOR_SECONDS).max(least).min(window);

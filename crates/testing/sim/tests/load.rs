@@ -182,6 +182,38 @@ fn a_minute_of_overload_from_thousands_of_clients_is_refused_at_once_and_piles_n
     assert_p99(&all[14], ..1000);
 }
 
+/// Thousands of quiet brokers offer a `rate`, and their refused callers come back when they are asked to.
+fn with_callers_that_come_back(rate: u64, spells: usize) -> Load {
+    from_thousands_of_clients(Load { come_back: true, ..small(&vec![rate; spells]) })
+}
+
+/// For 8 s the log carries about half of the load, which loses 4 s.
+#[test]
+fn a_passing_slowdown_at_seven_tenths_of_capacity_costs_callers_about_the_time_that_it_loses() {
+    let load = with_callers_that_come_back(CAPACITY_OF_THOUSANDS * 7 / 10, 9);
+    let all = measure(&Load { seconds: 4, slow_at: vec![3, 4], slow_ms: 600, ..load });
+    assert!(all[3].goodput() < all[2].goodput() * 2 / 3, "nothing was slow");
+    all.iter().for_each(|each| assert_p99(each, ..10_000));
+    all[6..].iter().for_each(|each| assert_p99(each, ..1000));
+}
+
+/// Syncs take 250 ms on average from the tenth second on, and a booking then takes about 2 s.
+#[test]
+fn disks_that_slow_down_under_thousands_of_clients_still_carry_their_load() {
+    let all = measure(&Load { slow_at: (2..9).collect(), ..with_callers_that_come_back(4000, 9) });
+    assert_p99(&all[8], 1500..3000);
+    all.iter().for_each(|each| assert_p99(each, ..7000));
+}
+
+#[test]
+fn the_callers_of_a_mild_overload_of_ten_seconds_are_all_served_and_leave_no_trace() {
+    let mut load = with_callers_that_come_back(CAPACITY_OF_THOUSANDS * 7 / 10, 8);
+    load.rates[2..4].fill(CAPACITY_OF_THOUSANDS * 7 / 6);
+    let all = measure(&load);
+    assert!(all.iter().all(|each| each.refused + each.failed == 0));
+    all[6..].iter().for_each(|each| assert_p99(each, ..1000));
+}
+
 /// Each client has two brokers.
 #[test]
 fn an_overloaded_client_spares_a_quiet_broker() {

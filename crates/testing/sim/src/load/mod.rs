@@ -212,8 +212,7 @@ impl Load {
             if let Some((rate, office)) = &quiet {
                 let count = rate * self.seconds / self.limits.scale;
                 for after in (0..count).map(|at| Duration::from_millis(at * 1000 * self.seconds / count)) {
-                    let (booked, all) =
-                        (book(office.clone(), all.clone(), nth, self.manner()), all.clone());
+                    let (booked, all) = (book(office.clone(), all.clone(), nth, self.manner()), all.clone());
                     bookings.spawn_local(async move {
                         sleep(after).await;
                         let wait_ms = booked.await;
@@ -225,9 +224,7 @@ impl Load {
             due.sort_unstable();
             for at in due {
                 sleep(Duration::from_millis(at.saturating_sub(sim.now_ms()))).await;
-                bookings.spawn_local(
-                    book(sim.one_of(&offices), all.clone(), nth, self.manner()).map(drop),
-                );
+                bookings.spawn_local(book(sim.one_of(&offices), all.clone(), nth, self.manner()).map(drop));
             }
             sleep(Duration::from_millis((began + 1000 * self.seconds).saturating_sub(sim.now_ms()))).await;
             let (last_height, last_skipped, mut usage) = take_readings(sim);
