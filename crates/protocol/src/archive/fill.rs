@@ -3,6 +3,7 @@
 //! A piece can only be made from 50 others. So each stripe has a repairer, one of those who lack it, who rebuilds it
 //! once and sends all the others their pieces. When nothing has come for a while, other repairers take a turn, and
 //! in the end each peer fends for itself, as it does at once for a small, safe bundle. One stripe is in memory at a time.
+//! A large new epoch takes those turns by its [`Schedule`], and not by silence.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,11 +17,13 @@ use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::{Assignment, Bundle};
 use proofs::seats::Seats;
 use proofs::settings::Settings;
-use proofs::{Hash, Key, PeerId};
+use proofs::{Contact, Hash, Height, Key, PeerId, PeerKey};
 
 use super::job::{Step, UNSYNCED_BYTES_MAX, Work};
+use super::pace::stripe_bytes;
 use super::parcels::Packed;
 use super::read::table_at;
+use super::schedule::Schedule;
 use super::snapshot::{inspect, recode};
 use super::view::View;
 use super::{Host, Tools, fetch, pace};
@@ -33,6 +36,8 @@ use crate::wire::archive::Parcel;
 const REPAIRER_TURNS: u8 = 3;
 /// A repairer has at least this many bytes to itself, since each costs a link to every archivist.
 const REPAIRER_BYTES: u64 = 4 << 20;
+/// A scheduled epoch has this many at least, so that in a small vault all uplinks share the work.
+const SCHEDULED_REPAIRERS_MIN: usize = 16;
 /// A new snapshot all comes from one keeper.
 const SNAPSHOT_REPAIRERS_MAX: usize = 4;
 const QUIET_MAX: Duration = ms(1500);
@@ -51,8 +56,20 @@ pub struct Filling {
     /// The first item of each stripe that one of them lacks, and that assignment's volume.
     lacking: BTreeSet<(u32, Volume)>,
     stage: Stage,
+    /// Set once the disk has been surveyed, if the bundle can wait.
+    schedule: Option<Schedule>,
+    /// When a repairer last delivered a stripe.
+    delivered_at: Tick,
     /// When the vault's shared pace allows another stripe.
     shared_turn_at: Tick,
+}
+
+/// A stripe that this peer is to rebuild.
+#[derive(Clone)]
+struct Rebuild {
+    items: Range<u32>,
+    /// Whether it is the stripe's repairer, and so sends the others their pieces.
+    is_for_others: bool,
 }
 
 enum Stage {
@@ -61,7 +78,7 @@ enum Stage {
     Receiving {
         turn: u8,
         quiet_since: Tick,
-        rebuilding: Option<Range<u32>>,
+        rebuilding: Option<Rebuild>,
     },
     /// Rebuilds a new snapshot, stripe by stripe, to see that it is the shard's tree.
     Inspecting {
@@ -100,10 +117,6 @@ pub fn are_whole(pieces: &Pieces, catalog: &Catalog, items: &Range<u32>, places:
     })
 }
 
-fn stripe_bytes(catalog: &Catalog, items: &Range<u32>) -> usize {
-    catalog.codings(items).iter().map(|coding| coding.len as usize).sum()
-}
-
 impl Filling {
     pub fn new(view: Arc<View>, catalog: Arc<Catalog>, own: Vec<Assignment>) -> Self {
         Self {
@@ -112,6 +125,8 @@ impl Filling {
             own,
             lacking: BTreeSet::new(),
             stage: Stage::Surveying(0),
+            schedule: None,
+            delivered_at: Tick::default(),
             shared_turn_at: Tick::default(),
         }
     }
@@ -128,8 +143,21 @@ impl Filling {
         self.view.is_safe(self.bundle())
     }
 
-    /// How long the repairers may take. A new epoch is on its seats' disks meanwhile, and to move it all at once would
-    /// hold up the new pool's first rounds, so that takes a quarter of an epoch. Anything else may be scarce.
+    /// Whether it only waits for its schedule, which is no lack of progress.
+    pub fn is_on_schedule(&self, tip: Height) -> bool {
+        let is_awaited = |(schedule, &(first, _)): (&Schedule, &(u32, Volume))| {
+            schedule.covers(first) && schedule.turn(first, tip).is_none_or(|turn| turn < REPAIRER_TURNS)
+        };
+        matches!(self.stage, Stage::Receiving { rebuilding: None, .. })
+            && self.schedule.as_ref().zip(self.lacking.first()).is_some_and(is_awaited)
+    }
+
+    fn is_self_sufficient(&self, peer: &PeerKey) -> bool {
+        self.schedule.as_ref().is_some_and(|schedule| schedule.is_self_sufficient(peer))
+    }
+
+    /// How long work that is behind its schedule, or has none, may take. A new epoch is on its seats' disks meanwhile, so
+    /// that has a quarter of an epoch. Anything else may be scarce.
     fn leisure(&self, settings: Settings) -> Duration {
         match self.bundle() {
             Bundle::Epoch(_) if !self.is_safe() => BLOCK_GAP.mul_f64(settings.epoch_blocks as f64 / 4.0),
@@ -221,12 +249,21 @@ impl Filling {
                 let turn = if is_alone || is_safe && is_small { REPAIRER_TURNS } else { 0 };
                 let receiving = Stage::Receiving { turn, quiet_since: now, rebuilding: None };
                 *stage = if next < stripes { Stage::Surveying(next) } else { receiving };
+                if next >= stripes && !is_alone && !is_safe && !is_small {
+                    self.schedule =
+                        Schedule::of(cx.federation().settings, &self.catalog, cx.chain.tip().height);
+                }
             }
-            (Step::Stored { written, to_send }, Stage::Receiving { quiet_since, .. }) => {
+            (Step::Stored { written, to_send }, Stage::Receiving { quiet_since, rebuilding, .. }) => {
                 to_send.into_iter().for_each(|(to, message)| cx.out.send(to, message));
                 for stripe in written {
                     self.lacking.remove(&stripe);
-                    *quiet_since = now;
+                    if rebuilding.as_ref().is_none_or(|own| own.items.start != stripe.0) {
+                        self.delivered_at = now;
+                    }
+                    if self.schedule.as_ref().is_none_or(|schedule| !schedule.covers(stripe.0)) {
+                        *quiet_since = now;
+                    }
                 }
             }
             (Step::Inspected(after), &mut Stage::Inspecting { stripe, .. }) if stripe + 1 < stripes => {
@@ -288,8 +325,8 @@ impl Filling {
         view.vault.assignments.iter().filter(lacks).filter(move |assignment| assignment.peer != me)
     }
 
-    /// A stripe that this peer lacks, and is to rebuild in `turn`.
-    fn next_own(&self, turn: u8, leisure: Duration) -> Option<Range<u32>> {
+    /// A stripe that this peer lacks, and is to rebuild now. Those that have no schedule are in this `turn`.
+    fn next_own(&self, cx: &Context<impl Host>, turn: u8, leisure: Duration) -> Option<Rebuild> {
         let (me, stripes) = (self.own[0].peer, self.catalog.stripes());
         let peers = Vec::from_iter(BTreeSet::<PeerId>::from_iter(
             self.others().map(|assignment| assignment.peer).chain([me]),
@@ -299,27 +336,48 @@ impl Filling {
         // A repairer fetches each byte once, and sends it four times over.
         let each = REPAIRER_BYTES.max(pace::BYTES_A_SECOND * leisure.as_secs() / 5);
         let repairers = (1 + (self.catalog.bytes() / each) as usize).min(most).min(peers.len());
-        let first = Hash::of("couriers", &(self.bundle(), turn)).number() as usize % peers.len();
-        let is_own =
-            |nth: usize| turn == REPAIRER_TURNS || peers[(first + nth % repairers) % peers.len()] == me;
-        let nth_of = |item: u32| stripes.partition_point(|stripe| stripe.start < item);
-        self.lacking
-            .iter()
-            .map(|(item, _)| nth_of(*item))
-            .find(|nth| is_own(*nth))
-            .map(|nth| stripes[nth].clone())
+        let first_in =
+            |turn: u8| Hash::of("couriers", &(self.bundle(), turn)).number() as usize % peers.len();
+        let (first, first_scheduled) = (first_in(turn), first_in(0));
+        let scheduled_repairers = repairers.max(SCHEDULED_REPAIRERS_MIN).min(peers.len());
+        let is_self_sufficient = self.is_self_sufficient(&cx.me.key);
+        // Repairers that deliver are only behind. If all then fended for themselves, the vault's work would grow fiftyfold.
+        let is_deserted = cx.now.tick.since(self.delivered_at) >= 3 * QUIET_MAX;
+        self.lacking.iter().find_map(|&(item, _)| {
+            let nth = stripes.partition_point(|stripe| stripe.start < item);
+            let (is_alone, repairer) = match self.schedule.as_ref().filter(|schedule| schedule.covers(item)) {
+                Some(schedule) => {
+                    let turn = schedule.turn(item, cx.chain.tip().height)?;
+                    (
+                        turn >= REPAIRER_TURNS && is_deserted,
+                        first_scheduled + (nth + usize::from(turn)) % scheduled_repairers,
+                    )
+                }
+                None => (turn == REPAIRER_TURNS, first + nth % repairers),
+            };
+            let is_for_others = !is_alone && peers[repairer % peers.len()] == me;
+            (is_for_others || is_self_sufficient || is_alone)
+                .then(|| Rebuild { items: stripes[nth].clone(), is_for_others })
+        })
+    }
+
+    /// Those of the others to which a repairer sends their pieces.
+    fn recipients(&self) -> impl Iterator<Item = (&Contact, &Assignment)> {
+        let present =
+            self.others().filter_map(|assignment| Some((self.view.present(assignment.peer)?, assignment)));
+        present.filter(|(contact, _)| !self.is_self_sufficient(&contact.key))
     }
 
     fn rebuild(&mut self, cx: &mut Context<impl Host>, tools: &mut Tools) -> Option<Work> {
         let Stage::Receiving { mut turn, mut quiet_since, ref rebuilding } = self.stage else { return None };
         let (catalog, bundle) = (self.catalog.clone(), self.bundle());
-        let lacks = |items: &Range<u32>| {
+        let lacks = |Rebuild { items, .. }: &Rebuild| {
             self.own.iter().any(|assignment| self.lacking.contains(&(items.start, self.volume(assignment))))
         };
         let mut rebuilding = rebuilding.clone().filter(lacks);
         let leisure = self.leisure(cx.federation().settings);
         while rebuilding.is_none() {
-            let Some(items) = self.next_own(turn, leisure) else {
+            let Some(next) = self.next_own(cx, turn, leisure) else {
                 let usual = catalog.bytes() as usize / catalog.stripes().len();
                 let quiet = quiet(cx, usual, leisure);
                 if turn == REPAIRER_TURNS || !cx.is_time(quiet_since + quiet) {
@@ -328,26 +386,24 @@ impl Filling {
                 (turn, quiet_since) = (turn + 1, cx.now.tick);
                 continue;
             };
-            let has_turn = if turn < REPAIRER_TURNS {
-                let sent: usize = self.others().map(|assignment| assignment.places.count()).sum();
-                let bytes = stripe_bytes(&catalog, &items) * (PIECES_NEEDED + sent) / PIECES_NEEDED;
+            let has_turn = if next.is_for_others {
+                let sent: usize = self.recipients().map(|(_, assignment)| assignment.places.count()).sum();
+                let bytes = stripe_bytes(&catalog, &next.items) * (PIECES_NEEDED + sent) / PIECES_NEEDED;
                 tools.take_turn(cx, self.is_safe(), bytes)
             } else {
-                self.take_shared_turn(cx, tools, &items)
+                self.take_shared_turn(cx, tools, &next.items)
             };
             if !has_turn {
                 break;
             }
-            rebuilding = Some(items);
+            rebuilding = Some(next);
         }
         self.stage = Stage::Receiving { turn, quiet_since, rebuilding: rebuilding.clone() };
 
-        let items = rebuilding?;
+        let Rebuild { items, is_for_others } = rebuilding?;
         let gathered = tools.fetcher.stripe(cx, (&self.view, &catalog), &items, self.is_safe())?;
         tools.fetcher.forget_stripe(bundle, &items);
-        let others = self.others().filter(|_| turn < REPAIRER_TURNS);
-        let others: Vec<_> =
-            others.filter_map(|assignment| Some((self.view.present(assignment.peer)?, assignment))).collect();
+        let others = Vec::from_iter(self.recipients().filter(|_| is_for_others));
         fetch::learn(cx, others.iter().map(|(contact, _)| (*contact).clone()));
         let others: Vec<_> = others
             .iter()

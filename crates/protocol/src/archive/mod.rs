@@ -20,6 +20,7 @@ mod partial_repair;
 mod pre_recovery;
 mod read;
 mod room;
+mod schedule;
 mod serve;
 mod snapshot;
 mod status;
@@ -114,7 +115,8 @@ pub(crate) struct Tools {
 /// whose pairings and new links would otherwise come just as the new seats are coldest.
 fn is_pool_settling(cx: &mut Context<impl Host>) -> bool {
     let (tip, settings) = (cx.chain.tip(), cx.federation().settings);
-    let is_young = tip.height.since(settings.closing(tip.epoch.previous())) <= settings.epoch_blocks / 16;
+    let is_young =
+        tip.height.since(settings.closing(tip.epoch.previous())) <= pace::settling_blocks(settings);
     is_young
         && tip.quiet == 0
         && cx.chain.latest_pool().is_large()

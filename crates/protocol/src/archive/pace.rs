@@ -3,8 +3,10 @@
 //! Each one fetches and checks the whole of a new snapshot, and rebuilds every stripe that no repairer has delivered. A
 //! federation pays for those bytes up to 200 times, so the archivists share one pace.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use proofs::bundle::Catalog;
 use proofs::settings::Settings;
 
 use crate::consensus::BLOCK_GAP;
@@ -20,6 +22,15 @@ const VAULT_BYTES_A_SECOND: f64 = (96 << 20) as f64;
 const GAP_MAX: Duration = ms(3000);
 /// The registry asks for more snapshots after about this many blocks, finished or not, so slower ones would pile up.
 const SNAPSHOT_BLOCKS_MAX: u64 = 512;
+
+/// For how many blocks of an epoch a large pool is left to settle, before the last epoch is archived.
+pub fn settling_blocks(settings: Settings) -> u64 {
+    settings.epoch_blocks / 16
+}
+
+pub fn stripe_bytes(catalog: &Catalog, items: &Range<u32>) -> usize {
+    catalog.codings(items).iter().map(|coding| coding.len as usize).sum()
+}
 
 /// This peer's own pace, which leaves half of a limited uplink to the log.
 fn bytes_a_second(options: &Options) -> u64 {

@@ -23,7 +23,7 @@ pub struct Status {
     pub failure: Option<Arc<str>>,
 }
 
-/// An epoch is overdue once it has been closed for longer than this and is not safe. Archiving usually takes a third as long.
+/// An epoch is overdue once it has been closed for longer than this and is not safe. A busy epoch is safe after a little over half of that.
 pub fn grace_blocks(settings: Settings) -> u64 {
     settings.epoch_blocks.max(GRACE_BLOCKS_MIN)
 }

@@ -295,6 +295,11 @@ impl Tasks {
         self.0.is_empty()
     }
 
+    /// Whether one of them only waits for its schedule.
+    pub fn is_on_schedule(&self, tip: Height) -> bool {
+        self.0.iter().filter_map(|task| task.filling.as_ref()).any(|filling| filling.is_on_schedule(tip))
+    }
+
     /// How many are under way besides the first in each queue.
     pub fn extra(&self) -> usize {
         let count = |queue| self.0.iter().filter(|task| task.queue == queue).count();
@@ -436,6 +441,9 @@ impl Tasks {
                 let may_fill = doubting.iter().all(|(_, is_seen)| *is_seen);
                 let catalog = may_fill.then(|| tools.fetcher.catalog(cx, view, bundle)).flatten();
                 *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
+            }
+            if filling.as_ref().is_some_and(|filling| filling.is_on_schedule(cx.chain.tip().height)) {
+                held.wasted.remove(&bundle);
             }
             // Only one large bundle in a queue has a stripe in memory. To wait for it is no waste.
             let is_large = filling.as_ref().is_some_and(|filling| !filling.is_small());

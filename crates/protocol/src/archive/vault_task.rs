@@ -128,6 +128,9 @@ impl VaultTask {
         let is_made = !self.is_working && self.make_snapshot(cx, &view, me);
         let left = self.tasks.choose(cx, tools, (&view, me), held, self.has_turn);
         self.tasks.advance(cx, tools, (&view, me), held);
+        if self.tasks.is_on_schedule(cx.chain.tip().height) {
+            self.progressed = cx.now.tick;
+        }
 
         let (tip, mut reports) = (cx.chain.tip().height, self.reports(&view, me, held));
         let is_settled =

@@ -4,6 +4,7 @@ mod audits;
 mod claims;
 mod deeds;
 mod draining;
+mod edges;
 mod false_folds;
 mod gaps;
 mod hogs;

@@ -19,13 +19,13 @@ use crate::{Limits, Load};
 
 /// Whether operators have set `upload_kb_per_s`.
 #[derive(Clone, Copy, PartialEq)]
-enum Uploads {
+pub enum Uploads {
     Limited,
     Unlimited,
 }
 
 /// Each peer has a machine of its own, with links of `mbit_s`.
-fn offices(peers: usize, mbit_s: u64, uploads: Uploads) -> Plan {
+pub fn offices(peers: usize, mbit_s: u64, uploads: Uploads) -> Plan {
     let limit_uploads = uploads == Uploads::Limited;
     let limits =
         Limits { machines: peers, sites: 1, scale: 1, mbit_s, limit_uploads, ..Load::default().limits };
