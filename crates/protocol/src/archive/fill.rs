@@ -255,7 +255,11 @@ impl Filling {
                 }
             }
             (Step::Stored { written, to_send }, Stage::Receiving { quiet_since, rebuilding, .. }) => {
-                to_send.into_iter().for_each(|(to, message)| cx.out.send(to, message));
+                let (tip, stripe) = (cx.chain.tip().height, self.schedule.as_ref().zip(written.first()));
+                match stripe.and_then(|(schedule, (first, _))| schedule.sent_by(*first, tip)) {
+                    Some(end) => tools.outbox.spread(to_send, tip, end),
+                    None => to_send.into_iter().for_each(|(to, message)| cx.out.send(to, message)),
+                }
                 for stripe in written {
                     self.lacking.remove(&stripe);
                     if rebuilding.as_ref().is_none_or(|own| own.items.start != stripe.0) {

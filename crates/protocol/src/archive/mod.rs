@@ -14,6 +14,7 @@ mod gather;
 mod handover;
 mod job;
 mod leftovers;
+mod outbox;
 mod pace;
 mod parcels;
 mod partial_repair;
@@ -42,6 +43,7 @@ use self::fetch::Fetcher;
 pub use self::gather::Gathering;
 use self::handover::Receiver;
 use self::job::Outcome;
+use self::outbox::Outbox;
 use self::parcels::Parcels;
 pub(crate) use self::pre_recovery::pieces_at;
 pub use self::pre_recovery::{
@@ -101,6 +103,7 @@ pub(crate) struct Unarchived(pub Vec<BlockStoreItem>);
 pub(crate) struct Tools {
     fetcher: Fetcher,
     parcels: Parcels,
+    outbox: Outbox,
     /// For the log, each with how often its vault has been reported on already.
     reports: Vec<(Shard, Report, u32)>,
     /// When the pace allows more work on a new bundle, and on a safe one.
@@ -302,6 +305,7 @@ impl Archivist {
         let others_wake_at = std::mem::replace(&mut cx.wake_at, now + STUCK);
         self.reader.advance(cx, &mut self.tools.fetcher, state);
         while self.run_vault_tasks(cx, own, state, fresh) {}
+        self.tools.outbox.take_due(tip).for_each(|(to, parcel)| cx.out.send(to, parcel));
         self.tools.fetcher.forget_unwanted(now);
         self.tools.parcels.expire(now, pace::slowness(&cx.me.options));
         self.rest = Some((tip, cx.wake_at));

@@ -56,6 +56,12 @@ impl Schedule {
         Some((tip.since(*due) / self.turn_blocks).try_into().unwrap_or(u8::MAX))
     }
 
+    /// When the repairer whose turn it is should have sent its last parcel, which leaves a third of the turn for the way.
+    pub fn sent_by(&self, first: u32, tip: Height) -> Option<Height> {
+        let turns_before = u64::from(self.turn(first, tip)?);
+        Some(self.due.get(&first)?.plus(turns_before * self.turn_blocks + self.turn_blocks * 2 / 3))
+    }
+
     /// Whether `peer` rebuilds its own pieces, and is sent none. Each of four equal voters does.
     pub fn is_self_sufficient(&self, peer: &PeerKey) -> bool {
         self.self_sufficient.contains(peer)

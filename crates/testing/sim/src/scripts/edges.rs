@@ -99,6 +99,7 @@ fn cross_an_edge(peers: usize, mbit_s: u64, row_bytes: usize, dead: usize) -> Ed
 fn eight_offices_archive_an_epoch_evenly_and_send_no_parcel_twice() {
     let edge = cross_an_edge(8, 20, 12_000, 0);
     assert!(edge.repeats == 0 && edge.sent_kb[1] < edge.sent_kb[0] / 3, "{edge:?}");
+    assert!(edge.slowest_ms[1] < edge.slowest_ms[0] * 3 / 2, "{edge:?}");
 }
 
 /// Every living peer's word is needed, and the two that died would have repaired over a quarter of the stripes.
