@@ -20,6 +20,7 @@ use proofs::settings::Settings;
 use proofs::{Contact, Hash, Height, Key, PeerId, PeerKey};
 
 use super::job::{Step, UNSYNCED_BYTES_MAX, Work};
+use super::own_stripe::OwnStripe;
 use super::pace::stripe_bytes;
 use super::parcels::Packed;
 use super::read::table_at;
@@ -58,6 +59,8 @@ pub struct Filling {
     stage: Stage,
     /// Set once the disk has been surveyed, if the bundle can wait.
     schedule: Option<Schedule>,
+    /// What its own block store has of the stripe that it is rebuilding, if it is self-sufficient.
+    own_stripe: Option<OwnStripe>,
     /// When a repairer last delivered a stripe.
     delivered_at: Tick,
     /// When the vault's shared pace allows another stripe.
@@ -126,6 +129,7 @@ impl Filling {
             lacking: BTreeSet::new(),
             stage: Stage::Surveying(0),
             schedule: None,
+            own_stripe: None,
             delivered_at: Tick::default(),
             shared_turn_at: Tick::default(),
         }
@@ -254,6 +258,7 @@ impl Filling {
                         Schedule::of(cx.federation().settings, &self.catalog, cx.chain.tip().height);
                 }
             }
+            (Step::Read(stripe), _) => self.own_stripe = Some(stripe),
             (Step::Stored { written, to_send }, Stage::Receiving { quiet_since, rebuilding, .. }) => {
                 let (tip, stripe) = (cx.chain.tip().height, self.schedule.as_ref().zip(written.first()));
                 match stripe.and_then(|(schedule, (first, _))| schedule.sent_by(*first, tip)) {
@@ -405,7 +410,14 @@ impl Filling {
         self.stage = Stage::Receiving { turn, quiet_since, rebuilding: rebuilding.clone() };
 
         let Rebuild { items, is_for_others } = rebuilding?;
-        let gathered = tools.fetcher.stripe(cx, (&self.view, &catalog), &items, self.is_safe())?;
+        let gathered = if !self.is_self_sufficient(&cx.me.key) {
+            tools.fetcher.stripe(cx, (&self.view, &catalog), &items, self.is_safe())?
+        } else if let Some(stripe) = self.own_stripe.as_mut().filter(|stripe| stripe.items == items) {
+            stripe.complete(cx, &mut tools.fetcher, (&self.view, &catalog))?
+        } else {
+            let stored = cx.chain.stored.clone();
+            return Some(Box::new(move |_| Ok(Step::Read(OwnStripe::read(&stored, &catalog, items)))));
+        };
         tools.fetcher.forget_stripe(bundle, &items);
         let others = Vec::from_iter(self.recipients().filter(|_| is_for_others));
         fetch::learn(cx, others.iter().map(|(contact, _)| (*contact).clone()));

@@ -6,6 +6,7 @@ use std::io;
 use proofs::registry::{AssignmentId, Bundle, Missing};
 use proofs::{Hash, Height, Key, PeerKey};
 
+use super::own_stripe::OwnStripe;
 use crate::storage::archive::{Disk, Volume};
 use crate::wire::Message;
 
@@ -21,6 +22,7 @@ pub enum Step {
         lacking: Vec<(u32, Volume)>,
         bytes: usize,
     },
+    Read(OwnStripe),
     Stored {
         written: Vec<(u32, Volume)>,
         to_send: Vec<(PeerKey, Message)>,

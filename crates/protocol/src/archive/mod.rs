@@ -15,6 +15,7 @@ mod handover;
 mod job;
 mod leftovers;
 mod outbox;
+mod own_stripe;
 mod pace;
 mod parcels;
 mod partial_repair;

@@ -56,6 +56,7 @@ pub fn answer(stored: &Stored, query: Query) -> Option<Answer> {
             if let Bundle::PreRecovery(number) = bundle {
                 pre_recovery::add_to_stripe(stored, number, (first, count), &mut pieces);
             } else if let Bundle::Epoch(epoch) = bundle {
+                pieces.retain(|(nth, _)| *nth < count);
                 // Until the epoch is safe, its seats' pieces may be all that there is, whatever a repairer has sent
                 // them.
                 let first_item = pieces.iter().filter(|(nth, _)| *nth == 0);

@@ -488,7 +488,7 @@ impl Tasks {
             Step::Stored { written, .. } => !written.is_empty(),
             Step::Surveyed { lacking, .. } => lacking.is_empty(),
             Step::Inspected(_) | Step::Synced | Step::PartlyRepaired => true,
-            Step::Unrepaired(_) | Step::Passed(_) => false,
+            Step::Read(_) | Step::Unrepaired(_) | Step::Passed(_) => false,
         };
         if is_progress {
             task.noted = cx.now.tick;

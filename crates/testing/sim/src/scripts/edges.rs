@@ -95,6 +95,13 @@ fn cross_an_edge(peers: usize, mbit_s: u64, row_bytes: usize, dead: usize) -> Ed
     edge
 }
 
+/// The epoch has about 13 MB, of which each office lacks only the few blocks that were decided without it.
+#[test]
+fn four_offices_archive_an_epoch_from_their_own_disks_and_hold_up_no_booking() {
+    let edge = cross_an_edge(4, 5, 12_000, 0);
+    assert!(edge.sent_kb[0] < 4000 && edge.slowest_ms[1] < edge.slowest_ms[0] + 1000, "{edge:?}");
+}
+
 #[test]
 fn eight_offices_archive_an_epoch_evenly_and_send_no_parcel_twice() {
     let edge = cross_an_edge(8, 20, 12_000, 0);
