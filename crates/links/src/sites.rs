@@ -1,26 +1,30 @@
 //! For test federations on one machine: delays between sites, with no privileges and no forwarding process.
 //!
 //! A peer's site is its port modulo the number of sites. The caller delays both directions of its socket, below TLS, so
-//! every handshake pays its round trips. Bandwidth, loss and TCP's slow start are not modelled.
+//! every handshake pays its round trips. Bandwidth, loss and TCP's slow start are not modelled. A socket that is slow
+//! holds its writer back, so that the lanes still decide what goes next.
 
 use std::fmt;
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::str::FromStr;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::either::Either;
 
 const ROUND_TRIP_MS_MAX: u16 = 2000;
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT_MAX: usize = 256;
+/// How much a caller may have on its way at first.
+const WINDOW_BYTES: usize = 1 << 20;
 /// How long the far end may go on sending once the caller has closed.
 const LINGER: Duration = Duration::from_secs(20);
 
@@ -94,19 +98,51 @@ fn delayed(socket: impl AsyncRead + AsyncWrite + Send + 'static, one_way: Durati
     let (callers, near) = tokio::io::duplex(CHUNK_BYTES);
     let ((near_in, near_out), (far_in, far_out)) = (tokio::io::split(near), tokio::io::split(socket));
     tokio::spawn(async move {
-        let mut inbound = tokio::spawn(carry(far_in, near_out, one_way));
-        carry(near_in, far_out, one_way).await;
+        // What comes in has passed its sender's lanes and line already, so it needs no window.
+        let mut inbound = tokio::spawn(carry(far_in, near_out, one_way, usize::MAX));
+        carry(near_in, far_out, one_way, WINDOW_BYTES).await;
         _ = tokio::time::timeout(LINGER, &mut inbound).await;
         inbound.abort();
     });
     callers
 }
 
+/// Bounds the bytes on their way by about twice what the output takes in the delay. No vote can overtake those.
+struct Window {
+    bytes: usize,
+    used: usize,
+}
+
+impl Window {
+    fn is_full(&self) -> bool {
+        self.used >= self.bytes
+    }
+
+    /// So many `bytes` have left. They are late if the output held them up for longer than the delay itself.
+    fn release(&mut self, bytes: usize, is_late: bool) {
+        if is_late {
+            self.bytes = self.bytes.saturating_sub(bytes).max(CHUNK_BYTES);
+        } else if self.used > self.bytes / 2 {
+            self.bytes += bytes;
+        }
+        self.used -= bytes;
+    }
+}
+
 /// The end of the input is delayed like its bytes. An error counts as an end, which TLS then reports as a broken link.
-async fn carry(mut input: impl AsyncRead + Unpin, mut output: impl AsyncWrite + Unpin, one_way: Duration) {
+async fn carry(
+    mut input: impl AsyncRead + Unpin,
+    mut output: impl AsyncWrite + Unpin,
+    one_way: Duration,
+    window_bytes: usize,
+) {
+    let (window, released) = (Mutex::new(Window { bytes: window_bytes, used: 0 }), Notify::new());
     let (wire, mut arrivals) = mpsc::channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT_MAX);
     let take = async {
         loop {
+            while window.lock().is_full() {
+                released.notified().await;
+            }
             // The space is on the stack, so an idle link holds no buffer here.
             let read = poll_fn(|cx| {
                 let mut space = [const { MaybeUninit::uninit() }; CHUNK_BYTES];
@@ -115,6 +151,7 @@ async fn carry(mut input: impl AsyncRead + Unpin, mut output: impl AsyncWrite + 
             });
             let chunk = read.await;
             let is_end = chunk.is_empty();
+            window.lock().used += chunk.len();
             if wire.send((Instant::now() + one_way, chunk)).await.is_err() || is_end {
                 return std::future::pending().await;
             }
@@ -123,9 +160,17 @@ async fn carry(mut input: impl AsyncRead + Unpin, mut output: impl AsyncWrite + 
     let deliver = async {
         while let Some((due, chunk)) = arrivals.recv().await {
             sleep_until(due).await;
-            if chunk.is_empty() || output.write_all(&chunk).await.is_err() {
+            let (mut write, mut polls) = (pin!(output.write_all(&chunk)), 0);
+            let written = poll_fn(|cx| {
+                polls += 1;
+                write.as_mut().poll(cx)
+            });
+            if chunk.is_empty() || written.await.is_err() {
                 break;
             }
+            // A busy machine makes chunks late too, but only a slow output makes a write wait.
+            window.lock().release(chunk.len(), polls > 1 && due.elapsed() > one_way);
+            released.notify_one();
         }
         _ = output.shutdown().await;
     };
@@ -165,5 +210,28 @@ mod tests {
         stream.read_to_end(&mut echo).await.unwrap();
         assert!(echo == sent);
         assert_eq!(began.elapsed(), Duration::from_millis(70));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_socket_holds_the_writer_back_and_is_kept_busy() {
+        let (socket, mut far) = tokio::io::duplex(CHUNK_BYTES);
+        let mut stream = delayed(socket, Duration::from_millis(35));
+        let (mut written, mut read) = (0, 0);
+        let write = async {
+            loop {
+                written += stream.write(&[0; 16 << 10]).await.unwrap();
+            }
+        };
+        // 5 Mbit/s for 10 s.
+        let drain = async {
+            for _ in 0..1000 {
+                read += far.read_exact(&mut [0; 6250]).await.unwrap();
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let began = Instant::now();
+        tokio::select! { () = write => {}, () = drain => {} }
+        assert!(written - read < 6 * CHUNK_BYTES, "{} bytes are out of the lanes' reach", written - read);
+        assert_eq!(began.elapsed(), Duration::from_millis(10_035));
     }
 }
