@@ -28,8 +28,8 @@ struct Edge {
     repeats: usize,
 }
 
-/// Writers fill the blocks with rows of `row_bytes` all along. The last `dead` peers die as the epoch ends.
-fn cross_an_edge(peers: usize, mbit_s: u64, row_bytes: usize, dead: usize) -> Edge {
+/// Writers fill the blocks with rows of `row_bytes` all along. The `faults` begin as the epoch ends.
+fn cross_an_edge(peers: usize, mbit_s: u64, row_bytes: usize, faults: impl AsyncFnOnce(&Sim)) -> Edge {
     let (mut plan, mut edge) = (offices(peers, mbit_s, Uploads::Unlimited), Edge::default());
     (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (EPOCH_BLOCKS, u8::MAX);
     play(plan, async |sim| {
@@ -74,7 +74,7 @@ fn cross_an_edge(peers: usize, mbit_s: u64, row_bytes: usize, dead: usize) -> Ed
         };
         let watch = async {
             reach(sim, EPOCH_BLOCKS).await;
-            (peers - dead..peers).for_each(|place| kill(sim, place));
+            faults(sim).await;
             while sim.oracle().registry().archive().archived < Epoch(1) {
                 edge.blocks = sim.oracle().saved.0 - EPOCH_BLOCKS;
                 assert!(edge.blocks < EPOCH_BLOCKS, "the epoch is overdue");
@@ -98,13 +98,13 @@ fn cross_an_edge(peers: usize, mbit_s: u64, row_bytes: usize, dead: usize) -> Ed
 /// The epoch has about 13 MB, of which each office lacks only the few blocks that were decided without it.
 #[test]
 fn four_offices_archive_an_epoch_from_their_own_disks_and_hold_up_no_booking() {
-    let edge = cross_an_edge(4, 5, 12_000, 0);
+    let edge = cross_an_edge(4, 5, 12_000, async |_| ());
     assert!(edge.sent_kb[0] < 4000 && edge.slowest_ms[1] < edge.slowest_ms[0] + 1000, "{edge:?}");
 }
 
 #[test]
 fn eight_offices_archive_an_epoch_evenly_and_send_no_parcel_twice() {
-    let edge = cross_an_edge(8, 20, 12_000, 0);
+    let edge = cross_an_edge(8, 20, 12_000, async |_| ());
     assert!(edge.repeats == 0 && edge.sent_kb[1] < edge.sent_kb[0] / 3, "{edge:?}");
     assert!(edge.slowest_ms[1] < edge.slowest_ms[0] * 3 / 2, "{edge:?}");
 }
@@ -112,5 +112,19 @@ fn eight_offices_archive_an_epoch_evenly_and_send_no_parcel_twice() {
 /// Every living peer's word is needed, and the two that died would have repaired over a quarter of the stripes.
 #[test]
 fn an_epoch_is_safe_before_it_is_overdue_though_two_of_seven_repairers_are_dead() {
-    cross_an_edge(7, 20, 12_000, 2);
+    cross_an_edge(7, 20, 12_000, async |sim| (5..7).for_each(|place| kill(sim, place)));
+}
+
+/// The returning peer's word is needed, since another dies once it is back.
+#[test]
+fn a_peer_that_slept_through_half_of_the_schedule_has_the_epoch_before_it_is_overdue() {
+    for (peers, dead) in [(4, 3..4), (7, 5..7)] {
+        cross_an_edge(peers, 20, 4000, async |sim| {
+            kill(sim, 2);
+            reach(sim, EPOCH_BLOCKS + 100).await;
+            start(sim, 2);
+            reach(sim, EPOCH_BLOCKS + 150).await;
+            dead.for_each(|place| kill(sim, place));
+        });
+    }
 }
