@@ -14,12 +14,15 @@ mod gather;
 mod handover;
 mod job;
 mod leftovers;
+mod outbox;
+mod own_stripe;
 mod pace;
 mod parcels;
 mod partial_repair;
 mod pre_recovery;
 mod read;
 mod room;
+mod schedule;
 mod serve;
 mod snapshot;
 mod status;
@@ -41,6 +44,7 @@ use self::fetch::Fetcher;
 pub use self::gather::Gathering;
 use self::handover::Receiver;
 use self::job::Outcome;
+use self::outbox::Outbox;
 use self::parcels::Parcels;
 pub(crate) use self::pre_recovery::pieces_at;
 pub use self::pre_recovery::{
@@ -100,6 +104,7 @@ pub(crate) struct Unarchived(pub Vec<BlockStoreItem>);
 pub(crate) struct Tools {
     fetcher: Fetcher,
     parcels: Parcels,
+    outbox: Outbox,
     /// For the log, each with how often its vault has been reported on already.
     reports: Vec<(Shard, Report, u32)>,
     /// When the pace allows more work on a new bundle, and on a safe one.
@@ -114,7 +119,8 @@ pub(crate) struct Tools {
 /// whose pairings and new links would otherwise come just as the new seats are coldest.
 fn is_pool_settling(cx: &mut Context<impl Host>) -> bool {
     let (tip, settings) = (cx.chain.tip(), cx.federation().settings);
-    let is_young = tip.height.since(settings.closing(tip.epoch.previous())) <= settings.epoch_blocks / 16;
+    let is_young =
+        tip.height.since(settings.closing(tip.epoch.previous())) <= pace::settling_blocks(settings);
     is_young
         && tip.quiet == 0
         && cx.chain.latest_pool().is_large()
@@ -300,6 +306,7 @@ impl Archivist {
         let others_wake_at = std::mem::replace(&mut cx.wake_at, now + STUCK);
         self.reader.advance(cx, &mut self.tools.fetcher, state);
         while self.run_vault_tasks(cx, own, state, fresh) {}
+        self.tools.outbox.take_due(tip).for_each(|(to, parcel)| cx.out.send(to, parcel));
         self.tools.fetcher.forget_unwanted(now);
         self.tools.parcels.expire(now, pace::slowness(&cx.me.options));
         self.rest = Some((tip, cx.wake_at));
