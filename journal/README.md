@@ -27,6 +27,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [turns](decisions/turns.md) | A writer that keeps losing a key gets a turn at it |
 | [shared-freshness](decisions/shared-freshness.md) | One root of nonces in each header, in place of a transaction for each proof |
 | [read-index](decisions/read-index.md) | Seats sign that their round has not ended, so a fresh read waits for no block |
+| [first-window](decisions/first-window.md) | A backlog for the log no longer cuts the load to far under what the log carries, and the other cures that were raced |
+| [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |

@@ -78,6 +78,7 @@ We did not trace the dip to 219. The archive sent nothing in that spell, and the
 ## The cost
 
 A busy epoch is safe after a little over half of the next, where it took a fifth to a third. Its seats hold it meanwhile. A peer that retires waits that much longer to stop, and longest on a log that has gone idle, which makes a block a second.
+The schedule counts blocks, so while the log is stalled, the stripes that are not yet due stay on the seats alone.
 A repairer holds up to 8 MiB of parcels. Archivists of 0.2.0 do not know the schedule, and take their turns by silence, so a mixed federation still has its burst.
 A peer that returns midway takes the stripes that it missed by silence too, and so may send them as a repairer to peers that have them. Among seven, that repeated 15 parcels, and the fullest tenth had 49 MB.
 
