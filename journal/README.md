@@ -562,6 +562,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The fault tests, against those of 882db9df](testing/eased-tests-checked.md)
 - [The manual, read against the program](testing/manual-read-against-the-program.md)
 - [The last checks of release 0.2.0](testing/last-checks-of-0.2.0.md)
+- [The outside check of protocol version 4](testing/checks-of-version-4.md)
 
 ## The baseline
 

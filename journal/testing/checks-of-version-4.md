@@ -1,6 +1,6 @@
 # The outside check of protocol version 4
 
-A checker who wrote none of the code ran [the outside check](../../outside/README.md) on a release build of b6dd9c2f, with new seeds, once each. Up to six parts shared 16 cores of a busy machine.
+A checker who wrote none of the code ran [the outside check](../../outside/README.md) on the tests' optimized build of b6dd9c2f, with new seeds, once each. Up to six parts shared 16 cores of a busy machine.
 **No confirmed write was lost, no door went twice, and no read was stale.** One part failed, for [a reason that release 0.2.0 shares](#the-failure).
 
 That commit lacks [the archive's schedule](../decisions/archiving-by-schedule.md) and [the gate's first window](../decisions/first-window.md).
