@@ -104,3 +104,4 @@ This pass did not compare `recovery.rs`, `serial.rs`, `gaps.rs`, `last_copies.rs
 | `the_status_of_a_peer_of_the_last_release_is_read` | The last release is now 0.2.0 | It reads a status of 0.2.0 |
 | `test_the_gateway_keeps_to_its_document` | `share` and `ignore` must name columns of the sheet, which no schema can say | A hook makes them do so |
 | the outside check of requests | A replayed refusal now has `repeat`, and no appointment | `current` is checked in every repeat that has an appointment |
+| `a_row_books_no_second_door_for_a_load_that_is_punctuated_otherwise` | `A-11` and `A1-1` in one sheet are now one load, as they were in two sheets | The second row must be refused, and both must be booked once with `second_door` |

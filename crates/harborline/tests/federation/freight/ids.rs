@@ -84,15 +84,18 @@ fn one_stop_that_any_two_kinds_of_request_race_for_gets_one_door() {
 fn a_row_books_no_second_door_for_a_load_that_is_punctuated_otherwise() {
     let federation = federation();
     let acme = &federation.peers[1];
-    let results = |loads: &[&str]| {
+    let results = |loads: &[&str], second_door: bool| {
         let rows = Vec::from_iter(loads.iter().map(|load| wish("F", "08:00", 60, load)));
-        let answer = acme.post("/v1/appointment-batches", json!({"appointments": rows}));
+        let answer =
+            acme.post("/v1/appointment-batches", json!({"appointments": rows, "second_door": second_door}));
         Vec::from_iter(answer["rows"].as_array().unwrap().iter().map(|row| row["appointment"].is_object()))
     };
     acme.once("harborline-first:1", "POST /v1/appointments", &wish("F", "08:00", 60, "L-1"));
-    assert_eq!(results(&["L1"]), [false]);
-    // One sheet may have both, and is known again.
-    assert_eq!([results(&["A-11", "A1-1"]), results(&["A-11", "A1-1"])], [[true; 2]; 2]);
+    assert_eq!(results(&["L1"], false), [false]);
+    // One sheet may have both if it asks, and is known again.
+    let both = ["A-11", "A1-1"];
+    assert_eq!(results(&both, false), [true, false]);
+    assert_eq!([results(&both, true), results(&both, true)], [[true; 2]; 2]);
     let loads = acme.lists(&format!("/v1/appointments?day={}", super::DAY), &["load"]);
     assert_eq!(loads.as_array().unwrap().len(), 3, "{loads}");
 }
