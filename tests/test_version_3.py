@@ -156,10 +156,10 @@ def unpacked(receiver, tmp_path_factory):
     return folder
 
 
-def move_gateway(folder):
-    """Its port was any that was free on the machine that made the fixture."""
+def move_gateway(folder, peers):
+    """Its port was any that was free on the machine that made the fixture. It stays below 9856, which the older fixtures claim."""
     text = (folder / "settings.toml").read_text()
-    port = int(tomllib.loads(text)["listen"].rpartition(":")[2]) + 4
+    port = int(tomllib.loads(text)["listen"].rpartition(":")[2]) + peers
     (folder / "settings.toml").write_text(re.sub(r"(?m)^http_port = \d+$", f"http_port = {port}", text))
 
 
@@ -173,8 +173,9 @@ def started(folder, made, *flags):
 
 
 def opened(folder):
-    for peer in folder.glob("p?"):
-        move_gateway(peer)
+    peers = list(folder.glob("p?"))
+    for peer in peers:
+        move_gateway(peer, len(peers))
     return started(folder, json.loads((folder / "made.json").read_text()), "--trust-disk")
 
 
@@ -395,7 +396,7 @@ def test_a_backup_restores_its_peer(old):
     old.command("stop --dir p1")
     shutil.rmtree(folder)
     old.command(f"backup restore p1.backup --root b1.root --key {key} --dir p1")
-    move_gateway(folder)
+    move_gateway(folder, len(old.peers))
     old.restarted.enter_context(running("peer", "--dir", folder))
     eventually("the peer serves", lambda: old.status(1).get("serving") and not old.status(1)["mending"])
     check_tokens(old)

@@ -282,8 +282,8 @@ fn after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window
         let peers = federation.peers.clone();
         // It gets no piece of the next block, and one peer of five has too few.
         signal(peers[1].pid, Signal::STOP);
-        let saved: client::Ticket =
-            peers[4].book(SLOT, "load L1")["ticket"].as_str().unwrap().parse().unwrap();
+        let booked = peers[4].book(SLOT, "load L1");
+        let saved: client::Ticket = booked["ticket"].as_str().unwrap().parse().unwrap();
         peers.iter().for_each(|peer| signal(peer.pid, Signal::KILL));
         federation.stop(Signal::TERM);
 
@@ -295,7 +295,14 @@ fn after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window
         let gone = Vec::from_iter(peers[survivors..].iter().map(|peer| peer.name.as_str())).join(",");
         let lacking = format!("--drop-peer {gone} --accept-loss unproved,unseen,notarized,blocks,shards");
         let draft = federation.out(&format!("recover draft {salvages} {lacking} --dir p0 --out new"));
-        assert_eq!(draft.contains("These confirmed blocks"), survivors == 2, "{draft}");
+        // The kill may come before a survivor has stored the block's certificate. The draft must then name that very block.
+        let height = booked["height"].as_u64().unwrap();
+        let names_the_loss = if draft.contains(&format!("certified up to height {},", height - 1)) {
+            draft.contains(&format!("Accepted as lost: Block {height} may have been confirmed"))
+        } else {
+            draft.contains("These confirmed blocks")
+        };
+        assert_eq!(names_the_loss, survivors == 2, "{draft}");
         (0..5).for_each(|broker| _ = federation.out(&format!("sign new --broker b{broker}")));
         left.iter().for_each(|peer| {
             _ = federation.out(&format!("accept new --blocks new.blocks --dir {}", peer.name))
