@@ -351,6 +351,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One webhook id for two changes, and two for one](bugs/gateway/webhook-ids.md)
 - [Webhooks out of turn, and small wrong answers of the gateway](bugs/gateway/webhooks-and-small-answers.md)
 - [An old refusal passed for a present fact](bugs/client/an-old-refusal-passed-for-a-fact.md)
+- [A ticket of a block that a recovery abandoned is called failed](bugs/client/ticket-of-an-abandoned-block.md)
 
 **Freight and the console**
 

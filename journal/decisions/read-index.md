@@ -44,6 +44,24 @@ That commit also has this release's fixes, so the race does not give the index's
 
 **The aim among 600 peers was a p50 of 590 ms and a p99 of 850, and it was missed.** The proof still took 201 to 230 ms there. Seats' signatures cost 15% more cores, and where all peers share full cores that lengthens the queues.
 
+A second race, by the same method, was of fe182c7a. That has the three changes below, [the first window](first-window.md) and [the archive's schedule](archiving-by-schedule.md). Every history passed `check`.
+
+| workload | figure | 0.2.0 | fe182c7a |
+| --- | --- | --- | --- |
+| 20 a second, 4 peers | p50, ms | 320, 330, 334 | **150, 152, 161** |
+| | p99, ms | 449, 434, 451 | **309, 332, 389** |
+| 10,000 a second, 4 peers on 12 cores | booked a second | 7,830, 9,223, 8,114 | 9,242, 9,230, 9,380 |
+| | p50, ms | 635, 424, 461 | **330, 354, 311** |
+| | p99, ms | 2,392, 700, 1,073 | **565, 610, 594** |
+| | CPU for each, µs | 930, 860, 892 | **worse:** 967, 973, 923 |
+| 100 a second, 600 peers | p50, ms | 749, 726, 735 | 645, 688, 702 |
+| | p99, ms | 1,119, 1,074, 1,055 | 960, 1,037, 1,071 |
+| | cores | 18.8, 19.1, 18.1 | **worse:** 21.0, 21.2, 21.9 |
+| 600 a second, 600 peers | p50, ms | 2,635, 2,764, 2,622 | **worse:** 2,581, 2,947, 3,679 |
+| | p99, ms | 4,143, 4,025, 3,693 | **worse:** 3,746, 4,615, 5,883 |
+
+So the miss among 600 peers stands, and its cause has not been traced.
+
 ## What was tried against it
 
 A reviewer who had not written it read the code, modelled it and ran it under faults. None of that found a stale read.
@@ -54,7 +72,7 @@ A reviewer who had not written it read the code, modelled it and ran it under fa
 It found three costs. Two are fixed, and the third is narrowed:
 
 1. **One fast clock turned the index off, and it stayed off.** A client refused a header that was dated over 2 s from the index, either way. One block that is dated ahead drags every later one with it, and a busy log never gives that lead back.
-   With one clock 5 s fast, a read's p50 went from 19 ms to 156, and was 175 ms 17 s after the clock was put right. Only an old header is a danger, so the check now has one side. Lying leaders misdate blocks, so this may explain the miss among 600 peers.
+   With one clock 5 s fast, a read's p50 went from 19 ms to 156, and was 175 ms 17 s after the clock was put right. Only an old header is a danger, so the check now has one side. We guessed that lying leaders' dates thus explained the miss among 600 peers, and the second race showed that they do not.
 2. **A lying leader could make a batcher do pairings without limit,** by sending false indexes of a round whose block was saved. Those are now dropped. This was found by reading, and has no test.
 3. **Up to four searches for false signatures ran at once,** just before the leader's own proposal. A leader now asks for no index while it counts one, but several may be out already if signatures take over 50 ms. This too was found by reading, and has no test.
 
