@@ -50,6 +50,14 @@ impl Ticket {
         federations.any(|federation| Self::new(federation, self.id, self.read_height) == *self)
     }
 
+    /// Whether its window goes past the last block that a recovery kept, and a later block may have been confirmed and lost.
+    pub fn may_be_in_a_lost_block(&self, genesis: &Genesis) -> bool {
+        let outlasts = |(federation, last)| {
+            Self::new(federation, self.id, self.read_height) == *self && self.last_height() > last
+        };
+        genesis.lineage().any(outlasts) && !genesis.founding().v2.keeps_heights
+    }
+
     /// The last height at which it can commit.
     pub fn last_height(&self) -> Height {
         self.read_height.plus(WINDOW_BLOCKS + 1)

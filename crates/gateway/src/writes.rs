@@ -280,6 +280,7 @@ async fn persisted_fate(gateway: &Gateway, ticket: Ticket) -> Option<Fate> {
     };
     Some(match tokio::task::spawn_blocking(search).await.ok()?? {
         Searched::Found(receipt) => Fate::Included(receipt),
+        Searched::AbsentThrough(_) if ticket.may_be_in_a_lost_block(&gateway.config.genesis) => return None,
         Searched::AbsentThrough(_) => Fate::NeverIncluded,
     })
 }

@@ -121,7 +121,7 @@ impl Core {
                 return outcomes.tree().prove(&[ticket.id]).receipts(&header).ok()?.pop().map(Fate::Included);
             }
         }
-        Some(Fate::NeverIncluded)
+        (!ticket.may_be_in_a_lost_block(&self.config.genesis)).then_some(Fate::NeverIncluded)
     }
 
     /// Tests a batcher's word that `offer` was doomed by height `by`.

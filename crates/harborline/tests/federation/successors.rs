@@ -312,12 +312,7 @@ fn after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window
         let tickets = [saved.to_string(), client::Ticket { id, ..saved }.to_string()];
         for (ticket, fate) in tickets.iter().zip(fates) {
             let told = left[0].get(&format!("/v1/outcomes/{ticket}"));
-            if is_unsure {
-                assert!(told["result"] == fate || told["result"] == "failed", "{told}");
-                fixtures::may_fail(told["result"] == fate, told);
-            } else {
-                assert_eq!(told[if fate == "committed" { "outcome" } else { "result" }], fate, "{told}");
-            }
+            assert_eq!(told[if fate == "committed" { "outcome" } else { "result" }], fate, "{told}");
         }
     }
 }
