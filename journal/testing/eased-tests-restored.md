@@ -105,5 +105,5 @@ This pass did not compare `recovery.rs`, `serial.rs`, `gaps.rs`, `last_copies.rs
 | `test_the_gateway_keeps_to_its_document` | `share` and `ignore` must name columns of the sheet, which no schema can say | A hook makes them do so |
 | the outside check of requests | A replayed refusal now has `repeat`, and no appointment | `current` is checked in every repeat that has an appointment |
 | `a_row_books_no_second_door_for_a_load_that_is_punctuated_otherwise` | `A-11` and `A1-1` in one sheet are now one load, as they were in two sheets | The second row must be refused, and both must be booked once with `second_door` |
-| `after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window_shows_that` | It failed once, and showed [a bug](../bugs/client/ticket-of-an-abandoned-block.md) | That one case is an expected failure, with the same faults and timing |
+| `after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window_shows_that` | It failed once, and showed [a bug](../bugs/client/ticket-of-an-abandoned-block.md) | That is fixed. The draft may name the loss in either way, and the faults, the timing and the tickets' fates are as before |
 | `tests/test_version_3.py` | A gateway's port was 9856, which `dev` claims for the older fixtures as the first of their block of 32 | Its gateways have lower ports |

@@ -5,7 +5,12 @@ The draft then said that the block "may have been confirmed", where the test exp
 
 **A wrong guess** was that only the test's wording was at fault. A reviewer read on, and found that the ticket's answer would be wrong too.
 
-**Cause, by reading.** A recovery that accepts the loss of a notarized block keeps the log only up to the block before, and nothing records the abandoned one. A ticket's search finds every kept block whole, and answers "failed".
+Of 120 runs on six crowded cores, 19 then met the race, and gave that wrong answer.
+
+**Cause.** A recovery that accepts the loss of a notarized block keeps the log only up to the block before. A ticket's search finds every kept block whole, and answers "failed".
 The booking is indeed not in the new log, and its loss was accepted by name. But it may have been confirmed, so the answer should be "unknown", as it is for a certified block that was lost.
 
-**What is left.** This is open. A fix must record in the new genesis that blocks after the last kept one may have been confirmed, and the same may be needed for `--accept-loss unseen`. The test excuses that one answer, and only when it meets the race.
+**Fix** (`Ticket::may_be_in_a_lost_block`). The genesis already says, in `keeps_heights`, whether any recovery may have lost a block. If one may, a ticket whose window goes past its own federation's last kept block is "unknown" unless it is found.
+That flag covers the whole lineage, and is never set under protocol version 1. So some tickets that did fail are now "unknown" too.
+
+**Test.** `after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window_shows_that` shows it only when it meets the race.
