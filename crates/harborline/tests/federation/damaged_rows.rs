@@ -139,19 +139,32 @@ fn the_import_is_kept_until_the_archive_has_a_snapshot_of_it() {
     has(&peer.get("/v1/status")["archive"], json!({"snapshots": 1}));
 }
 
-#[test]
-#[should_panic(expected = "the shard is served again")]
-fn the_import_fills_a_shard_whose_rows_every_disk_loses_after_a_recovery() {
+fn lose_all_rows_after(writes: usize, recoveries: usize) {
     let (mut federation, _) = founded("--peers 2 --epoch-blocks 1000 --fold-period 4");
-    (0..20).for_each(|nth| _ = federation.peers[0].put(json!({format!("dock/yard/new/{nth}"): "folded"})));
-    federation.stop(Signal::TERM);
-    federation.run("dev recover").says(0, "resumes it");
-    federation.resume();
-    federation.peers[0].put(json!({"dock/yard/later": "written"}));
+    (0..writes).for_each(|nth| _ = federation.peers[0].put(json!({format!("dock/yard/new/{nth}"): "folded"})));
+    for _ in 0..recoveries {
+        federation.stop(Signal::TERM);
+        federation.run("dev recover").says(0, "resumes it");
+        federation.resume();
+        federation.peers[0].put(json!({"dock/yard/later": "written"}));
+    }
     federation.stop(Signal::TERM);
     federation.peers.iter().for_each(|peer| fs::remove_file(peer.data.join("rows")).unwrap());
     let _running = Vec::from_iter(federation.peers.iter().map(Peer::restart));
     eventually("the shard is served again", || {
         federation.run("get dock/yard/001 --dir p0").out.contains("load 001").then_some(())
     });
+    federation.run("get dock/yard/new/0 --dir p0").says(0, "folded");
+    federation.run("get dock/yard/later --dir p0").says(0, "written");
+}
+
+#[test]
+fn the_import_fills_a_shard_whose_rows_every_disk_loses_after_a_recovery() {
+    lose_all_rows_after(20, 1);
+}
+
+/// A recovery hands on only the last 128 blocks, so the others come from the archive.
+#[test]
+fn the_import_fills_a_shard_through_the_archived_blocks_of_two_recoveries() {
+    lose_all_rows_after(150, 2);
 }

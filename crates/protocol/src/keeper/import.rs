@@ -1,12 +1,13 @@
 //! A shard's rows as of genesis, streamed onto disks. A shard whose import was cut short does not pass for whole.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use proofs::row::{Kept, Packed, Past, Path, Row};
 use proofs::tree::{BadRows, Planter, Rows, Tree};
 use proofs::trie::{Span, start_of};
-use proofs::{Hash, Height, Shard};
+use proofs::{Genesis, Hash, Height, Shard};
 
 use super::aside;
 use super::disk::{Change, Disk, Mark, Save};
@@ -40,18 +41,42 @@ pub fn import(disks: &[&dyn Disk], shard: Shard, rows: impl IntoIterator<Item = 
     }
 }
 
-/// Takes `shard` back to genesis, when its tree had this `root`, if the disk has kept a true copy of those rows. The blocks
+/// What a genesis says of a shard that did not begin empty.
+#[derive(Clone, Copy)]
+pub(super) enum Imported {
+    WithRoot(Hash),
+    /// A recovery's genesis has only later roots. The disk's checksums then vouch for the import, until the blocks have
+    /// brought the shard to a certified tree.
+    BeforeRecovery,
+}
+
+impl Imported {
+    pub fn by_shard(genesis: &Genesis) -> BTreeMap<Shard, Self> {
+        let shards = genesis.federation().settings.shards.all();
+        let root = |shard: Shard| genesis.founding().imported.get(usize::from(shard.0)).copied();
+        let of = |shard| match root(shard).filter(|_| genesis.predecessor().is_none()) {
+            Some(root) => (shard, Self::WithRoot(root)),
+            None => (shard, Self::BeforeRecovery),
+        };
+        shards.filter(|shard| !genesis.beginning(*shard).was_empty).map(of).collect()
+    }
+
+    fn may_be(self, rows: &dyn Rows) -> bool {
+        Tree::over(rows).is_ok_and(|tree| !matches!(self, Self::WithRoot(root) if root != tree.root()))
+    }
+}
+
+/// Takes `shard` back to the log's first block, if the disk has kept a sound copy of the imported rows. The blocks
 /// can then fill the shard, as they do one that began empty. Returns whether it did.
 ///
 /// With `moves_aside`, what is stored is first set aside. Otherwise it is cleared.
 pub(super) fn import_again(
     disk: &dyn Disk,
     shard: Shard,
-    root: Hash,
+    imported: Imported,
     moves_aside: bool,
 ) -> Result<bool, BadRows> {
-    let is_true = |rows: &dyn Rows| Tree::over(rows).is_ok_and(|tree| tree.root() == root);
-    let Some(rows) = disk.imported(shard).filter(|rows| is_true(&**rows)) else { return Ok(false) };
+    let Some(rows) = disk.imported(shard).filter(|rows| imported.may_be(&**rows)) else { return Ok(false) };
     if moves_aside {
         disk.write(&[Change::Move { from: shard, to: aside::number_for(shard) }])
             .map_err(|_| BadRows::Unreadable)?;

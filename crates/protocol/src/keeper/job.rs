@@ -15,7 +15,7 @@ use proofs::{Hash, Height, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
 use super::draft::Mended;
-use super::import::import_again;
+use super::import::{Imported, import_again};
 use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
 use super::{aside, forgery};
@@ -157,16 +157,16 @@ fn prepare(
     }
 }
 
-/// A shard that was imported with the root `imported` begins from that import, unless all of its rows are stored.
+/// A shard that was `imported` begins from that import, unless all of its rows are stored.
 fn open(
     disk: &dyn Disk,
     shard: Shard,
-    imported: Option<Hash>,
+    imported: Option<Imported>,
     mut is_in_place: bool,
 ) -> Result<Finding, BadRows> {
     let mut marked = if is_in_place { None } else { disk.marked(shard)? };
-    if let Some(root) = imported.filter(|_| marked.as_ref().is_none_or(|(mark, _)| mark.whole.is_none()))
-        && import_again(disk, shard, root, is_in_place)?
+    if let Some(imported) = imported.filter(|_| marked.as_ref().is_none_or(|(mark, _)| mark.whole.is_none()))
+        && import_again(disk, shard, imported, is_in_place)?
     {
         (marked, is_in_place) = (disk.marked(shard)?, false);
     }
@@ -182,7 +182,7 @@ impl Job {
     /// Runs all the errands with one write, which also clears each stored shard that `is_freed`.
     pub(super) fn store(
         disk: Arc<dyn Disk>,
-        imported: Arc<BTreeMap<Shard, Hash>>,
+        imported: Arc<BTreeMap<Shard, Imported>>,
         errands: Vec<(Spell, Errand)>,
         is_freed: Option<impl Fn(&Shard) -> bool + Send + 'static>,
     ) -> Self {

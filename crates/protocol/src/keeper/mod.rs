@@ -27,7 +27,7 @@ use proofs::pool::Pool;
 use proofs::registry::Rebuildable;
 use proofs::table::{EntryProof, Table};
 use proofs::tree::BadRows;
-use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height, PeerId, PeerKey, Shard};
+use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 
 pub use self::aside::numbers_of;
 pub(crate) use self::context::{CARRIER_CREWS, FEED_BLOCKS, FETCHED_BLOCKS, REMINDER_GAP, crew_of};
@@ -38,6 +38,7 @@ pub use self::holding::is_ample;
 use self::holding::{Holding, Stage};
 pub use self::import::{import, in_order};
 pub use self::job::{Done, Job};
+use self::import::Imported;
 use self::job::{Finding, Opening, Outcome, Spell};
 pub use self::lane::Lane;
 pub use self::snapshot::{Commission, Restored};
@@ -133,7 +134,7 @@ pub enum Progress {
 pub struct Keeper {
     context: Context,
     /// The shards that had rows at genesis, each with its tree's root then.
-    imported: Arc<BTreeMap<Shard, Hash>>,
+    imported: Arc<BTreeMap<Shard, Imported>>,
     /// `None` until the first assignment.
     holdings: Option<BTreeMap<Shard, Holding>>,
     early_feeds: BTreeMap<(Height, PeerKey), Feed>,
@@ -154,8 +155,6 @@ impl Keeper {
     /// `key` is this peer's own.
     pub fn new(genesis: &Genesis, key: PeerKey, lane: Lane, disk: Arc<dyn Disk>) -> Self {
         let table = genesis.table();
-        let has_rows = |shard: &Shard| !genesis.beginning(*shard).was_empty;
-        let with_root = |shard| Some((shard, table.prove(shard)?.entry.tree));
         let context = Context {
             shards: table.shards(),
             lane,
@@ -176,7 +175,7 @@ impl Keeper {
         };
         Self {
             context,
-            imported: Arc::new(table.shards().all().filter(has_rows).filter_map(with_root).collect()),
+            imported: Arc::new(Imported::by_shard(genesis)),
             holdings: None,
             early_feeds: BTreeMap::new(),
             put_off: Vec::new(),
