@@ -1,8 +1,8 @@
-//! Four lanes of messages on one stream of bytes.
+//! Five lanes of messages on one stream of bytes.
 //!
 //! A message travels as fragments, so an urgent one waits for at most one write of bulk. A fragment's header is
 //! a byte of flags and a two-byte length. Nothing announces a message's size, so a receiver never holds memory
-//! on a sender's word.
+//! on a sender's word. A mark and its [echo](crate::spare) are headers with no fragment.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -10,26 +10,45 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 
+use crate::spare::{MARKS_MAX, Stamp};
 use crate::{Fault, LANES, Lane};
 
 const HEADER_BYTES: usize = 3;
 /// Each lane's flags.
-const LANE_FLAGS: [u8; LANES] = [0, 1, 4, 5];
+const LANE_FLAGS: [u8; LANES] = [0, 1, 4, 5, 8];
 const LAST: u8 = 2;
+const MARK_FLAGS: u8 = 16;
+/// In place of a length, an echo has a [`Stamp`].
+const ECHO_FLAGS: u8 = 17;
 
 /// The most that a lane may put into one write.
 pub const TURN_BYTES: usize = u16::MAX as usize;
 /// Bulk has this many times a background lane's share of a write.
 pub const BACKGROUND_PARTS: usize = 4;
 
-/// What each lane may put into a write that has up to this much bulk.
-pub fn shares(bulk_bytes: usize) -> [usize; LANES] {
+/// What each lane may put into a write that has up to this much bulk, while the spare lane's window has this much room.
+pub fn shares(bulk_bytes: usize, spare_bytes: usize) -> [usize; LANES] {
     let background_bytes = bulk_bytes.div_ceil(BACKGROUND_PARTS);
-    [TURN_BYTES, bulk_bytes, background_bytes, background_bytes]
+    [TURN_BYTES, bulk_bytes, background_bytes, background_bytes, background_bytes.min(spare_bytes)]
 }
 
 /// A fragment that adds nothing to any message.
 pub const PROBE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+pub const MARK: [u8; HEADER_BYTES] = [MARK_FLAGS, 0, 0];
+
+pub fn echo(read: Stamp) -> [u8; HEADER_BYTES] {
+    let [low, high] = read.to_le_bytes();
+    [ECHO_FLAGS, low, high]
+}
+
+pub const TOO_MANY_MARKS: Fault = Fault::Misbehaved("it sent too many marks or echoes");
+
+/// What a stream has had besides its messages.
+#[derive(Debug, Default, PartialEq)]
+pub struct Signals {
+    pub marks: usize,
+    pub echoes: Vec<Stamp>,
+}
 
 /// The messages that a connection has taken from its queues and not yet written in full.
 #[derive(Default)]
@@ -40,12 +59,16 @@ impl Outgoing {
         &mut self.0[lane as usize]
     }
 
+    pub fn bytes_in(&self, lane: Lane) -> usize {
+        self.0[lane as usize].iter().map(Bytes::len).sum()
+    }
+
     /// The bytes of the next write, which are none if nothing is in hand. Each lane has a share of every write, so none
     /// can starve another. Votes wait for the whole of a write.
-    pub fn next_write(&mut self, bulk_bytes: usize) -> Vec<u8> {
+    pub fn next_write(&mut self, shares: [usize; LANES]) -> Vec<u8> {
         let bytes = self.0.iter().flatten().map(|message| HEADER_BYTES + message.len().min(TURN_BYTES));
         let mut write = Vec::with_capacity(bytes.sum());
-        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(shares(bulk_bytes)) {
+        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(shares) {
             while let Some(message) = messages.front_mut().filter(|_| room > 0) {
                 let len = message.len().min(room);
                 let last = len == message.len();
@@ -72,6 +95,7 @@ pub struct Incoming {
     fragment_bytes_left: usize,
     unfinished: [Vec<u8>; LANES],
     began: [Option<Instant>; LANES],
+    signals: Signals,
 }
 
 impl Incoming {
@@ -90,6 +114,10 @@ impl Incoming {
                 self.fragment_bytes_left = u16::from_le_bytes([self.header[1], self.header[2]]).into();
             }
             let flags = self.header[0];
+            if matches!(flags, MARK_FLAGS | ECHO_FLAGS) {
+                self.take_signal()?;
+                continue;
+            }
             let Some(lane) = LANE_FLAGS.iter().position(|lane| *lane == flags & !LAST) else {
                 return Err(Fault::Misbehaved("it sent a malformed fragment"));
             };
@@ -111,6 +139,22 @@ impl Incoming {
                 self.began[lane] = None;
             }
         }
+    }
+
+    fn take_signal(&mut self) -> Result<(), Fault> {
+        let ([flags, low, high], Signals { marks, echoes }) = (self.header, &mut self.signals);
+        if flags == MARK_FLAGS {
+            *marks += 1;
+        } else {
+            echoes.push(Stamp::from_le_bytes([low, high]));
+        }
+        self.header_len = 0;
+        if echoes.len().max(*marks) > MARKS_MAX { Err(TOO_MANY_MARKS) } else { Ok(()) }
+    }
+
+    /// The marks and echoes that have come since the last call.
+    pub(crate) fn signals(&mut self) -> Signals {
+        mem::take(&mut self.signals)
     }
 
     /// When the oldest unfinished message was first seen here. Finishing others in other lanes does not change that.
@@ -135,9 +179,9 @@ mod tests {
     fn an_urgent_message_overtakes_bulk_that_has_begun() {
         let (mut outgoing, mut incoming, mut heard) = (Outgoing::default(), Incoming::default(), Vec::new());
         outgoing.lane(Lane::Bulk).push_back(vec![0; 10 * TURN_BYTES].into());
-        incoming.feed(&outgoing.next_write(TURN_BYTES), usize::MAX, &mut heard).unwrap();
+        incoming.feed(&outgoing.next_write(shares(TURN_BYTES, usize::MAX)), usize::MAX, &mut heard).unwrap();
         outgoing.lane(Lane::Urgent).push_back("vote".into());
-        incoming.feed(&outgoing.next_write(TURN_BYTES), usize::MAX, &mut heard).unwrap();
+        incoming.feed(&outgoing.next_write(shares(TURN_BYTES, usize::MAX)), usize::MAX, &mut heard).unwrap();
         assert_eq!(heard, ["vote"]);
     }
 
@@ -147,7 +191,7 @@ mod tests {
         outgoing.lane(Lane::background(1 << 20)).push_back(vec![0; 1 << 20].into());
         outgoing.lane(Lane::background(4)).push_back("fold".into());
         outgoing.lane(Lane::Bulk).push_back("shred".into());
-        incoming.feed(&outgoing.next_write(TURN_BYTES), usize::MAX, &mut heard).unwrap();
+        incoming.feed(&outgoing.next_write(shares(TURN_BYTES, usize::MAX)), usize::MAX, &mut heard).unwrap();
         assert_eq!(heard, ["shred", "fold"]);
     }
 
@@ -158,6 +202,16 @@ mod tests {
             Incoming::default().feed(&stream, 1, &mut Vec::new()).is_ok()
         };
         assert!(feed(&LANE_FLAGS[..2]) && !feed(&LANE_FLAGS[..3]));
+    }
+
+    #[test]
+    fn marks_and_echoes_pass_between_fragments_and_are_bounded() {
+        let (mut incoming, mut heard) = (Incoming::default(), Vec::new());
+        let stream = [&[8, 1, 0, 7][..], &MARK, &echo(0x1234), &[8 | LAST, 1, 0, 9]].concat();
+        stream.chunks(2).for_each(|bytes| incoming.feed(bytes, 2, &mut heard).unwrap());
+        assert_eq!(heard, [&[7, 9][..]]);
+        assert_eq!(incoming.signals(), Signals { marks: 1, echoes: vec![0x1234] });
+        assert_eq!(incoming.feed(&echo(0).repeat(MARKS_MAX + 1), 2, &mut heard), Err(TOO_MANY_MARKS));
     }
 
     #[test]
@@ -181,7 +235,7 @@ mod tests {
             }
             let sent: Vec<Bytes> = outgoing.0.iter().flatten().cloned().collect();
             let mut stream = PROBE.to_vec();
-            while let write @ [_, ..] = &outgoing.next_write(TURN_BYTES)[..] {
+            while let write @ [_, ..] = &outgoing.next_write(shares(TURN_BYTES, usize::MAX))[..] {
                 stream.extend(write);
             }
             let (mut incoming, mut heard) = (Incoming::default(), Vec::new());

@@ -28,6 +28,7 @@ mod read_ahead;
 mod relay;
 mod relay_address;
 mod sites;
+pub mod spare;
 mod stream;
 mod table;
 mod tcp;
@@ -64,16 +65,19 @@ pub enum Lane {
     Urgent,
     /// Batches and chunks.
     Bulk,
-    /// What no round waits for. It has a smaller share of the link.
+    /// What no round waits for, though the log needs it soon. It has a smaller share of the link.
     Background,
     /// The same, for messages that are so long that the others must not wait behind them.
     LongBackground,
+    /// What can take as long as it must. It gets only [what the line has left](spare).
+    Spare,
 }
 
-const LANES: usize = 4;
+pub const LANES: usize = 5;
 
 impl Lane {
-    const ALL: [Self; LANES] = [Self::Urgent, Self::Bulk, Self::Background, Self::LongBackground];
+    const ALL: [Self; LANES] =
+        [Self::Urgent, Self::Bulk, Self::Background, Self::LongBackground, Self::Spare];
 
     pub fn background(bytes: usize) -> Self {
         if bytes > 256 << 10 { Self::LongBackground } else { Self::Background }

@@ -93,10 +93,10 @@ mod tests {
     #[test]
     fn on_an_office_uplink_a_vote_waits_behind_little_and_no_lane_escapes_the_limit() {
         let limit = Limit::new(250_000.try_into().unwrap());
-        for lane in [Lane::Bulk, Lane::Background, Lane::LongBackground] {
+        for lane in [Lane::Bulk, Lane::Background, Lane::LongBackground, Lane::Spare] {
             let mut outgoing = Outgoing::default();
             outgoing.lane(lane).push_back(vec![0; 1 << 20].into());
-            let bytes = outgoing.next_write(limit.turn_bytes()).len();
+            let bytes = outgoing.next_write(crate::shares(limit.turn_bytes(), usize::MAX)).len();
             assert!((SMALL_BYTES_MAX + 1..5000).contains(&bytes), "a write of {bytes} bytes");
         }
     }

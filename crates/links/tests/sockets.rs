@@ -431,6 +431,27 @@ async fn closed_links_say_when_their_port_is_free() {
     Listener::bind(&address).unwrap();
 }
 
+/// The receiver's handler takes eight events and then waits, so nothing more is read or echoed.
+#[tokio::test]
+async fn the_spare_lane_waits_for_echoes_and_holds_up_no_other_lane() {
+    let mut peer = End::start(listening(1));
+    let sender = End::start(config(2)).knowing(&peer);
+    sender.reach(&peer).await;
+    for _ in 0..1000 {
+        sender.links.send(&peer.key, Lane::Spare, vec![7; 10_000].into());
+    }
+    until(|| peer.events.capacity() == 0).await;
+    sender.send(&peer, "vote");
+    let mut before = 0;
+    while peer.receive(sender.key).await != "vote" {
+        before += 1;
+    }
+    assert!(before < 30, "the vote came after {before} spare messages");
+    for _ in before..1000 {
+        assert_eq!(peer.receive(sender.key).await.len(), 10_000);
+    }
+}
+
 #[tokio::test]
 async fn a_limit_is_shared_by_all_connections() {
     let mut peers = [1, 2].map(|seed| End::start(listening(seed)));

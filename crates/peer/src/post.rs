@@ -305,7 +305,8 @@ impl Post {
             let is_dear = matches!(message, Message::Answer { answer: Answer::Keeper(_), .. })
                 && bytes.len() > CHEAP_ANSWER_BYTES_MAX;
             let lane = match &message {
-                _ if message.is_background() => Lane::background(bytes.len()),
+                _ if message.can_wait() => Lane::Spare,
+                _ if message.is_fold() => Lane::background(bytes.len()),
                 _ if message.is_bulk() || is_dear => Lane::Bulk,
                 _ => Lane::Urgent,
             };

@@ -141,7 +141,8 @@ fn the_import_is_kept_until_the_archive_has_a_snapshot_of_it() {
 
 fn lose_all_rows_after(writes: usize, recoveries: usize) {
     let (mut federation, _) = founded("--peers 2 --epoch-blocks 1000 --fold-period 4");
-    (0..writes).for_each(|nth| _ = federation.peers[0].put(json!({format!("dock/yard/new/{nth}"): "folded"})));
+    (0..writes)
+        .for_each(|nth| _ = federation.peers[0].put(json!({format!("dock/yard/new/{nth}"): "folded"})));
     for _ in 0..recoveries {
         federation.stop(Signal::TERM);
         federation.run("dev recover").says(0, "resumes it");

@@ -13,14 +13,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofs::PeerKey;
+use proofs::{PeerKey, version};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Shared;
-use crate::frame::{Incoming, Outgoing, PROBE, TURN_BYTES};
+use crate::frame::{self, Incoming, MARK, Outgoing, PROBE, Signals, TOO_MANY_MARKS, TURN_BYTES};
 use crate::limit::Limit;
 use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
+use crate::spare::{MARKS_MAX, Stamp, Window};
 use crate::stream::{Stream, in_time};
 use crate::table::Line;
 use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
@@ -41,6 +42,9 @@ pub struct Connection {
     used: Mutex<Instant>,
     /// When its task last woke, and began to wait for a turn.
     woke: Mutex<std::time::Instant>,
+    window: Mutex<Window>,
+    /// When it read each mark that it has yet to echo.
+    unechoed: Mutex<Vec<Stamp>>,
 }
 
 impl Connection {
@@ -52,6 +56,8 @@ impl Connection {
             line,
             used: Mutex::new(Instant::now()),
             woke: Mutex::new(std::time::Instant::now()),
+            window: Mutex::default(),
+            unechoed: Mutex::default(),
         }
     }
 
@@ -119,7 +125,7 @@ impl Connection {
             // The refill takes all that an earlier wake-up was about.
             std::pin::pin!(self.line.wake.notified()).enable();
             let current = self.refill(&mut outgoing, &mut charges, written_bytes);
-            let mut write = outgoing.next_write(limit.map_or(TURN_BYTES, Limit::turn_bytes));
+            let mut write = self.next_write(&mut outgoing, limit, current);
             if self.line.doubted.swap(false, Ordering::Relaxed) {
                 write.extend(PROBE);
             }
@@ -154,6 +160,43 @@ impl Connection {
         }
     }
 
+    fn now_ms(&self) -> u64 {
+        self.line.opened.elapsed().as_millis() as u64
+    }
+
+    /// A connection that is no longer the `current` one finishes what it has in hand, and waits for no echo.
+    fn next_write(&self, outgoing: &mut Outgoing, limit: Option<&Limit>, current: bool) -> Vec<u8> {
+        let (mut window, spare_bytes) = (self.window.lock(), outgoing.bytes_in(Lane::Spare));
+        let room = if current { window.room() } else { usize::MAX };
+        let mut write = outgoing.next_write(frame::shares(limit.map_or(TURN_BYTES, Limit::turn_bytes), room));
+        if spare_bytes > 0 && window.sent(spare_bytes - outgoing.bytes_in(Lane::Spare), self.now_ms()) {
+            write.extend(MARK);
+        }
+        write.extend(self.unechoed.lock().drain(..).flat_map(frame::echo));
+        write
+    }
+
+    fn take_signals(&self, Signals { marks, echoes }: Signals) -> Result<(), Fault> {
+        if marks > 0 || !echoes.is_empty() {
+            let (now_ms, mut unechoed) = (self.now_ms(), self.unechoed.lock());
+            echoes.into_iter().for_each(|read| self.window.lock().echoed(read, now_ms));
+            unechoed.extend(std::iter::repeat_n(now_ms as Stamp, marks));
+            self.line.wake.notify_one();
+            if unechoed.len() > MARKS_MAX {
+                return Err(TOO_MANY_MARKS);
+            }
+        }
+        Ok(())
+    }
+
+    /// The lane in which the other end is sent what is queued in `lane`, once that is known. Release 0.2.0 has no spare lane.
+    fn lane_on_the_wire(&self, lane: Lane) -> Option<Lane> {
+        if lane == Lane::Spare && *self.line.version.get()? < version::LINKS_WITH_SPARE_LANE {
+            return Some(Lane::LongBackground);
+        }
+        Some(lane)
+    }
+
     /// Takes more for each lane that has nothing in hand. Says whether the connection is still the current one.
     fn refill(
         &self,
@@ -168,9 +211,10 @@ impl Connection {
         let Some(queues) = table.queues(&self.key, &self.line) else { return false };
         let mut taken = 0;
         for lane in Lane::ALL {
-            let hand = outgoing.lane(lane);
+            let Some(on_the_wire) = self.lane_on_the_wire(lane) else { continue };
+            let hand = outgoing.lane(on_the_wire);
             if hand.is_empty() {
-                charges[lane as usize] = queues[lane as usize].take_turn(hand);
+                charges[on_the_wire as usize] = queues[lane as usize].take_turn(hand);
                 taken += hand.len();
             }
         }
@@ -189,6 +233,7 @@ impl Connection {
         if !self.line.is_greeted() {
             _ = self.line.version.set(Box::pin(in_time(self.shared.greeting.expect(&mut reader))).await?);
             self.shared.table.lock().greeted(self.key, &self.line);
+            self.line.wake.notify_one();
         }
         let mut incoming = Incoming::default();
         let (mut is_known, mut charge, mut deadline) = (false, Charge::default(), None);
@@ -212,6 +257,7 @@ impl Connection {
                 None => read.await,
             };
             self.shared.table.lock().heard(&self.key, bytes, messages.len());
+            self.take_signals(incoming.signals())?;
             // A stranger cannot keep its memory by sending a byte now and then.
             let progressed = is_known || !messages.is_empty();
             let (arrived, held) = (*self.woke.lock(), incoming.unfinished_bytes());

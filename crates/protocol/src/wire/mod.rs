@@ -102,8 +102,8 @@ impl Message {
         matches!(self, Self::Seat(SeatMessage::Fold(_) | SeatMessage::Witness { .. }))
     }
 
-    /// Whether this is bulk that no round waits for: a fold, the archive's pieces, or a copy of a shard.
-    pub fn is_background(&self) -> bool {
+    /// Whether this is bulk that should take only what a line has left: the archive's pieces, or a copy of a shard.
+    pub fn can_wait(&self) -> bool {
         match self {
             Self::Answer { answer, .. } => {
                 matches!(
@@ -114,8 +114,7 @@ impl Message {
                         )
                 )
             }
-            Self::Parcel(_) => true,
-            _ => self.is_fold(),
+            _ => matches!(self, Self::Parcel(_)),
         }
     }
 

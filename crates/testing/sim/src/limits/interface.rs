@@ -2,15 +2,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use links::{Lane, REPEATS_COMPARED_MAX};
+use links::spare::{Stamp, Window};
+use links::{LANES, Lane, REPEATS_COMPARED_MAX};
 use protocol::Message;
 
 /// What one connection sends before the next has its turn.
 const TURN_BYTES: u64 = 16 << 10;
+/// An echo comes this long after its mark has left the uplink. So the spare lane sees no queue at the receiver, as a real one does.
+const ECHO_MS: u64 = 70;
 
 pub fn lane_of(message: &Message, bytes: u64) -> Lane {
     match message {
-        _ if message.is_background() => Lane::background(bytes as usize),
+        _ if message.can_wait() => Lane::Spare,
+        _ if message.is_fold() => Lane::background(bytes as usize),
         _ if message.is_bulk() => Lane::Bulk,
         _ => Lane::Urgent,
     }
@@ -19,8 +23,8 @@ pub fn lane_of(message: &Message, bytes: u64) -> Lane {
 /// How a link fills its socket.
 #[derive(Clone, Copy)]
 pub struct Writes {
-    /// What each lane may put into one write.
-    shares: [usize; 4],
+    /// The most bulk in one write.
+    bulk_bytes: usize,
     /// A socket takes another write while it has less than this to send.
     unsent_max: u64,
 }
@@ -29,44 +33,70 @@ impl Writes {
     /// A limit holds each write back until the uplink has room for it. Without one, the socket is kept full.
     pub fn under(limit: Option<&links::Limit>) -> Self {
         let unsent_max = if limit.is_some() { 1 } else { links::TURN_BYTES as u64 };
-        Self { shares: links::shares(limit.map_or(links::TURN_BYTES, links::Limit::turn_bytes)), unsent_max }
+        Self { bulk_bytes: limit.map_or(links::TURN_BYTES, links::Limit::turn_bytes), unsent_max }
     }
+}
+
+enum Written<T> {
+    /// An item goes with its last fragment.
+    Fragment(u64, Option<T>),
+    Mark,
 }
 
 struct Connection<T> {
     /// Each item has the bytes that it has left to write.
-    lanes: [VecDeque<(u64, T)>; 4],
-    /// The fragments that have been written, which nothing can pass. An item goes with its last.
-    socket: VecDeque<(u64, Option<T>)>,
+    lanes: [VecDeque<(u64, T)>; LANES],
+    /// What has been written, which nothing can pass.
+    socket: VecDeque<Written<T>>,
     unsent: u64,
+    /// On an uplink, once the spare lane has been used.
+    window: Option<Window>,
 }
 
 impl<T> Connection<T> {
-    fn write(&mut self, writes: Writes) {
-        while self.unsent < writes.unsent_max && self.lanes.iter().any(|lane| !lane.is_empty()) {
-            for (lane, mut room) in self.lanes.iter_mut().zip(writes.shares.map(|share| share as u64)) {
+    fn write(&mut self, writes: Writes, now_ms: u64) {
+        while self.unsent < writes.unsent_max {
+            let shares =
+                links::shares(writes.bulk_bytes, self.window.as_ref().map_or(usize::MAX, Window::room));
+            let (before, mut spare_bytes) = (self.socket.len(), 0);
+            for (lane, share) in self.lanes.iter_mut().zip(shares) {
+                let mut room = share as u64;
                 while let Some((left, _)) = lane.front_mut().filter(|_| room > 0) {
                     let bytes = room.min(*left);
                     (*left, room, self.unsent) = (*left - bytes, room - bytes, self.unsent + bytes);
                     let ended = if *left == 0 { lane.pop_front() } else { None };
-                    self.socket.push_back((bytes, ended.map(|(_, item)| item)));
+                    self.socket.push_back(Written::Fragment(bytes, ended.map(|(_, item)| item)));
                 }
+                // The spare lane is the last.
+                spare_bytes = share - room as usize;
+            }
+            if self.window.as_mut().is_some_and(|window| window.sent(spare_bytes, now_ms)) {
+                self.socket.push_back(Written::Mark);
+            }
+            if self.socket.len() == before {
+                return;
             }
         }
     }
 
-    /// Sends up to `room` bytes, and says how many that was.
-    fn send(&mut self, room: u64, writes: Writes, carried: &mut Vec<T>) -> u64 {
-        let mut sent = 0;
-        while let Some((left, _)) = self.socket.front_mut().filter(|_| sent < room) {
+    /// Sends up to `room` bytes, and says how many that was, and how many marks.
+    fn send(&mut self, room: u64, writes: Writes, now_ms: u64, carried: &mut Vec<T>) -> (u64, usize) {
+        let (mut sent, mut marks) = (0, 0);
+        while let Some(written) = self.socket.front_mut().filter(|_| sent < room) {
+            let Written::Fragment(left, item) = written else {
+                self.socket.pop_front();
+                marks += 1;
+                continue;
+            };
             let bytes = (room - sent).min(*left);
             (*left, sent, self.unsent) = (*left - bytes, sent + bytes, self.unsent - bytes);
             if *left == 0 {
-                carried.extend(self.socket.pop_front().and_then(|(_, item)| item));
+                carried.extend(item.take());
+                self.socket.pop_front();
             }
-            self.write(writes);
+            self.write(writes, now_ms);
         }
-        sent
+        (sent, marks)
     }
 }
 
@@ -76,23 +106,45 @@ impl<T> Connection<T> {
 /// A full downlink holds a real sender back. Here there is no flow control, and all that was sent waits for the downlink.
 pub struct Line<K, T> {
     writes: Writes,
-    /// Those that have something to send, and their order.
+    is_uplink: bool,
+    /// Those that have something to send, or a window.
     connections: BTreeMap<K, Connection<T>>,
+    /// Those whose sockets are not empty.
     turns: VecDeque<K>,
+    /// When each mark that has no echo yet was carried.
+    marks: VecDeque<(u64, K)>,
+    /// Each call of [`Self::carry`] is a millisecond.
+    now_ms: u64,
 }
 
 impl<K: Copy + Ord, T> Line<K, T> {
     pub fn new(writes: Writes) -> Self {
-        Self { writes, connections: BTreeMap::new(), turns: VecDeque::new() }
+        let (connections, turns, marks) = Default::default();
+        Self { writes, is_uplink: true, connections, turns, marks, now_ms: 0 }
+    }
+
+    pub fn downlink(writes: Writes) -> Self {
+        Self { is_uplink: false, ..Self::new(writes) }
+    }
+
+    fn write(&mut self, key: K, change: impl FnOnce(&mut Connection<T>)) {
+        let new =
+            || Connection { lanes: Default::default(), socket: VecDeque::new(), unsent: 0, window: None };
+        let connection = self.connections.entry(key).or_insert_with(new);
+        let was_idle = connection.socket.is_empty();
+        change(connection);
+        connection.write(self.writes, self.now_ms);
+        self.turns.extend((was_idle && !connection.socket.is_empty()).then_some(key));
     }
 
     pub fn push(&mut self, key: K, lane: Lane, bytes: u64, item: T) {
-        let connection = self.connections.entry(key).or_insert_with(|| {
-            self.turns.push_back(key);
-            Connection { lanes: Default::default(), socket: VecDeque::new(), unsent: 0 }
+        let has_window = self.is_uplink && lane == Lane::Spare;
+        self.write(key, |connection| {
+            if has_window {
+                connection.window.get_or_insert_default();
+            }
+            connection.lanes[lane as usize].push_back((bytes, item));
         });
-        connection.lanes[lane as usize].push_back((bytes, item));
-        connection.write(self.writes);
     }
 
     /// The items among which a link looks for a repeat. It forgets each once its socket has all of it.
@@ -103,16 +155,23 @@ impl<K: Copy + Ord, T> Line<K, T> {
 
     /// Carries this many bytes, and returns the items whose last byte was among them.
     pub fn carry(&mut self, mut room: u64) -> Vec<T> {
-        let mut carried = Vec::new();
+        self.now_ms += 1;
+        let (mut carried, now_ms) = (Vec::new(), self.now_ms);
+        while let Some(&(carried_ms, key)) = self.marks.front().filter(|(at, _)| *at + ECHO_MS <= now_ms) {
+            self.marks.pop_front();
+            self.write(key, |it| it.window.iter_mut().for_each(|it| it.echoed(carried_ms as Stamp, now_ms)));
+        }
         while room > 0
             && let Some(key) = self.turns.pop_front()
         {
             let connection = self.connections.get_mut(&key).expect("only a connection has a turn");
-            room -= connection.send(room.min(TURN_BYTES), self.writes, &mut carried);
-            if connection.socket.is_empty() {
-                self.connections.remove(&key);
-            } else {
+            let (bytes, marks) = connection.send(room.min(TURN_BYTES), self.writes, now_ms, &mut carried);
+            room -= bytes;
+            self.marks.extend(std::iter::repeat_n((now_ms, key), marks));
+            if !connection.socket.is_empty() {
                 self.turns.push_back(key);
+            } else if connection.window.is_none() {
+                self.connections.remove(&key);
             }
         }
         carried

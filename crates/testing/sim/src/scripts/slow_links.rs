@@ -237,7 +237,6 @@ fn snapshots_are_made_and_hold_up_no_booking_among_offices() {
 }
 
 #[test]
-#[should_panic(expected = "a booking took")]
 fn snapshots_are_made_and_hold_up_no_booking_among_offices_with_no_upload_limit() {
     book_beside_snapshots(Uploads::Unlimited);
 }
