@@ -84,6 +84,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used nine-tenths of its room for the archive. Raise `archive_megabytes`."
 
+      - alert: HarborlineRoomRunningOut
+        expr: harborline_days_left < 30
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At the past week's rate, the {{ $labels.room }} of {{ $labels.instance }} lasts {{ $value }} more days."
+
+      - alert: HarborlineListenerFailing
+        expr: harborline_failing_listeners > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot open its TLS port or its Unix socket. `harborline doctor` there says why."
+
+      - alert: HarborlineCertificateExpiring
+        expr: harborline_certificate_seconds_left < 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} has under 30 days left. Renew it, or run `harborline https` again."
+
       - alert: HarborlineBudgetRunningOut
         # The budget refills all the time, so one that is used up stays just above 0.
         expr: predict_linear(harborline_budget_left_bytes[30m], 3600) < 65536

@@ -54,6 +54,9 @@ CASES = {
         {"harborline_archive_bytes": "91x70", "harborline_archive_limit_bytes": "100x70"},
         {"harborline_archive_bytes": "89x70", "harborline_archive_limit_bytes": "100x70"},
     ),
+    "RoomRunningOut": (60, *one('harborline_days_left{room="disk"}', "29x70", "29x30 30x40")),
+    "ListenerFailing": (5, *one("harborline_failing_listeners", "1x70", "1x2 0x68")),
+    "CertificateExpiring": (10, *one("harborline_certificate_seconds_left", "2591999x70", "2592000x70")),
     "BudgetRunningOut": (25, *one("harborline_budget_left_bytes", "70000000-1000000x70", "200000000-1000000x70")),
     "UpgradeWaiting": (
         60,

@@ -64,6 +64,8 @@ function drawPeer(status, { in_pool: isInPool, may_vote: mayVote, caught }) {
     ["Name", `${status.name}, of ${status.broker}`],
     ["Votes", votes],
     ["Its disk", status.trouble ?? (status.mending ? "Being checked and mended" : "In order")],
+    ...(status.room_warning ? [["Room", status.room_warning]] : []),
+    ...(status.listener_warning ? [["Listeners", status.listener_warning]] : []),
     ["Double votes", caught ? `${count(caught, "proof")} held against others` : "None seen"],
     ["Federation", h("code", status.federation)],
   ];

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use base64::Engine;
@@ -9,7 +10,9 @@ use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 use jiff::Timestamp;
 use jiff::fmt::rfc2822::DateTimeParser;
+use ureq::ProxyProtocol;
 
+const MALFORMED_PROXY: &str = "`webhook_proxy` in settings.toml is malformed: write it as http://host:port";
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
 /// The longest `Retry-After` that is obeyed, since every later change waits too.
 pub const WAIT_MAX: Duration = Duration::from_secs(3600);
@@ -28,8 +31,23 @@ pub enum Failure {
     Passing(String, Duration),
 }
 
-pub fn agent() -> ureq::Agent {
-    let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
+/// What webhooks are posted through. It can read the loads in posts that have no TLS, so only the peer's own setting names
+/// one, and never the environment.
+pub struct WebhookProxy(ureq::Proxy);
+
+impl WebhookProxy {
+    pub fn of(settings: &home::Settings) -> anyhow::Result<Option<Self>> {
+        let is_http =
+            |proxy: &ureq::Proxy| matches!(proxy.protocol(), ProxyProtocol::Http | ProxyProtocol::Https);
+        // The error leaves the text out, since that may have a password.
+        let read = |url| ureq::Proxy::new(url).ok().filter(is_http).map(Self).context(MALFORMED_PROXY);
+        settings.webhook_proxy.as_deref().map(read).transpose()
+    }
+}
+
+pub fn agent(proxy: Option<&WebhookProxy>) -> ureq::Agent {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0);
+    let config = config.proxy(proxy.map(|proxy| proxy.0.clone()));
     config.timeout_global(Some(ANSWER_TIME_MAX)).build().into()
 }
 

@@ -127,7 +127,7 @@ impl Call for tokio::net::UnixStream {
 /// Each listener has its own limits for strangers, so a flood from the network leaves loopback alone.
 pub async fn serve(
     mut listener: impl Listener<Io: Call>,
-    certificate: Option<Certificate>,
+    certificate: Option<Arc<Certificate>>,
     router: Router,
     drain: Drain,
 ) {
@@ -137,7 +137,7 @@ pub async fn serve(
         let is_loopback = certificate.is_none();
         let displaced = strangers.join(is_loopback);
         let caller = Caller { is_loopback, place: watch::Sender::new(None), strangers: strangers.clone() };
-        let (tls, router) = (certificate.as_ref().map(Certificate::acceptor), router.clone());
+        let (tls, router) = (certificate.as_deref().map(Certificate::acceptor), router.clone());
         let drain = drain.clone();
         tokio::spawn(async move {
             let served = async {

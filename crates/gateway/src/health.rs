@@ -10,6 +10,7 @@ use protocol::keeper::Progress;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::forecast::DaysLeft;
 use super::reads::{STUCK_AFTER, status_of};
 use super::shapes::{Status, Stuck};
 use super::{Gateway, Shared};
@@ -27,6 +28,11 @@ pub struct Health {
     presence_warning: Option<String>,
     /// What to do about an archive that is behind or out of room. Bookings go on meanwhile, so the status is still 200.
     archive_warning: Option<String>,
+    /// What to do about a TLS port or a Unix socket that cannot be opened, or a certificate with under 30 days left.
+    listener_warning: Option<String>,
+    /// What to do about a disk or a budget with under 30 days left.
+    room_warning: Option<String>,
+    days_left: DaysLeft,
     /// When this peer's newest block was proposed, in Unix milliseconds by its leader's clock.
     block_time: u64,
     /// How long after that this peer had its certificate, by this machine's clock.
@@ -155,6 +161,9 @@ pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
         error,
         presence_warning: status.presence_warning,
         archive_warning: status.archive_warning,
+        listener_warning: status.listener_warning,
+        room_warning: status.room_warning,
+        days_left: status.days_left,
         block_time: node.tip.time.0,
         certified_after_ms: home::now().since(node.tip.time).saturating_sub(still_for).as_millis() as u64,
         present: node.enrolled.is_some_and(|own| own.entry.presence.is_present()),

@@ -7,12 +7,16 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use home::Home;
-use parking_lot::Mutex;
+use jiff::{SignedDuration, Timestamp};
+use parking_lot::{Mutex, MutexGuard};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
+
+/// A certificate's end is told this long ahead. The alert has the same number.
+const NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 
 /// What `https.toml` holds. Without that file, the gateway listens on loopback alone.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +46,7 @@ struct Versions {
 
 struct Loaded {
     acceptor: TlsAcceptor,
+    end: Timestamp,
     from: Versions,
     warned_of: Option<Versions>,
 }
@@ -71,34 +76,59 @@ impl Https {
 impl Certificate {
     /// Fails unless the two files hold a certificate and its key.
     pub fn open(home: &Home, https: &Https) -> Result<Self> {
-        let from = versions(https.files(home));
-        let loaded = Loaded { acceptor: load(&from.files)?, from, warned_of: None };
-        Ok(Self { home: home.clone(), loaded: Mutex::new(loaded) })
+        Ok(Self { home: home.clone(), loaded: Mutex::new(load(versions(https.files(home)))?) })
+    }
+
+    pub fn acceptor(&self) -> TlsAcceptor {
+        self.newest().acceptor.clone()
+    }
+
+    /// When it expires.
+    pub fn end(&self) -> Timestamp {
+        self.newest().end
     }
 
     /// Until a renewal's files can be loaded, the old certificate goes on serving, and each connection tries them again.
-    pub fn acceptor(&self) -> TlsAcceptor {
+    fn newest(&self) -> MutexGuard<'_, Loaded> {
         let named = Https::read(&self.home).ok().flatten().map(|https| https.files(&self.home));
-        let loaded = &mut *self.loaded.lock();
+        let mut loaded = self.loaded.lock();
         let found = versions(named.unwrap_or_else(|| loaded.from.files.clone()));
         if loaded.from != found {
-            match load(&found.files) {
-                Ok(acceptor) => *loaded = Loaded { acceptor, from: found, warned_of: None },
+            match load(found.clone()) {
+                Ok(renewed) => *loaded = renewed,
                 Err(_) if loaded.warned_of.replace(found.clone()).as_ref() == Some(&found) => {}
                 Err(error) => tracing::warn!("the gateway keeps its old certificate: {error:#}"),
             }
         }
-        loaded.acceptor.clone()
+        loaded
     }
+}
+
+/// What to say of a certificate that ends at `end`, if that is near or past.
+pub fn expiry_warning(end: Timestamp, now: Timestamp) -> Option<String> {
+    let (tense, day) = (if end < now { "expired" } else { "expires" }, end.strftime("%F"));
+    (now.duration_until(end) < NOTICE).then(|| {
+        format!("the gateway's certificate {tense} on {day}: renew it, or run `harborline https` again")
+    })
 }
 
 fn versions(files: [PathBuf; 2]) -> Versions {
     Versions { written: files.each_ref().map(|file| file.metadata().ok()?.modified().ok()), files }
 }
 
-fn load([certificate, key]: &[PathBuf; 2]) -> Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_slice_iter(&home::read(certificate)?).collect::<Result<_, _>>();
-    let chain = chain.with_context(|| format!("{} is not a certificate in PEM", certificate.display()))?;
+fn end_of(certificate: &CertificateDer) -> Option<Timestamp> {
+    Timestamp::from_second(
+        x509_parser::parse_x509_certificate(certificate).ok()?.1.validity().not_after.timestamp(),
+    )
+    .ok()
+}
+
+fn load(from: Versions) -> Result<Loaded> {
+    let [certificate, key] = &from.files;
+    let chain = CertificateDer::pem_slice_iter(&home::read(certificate)?).collect::<Result<Vec<_>, _>>();
+    let dated = chain.ok().and_then(|chain| Some((end_of(chain.first()?)?, chain)));
+    let (end, chain) =
+        dated.with_context(|| format!("{} is not a certificate in PEM", certificate.display()))?;
     let secret = PrivateKeyDer::from_pem_slice(&home::read_private(key)?).ok();
     let secret = secret.with_context(|| format!("{} is not a private key in PEM", key.display()))?;
     #[expect(
@@ -111,5 +141,5 @@ fn load([certificate, key]: &[PathBuf; 2]) -> Result<TlsAcceptor> {
         .with_no_client_auth()
         .with_single_cert(chain, secret)
         .with_context(|| format!("{} is not the certificate of {}", certificate.display(), key.display()))?;
-    Ok(Arc::new(config).into())
+    Ok(Loaded { acceptor: Arc::new(config).into(), end, from, warned_of: None })
 }

@@ -14,6 +14,7 @@ pub mod decoders;
 mod delivery;
 mod door;
 pub mod drain;
+pub mod forecast;
 pub mod freight;
 pub mod governance;
 mod grant;
@@ -22,6 +23,7 @@ pub mod health;
 pub mod history;
 mod host;
 pub mod https;
+mod listeners;
 mod memory;
 mod metrics;
 mod once;
@@ -55,7 +57,6 @@ use client::Client;
 use futures::future::BoxFuture;
 use peer::Peer;
 use proofs::{BrokerId, Height, Key, SecretKey};
-use system::net::LocalListener;
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -64,8 +65,8 @@ use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::delivery::WebhookProxy;
 use self::drain::Drain;
-use self::https::Certificate;
 use self::metrics::Metrics;
 use self::refusal::Refusal;
 use self::tokens::{Tokens, revocations, sessions};
@@ -96,6 +97,7 @@ struct Preface;
 
 pub struct Gateway {
     peer: Peer,
+    home: home::Home,
     name: String,
     broker: BrokerId,
     secret: SecretKey,
@@ -105,6 +107,9 @@ pub struct Gateway {
     body_bytes: shares::Total,
     drain: Drain,
     webhooks: Webhooks,
+    webhook_proxy: Option<WebhookProxy>,
+    listeners: listeners::Listeners,
+    forecast: forecast::Forecast,
     metrics: Metrics,
     config: client::Config,
     client: OnceCell<Client>,
@@ -121,9 +126,9 @@ type Reply<T> = Result<Json<T>, Refusal>;
 impl Gateway {
     pub fn new(
         peer: Peer,
-        settings: &home::Settings,
+        (home, settings): (&home::Home, &home::Settings),
         secret: SecretKey,
-        (tokens, webhooks): (Tokens, Webhooks),
+        (tokens, webhooks, webhook_proxy): (Tokens, Webhooks, Option<WebhookProxy>),
         config: client::Config,
         sealing: ::freight::Secret,
     ) -> Self {
@@ -133,6 +138,7 @@ impl Gateway {
         let config = client::Config { host: Some(Arc::new(host::OwnPeer(peer.clone()))), ..config };
         Self {
             peer,
+            home: home.clone(),
             name,
             broker,
             secret,
@@ -141,6 +147,9 @@ impl Gateway {
             body_bytes,
             drain: Drain::default(),
             webhooks,
+            webhook_proxy,
+            listeners: Default::default(),
+            forecast: Default::default(),
             metrics,
             config,
             client,
@@ -157,23 +166,11 @@ impl Gateway {
     /// Answers on `loopback`, and on the socket and the office's listener if it has those.
     ///
     /// The future is boxed so that it is compiled here, and not in a caller's less optimized crate.
-    pub fn serve(
-        self,
-        workers: Workers,
-        loopback: TcpListener,
-        socket: Option<LocalListener>,
-        office: Option<(TcpListener, Certificate)>,
-    ) -> BoxFuture<'static, ()> {
-        Box::pin(self.run(workers, loopback, socket, office))
+    pub fn serve(self, workers: Workers, loopback: TcpListener) -> BoxFuture<'static, ()> {
+        Box::pin(self.run(workers, loopback))
     }
 
-    async fn run(
-        self,
-        workers: Workers,
-        loopback: TcpListener,
-        socket: Option<LocalListener>,
-        office: Option<(TcpListener, Certificate)>,
-    ) {
+    async fn run(self, workers: Workers, loopback: TcpListener) {
         let gateway = Arc::new(self);
         let router =
             routes().0.route_layer(middleware::from_fn_with_state(gateway.clone(), dates::prove_and_date));
@@ -189,12 +186,8 @@ impl Gateway {
         workers.within(|| webhooks::resume(&gateway));
         let from_disk = [gateway.tokens.digests(), webhooks::digests(&gateway)].concat();
         workers.handle().spawn(revocations::keep_logged(gateway.clone(), from_disk));
-        if let Some(socket) = socket {
-            tokio::spawn(door::serve(socket, None, router.clone(), gateway.drain()));
-        }
-        if let Some((listener, certificate)) = office {
-            tokio::spawn(door::serve(listener, Some(certificate), router.clone(), gateway.drain()));
-        }
+        tokio::spawn(forecast::keep(gateway.clone()));
+        listeners::open(&gateway, &router).await;
         workers.handle().spawn(freight::lease::hold(gateway.clone()));
         tokio::spawn(health::log_stalls(gateway.clone()));
         door::serve(loopback, None, router, gateway.drain()).await;

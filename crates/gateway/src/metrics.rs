@@ -152,6 +152,7 @@ pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     text += &in_prometheus_text(&traffic_of(gateway.client.get()));
     text.extend(gateway.client.get().map(|client| client.stages().prometheus_text()));
     text += &in_prometheus_text(&stalls_of(&gateway));
+    text += &in_prometheus_text(&upkeep_of(&gateway));
     let upgrade = gateway.upgrade_for_metrics().await;
     text += &in_prometheus_text(&versions_of(&status, upgrade));
     text.extend(proofs::next_release::metrics());
@@ -189,6 +190,22 @@ fn versions_of(status: &Status, upgrade: Option<Upgrade>) -> Registry {
 fn stalls_of(gateway: &super::Gateway) -> Registry {
     let (mut registry, stalled) = (Registry::with_prefix("harborline"), super::webhooks::stalled(gateway));
     registry.register("stalled_webhooks", "Webhooks that show an error", ConstGauge::new(stalled as i64));
+    registry
+}
+
+/// What has no end in sight is infinite, so that every peer has every series.
+fn upkeep_of(gateway: &super::Gateway) -> Registry {
+    let mut registry = Registry::with_prefix("harborline");
+    let days = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
+    for (room, left) in gateway.forecast.days_left().by_name() {
+        days.get_or_create(&[("room", room)]).set(left.map_or(f64::INFINITY, f64::from));
+    }
+    registry.register("days_left", "How long each kind of room lasts at the past week's rate", days);
+    let failing = ConstGauge::new(gateway.listeners.failing() as i64);
+    registry.register("failing_listeners", "Optional listeners that cannot be opened", failing);
+    let left = gateway.listeners.certificate_end().map(|end| jiff::Timestamp::now().duration_until(end));
+    let left = ConstGauge::new(left.map_or(f64::INFINITY, |left| left.as_secs_f64()));
+    registry.register("certificate_seconds_left", "The time until the TLS certificate expires", left);
     registry
 }
 

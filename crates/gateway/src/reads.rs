@@ -159,6 +159,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
         node.registry.as_ref().is_some_and(|registry| registry.serving_keepers(*shard).next().is_none())
             && !gateway.peer.serves(*shard)
     };
+    let days_left = gateway.forecast.days_left();
     Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
@@ -187,6 +188,9 @@ pub fn status_of(gateway: &Gateway) -> Status {
             )
         }),
         archive_warning: node.archive.warning(node.registry.as_deref()),
+        listener_warning: gateway.listeners.warning(),
+        room_warning: days_left.warning(),
+        days_left,
         shards: node.enrolled.iter().flat_map(|own| &own.entry.shards).map(|shard| shard.0).collect(),
         unreadable_shards: shards.all().filter(is_unreadable).map(|shard| shard.0).collect(),
         archive: shapes::Archive {

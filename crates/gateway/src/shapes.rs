@@ -68,6 +68,13 @@ pub struct Status {
     pub presence_warning: Option<String>,
     /// Null unless the archive is behind, or this peer cannot store its part or has used nine-tenths of its room.
     pub archive_warning: Option<String>,
+    /// Null unless the TLS port or the Unix socket cannot be opened, or the certificate has under 30 days left.
+    pub listener_warning: Option<String>,
+    /// Null unless one of `days_left` is under 30.
+    pub room_warning: Option<String>,
+    #[serde(default)]
+    #[schema(required)]
+    pub days_left: super::forecast::DaysLeft,
     /// The shards that it is to keep.
     pub shards: Vec<u16>,
     /// The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none.

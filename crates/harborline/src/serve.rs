@@ -6,11 +6,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
-use gateway::Gateway;
-use gateway::https::{Certificate, Https};
-use gateway::socket::Socket;
 use gateway::tokens::{Tokens, open_webhooks};
 use gateway::workers::{Workers, lasting};
+use gateway::{Gateway, WebhookProxy};
 use home::{Home, Secrets, Settings};
 use indicatif::{ProgressBar, ProgressStyle};
 use operator::members::{erase, handover, sibling};
@@ -54,6 +52,9 @@ pub struct Args {
     /// Print how far it has got, until it serves its shards
     #[arg(long)]
     progress: bool,
+    /// `dev` has started it, and a closed terminal ends them both
+    #[arg(long, hide = true, env = "HARBORLINE_OF_TESTBED")]
+    of_testbed: bool,
     /// `join` has just enrolled it, and has become this process
     #[arg(long, hide = true)]
     pub joined: bool,
@@ -116,6 +117,9 @@ async fn serve(
     genesis: Arc<Genesis>,
 ) -> Result<()> {
     let mut signals = Signals::watch()?;
+    if !args.of_testbed {
+        system::process::outlive_terminal()?;
+    }
     let secret = SecretKey::from_seed(secrets.identity);
     let options = protocol::runtime::Options {
         contacts: settings.contacts()?,
@@ -129,16 +133,9 @@ async fn serve(
     };
     let upload = options.sent_bytes_per_s.map(links::Limit::new);
     let address = settings.http_address();
-    let listen = async |address: &str| {
-        TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
-    };
-    let (http, https) = (listen(&address).await?, Https::read(home)?);
+    let http = TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))?;
     let _listening = home.say_listening()?;
-    let office = match &https {
-        Some(https) => Some((listen(&https.listen.to_string()).await?, Certificate::open(home, https)?)),
-        None => None,
-    };
-    let socket = Socket::listen(home)?;
+    let proxy = WebhookProxy::of(settings)?;
     let tokens = Tokens::open(home.dir().join("tokens.toml"), &secrets.token)?;
     let webhooks = open_webhooks(home.dir().join("webhooks.toml"), &tokens)?;
     let workers = Workers::start(settings.threads.get().min(RUNTIME_THREADS_MAX))?;
@@ -157,8 +154,7 @@ async fn serve(
         answers_strangers: settings.answers_strangers,
         options: options.clone(),
     })?;
-    let https = https.map(|https| https.url());
-    tracing::info!(name = settings.name, listen = settings.listen, http = address, https, "started");
+    tracing::info!(name = settings.name, listen = settings.listen, http = address, "started");
 
     let config = client::Config {
         header_file: Some(home.data().join("gateway.header")),
@@ -176,9 +172,10 @@ async fn serve(
     let sealing = secrets.for_freight();
     let asking = sibling::keep_asking(home, &peer, unstored.clone(), sealing.clone());
     let spent = erase::until_spent(home, &peer, secret.peer_key(), unstored);
-    let gateway = Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, sealing);
+    let gateway =
+        Gateway::new(peer.clone(), (home, settings), secret, (tokens, webhooks, proxy), config, sealing);
     let drain = gateway.drain();
-    tokio::spawn(gateway.serve(workers, http, socket, office));
+    tokio::spawn(gateway.serve(workers, http));
     tokio::spawn(crate::cli::upgrade::pass_on_consent(home.clone(), peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));

@@ -74,6 +74,8 @@ pub struct Settings {
     /// Whether keys that are not enrolled may read from this peer. That shows them every broker's rows in its shards.
     #[serde(default)]
     pub answers_strangers: bool,
+    /// The HTTP proxy that webhooks are posted through, as `http://host:port`.
+    pub webhook_proxy: Option<String>,
     // This is required and quoted, and stays last, so that a file that was cut short never parses.
     /// Where it listens for other peers and clients, as `host:port`.
     pub listen: String,
@@ -613,6 +615,8 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
         _ = fs::remove_file(&draft);
         let mut file = private::create_new(&draft)?;
         file.write_all(bytes)?;
+        // A command may be run under `sudo`, and the peer's own user must be able to read what it leaves.
+        system::fs::give_to_owner_of_folder(&draft);
         file.sync_all()?;
         system::fs::rename(&draft, path)?;
         sync_name(path)
@@ -634,12 +638,9 @@ pub fn check_absent(path: &Path) -> Result<()> {
 pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
     check_absent(path)?;
     let write = || {
-        let folder = std::path::absolute(path)?.with_file_name("");
-        let mut file = private::temporary(&folder)?;
+        let mut file = private::temporary(&std::path::absolute(path)?.with_file_name(""))?;
         file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        sync_folder(&folder)
+        system::fs::save_as_new(file, path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use system::fs::{try_lock, try_lock_shared};
 
 /// Has the id of the last process that locked it, or blanks if that was a peer which ended in good order.
@@ -19,6 +19,14 @@ pub fn lock(dir: &Path) -> Result<()> {
 /// Takes `dir` until the result is dropped. Windows may refuse to remove the folder meanwhile.
 pub fn hold(dir: &Path) -> Result<File> {
     let path = dir.join(LOCK);
+    // In a container root may be the peer's own user, in a folder that is another's. It then made this file too.
+    if let Some(user) = system::fs::other_owner_for_root(&path) {
+        bail!(
+            "nothing changed: {} is run by user {user}, who could not read the files that root would make there. Run it \
+             as that user, or give the whole folder to root",
+            dir.display()
+        );
+    }
     let opened = OpenOptions::new().create(true).truncate(false).write(true).open(&path);
     let file = opened.with_context(|| format!("cannot open {}", path.display()))?;
     once_let_go(|| try_lock(&file)).map_err(|error| match lock_holder(dir) {

@@ -6,7 +6,6 @@ use futures::future::BoxFuture;
 use iroh::RelayUrl;
 use iroh::dns::{BoxIter, DnsError, DnsResolver, Resolver, TxtRecordData};
 use proofs::{Address, FederationId};
-use tokio::net::TcpStream;
 
 use crate::owner::Owner;
 use crate::{Fault, files, tcp};
@@ -56,7 +55,7 @@ impl Resolved {
 
     /// Whether anything takes calls there.
     pub async fn probe(&self, relay: &str) -> Result<(), Fault> {
-        tcp::reach(relay, async { files::spare(TcpStream::connect(&self.0[..]).await?) }).await.map(drop)
+        tcp::reach(relay, async { files::spare(tcp::race(&self.0).await?) }).await.map(drop)
     }
 
     pub fn resolver(&self) -> DnsResolver {

@@ -4,6 +4,8 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use socket2::{Domain, SockRef, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -12,6 +14,10 @@ use crate::{Fault, files};
 
 /// TCP doubles its pauses between tries, so after a long partition a new connection is far quicker than the old.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// How long one of a name's addresses is called alone.
+const HEAD_START: Duration = Duration::from_millis(250);
+/// Each call takes a file, and a rival chooses how many addresses its name has.
+const ADDRESSES_MAX: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CannotListen {
@@ -68,7 +74,7 @@ pub async fn connect(address: &str, own: Option<IpAddr>, owner: &Owner) -> Resul
                 socket.bind((own, 0).into())?;
                 socket.connect(far.into()).await
             }
-            (_, far) => TcpStream::connect(far).await,
+            (_, far) => race(far).await,
         }
     };
     let tuned = async {
@@ -76,6 +82,34 @@ pub async fn connect(address: &str, own: Option<IpAddr>, owner: &Owner) -> Resul
         tune(&SockRef::from(&socket)).map(|()| socket)
     };
     reach(address, tuned).await
+}
+
+/// Calls each of a name's addresses in turn, but does not wait out one that is silent, as in RFC 8305. The families alternate,
+/// since it is usually one of them that is broken.
+pub async fn race(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let (mut waiting, mut calls) = (alternating(addresses).into_iter(), FuturesUnordered::new());
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        calls.extend(waiting.next().map(TcpStream::connect));
+        tokio::select! {
+            ended = calls.next() => match ended {
+                Some(Ok(socket)) => return Ok(socket),
+                Some(Err(error)) => failure = error,
+                None => return Err(failure),
+            },
+            () = tokio::time::sleep(HEAD_START), if waiting.len() > 0 => {}
+        }
+    }
+}
+
+fn alternating(addresses: &[SocketAddr]) -> Vec<SocketAddr> {
+    let (mut ordered, mut seen) = (Vec::from_iter(addresses.iter().map(|address| (0, *address))), [0; 2]);
+    for (turn, address) in &mut ordered {
+        seen[usize::from(address.is_ipv4())] += 1;
+        *turn = seen[usize::from(address.is_ipv4())];
+    }
+    ordered.sort_by_key(|(turn, _)| *turn);
+    ordered.into_iter().map(|(_, address)| address).take(ADDRESSES_MAX).collect()
 }
 
 /// Gives one step of a call to `address` its time, and puts its failure into words.
@@ -118,10 +152,30 @@ fn tune(socket: &socket2::Socket) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    /// Linux drops the calls to a listener whose queue is full.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_names_second_address_is_called_while_its_first_is_silent() {
+        let silent = TcpSocket::new_v4().unwrap();
+        silent.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (silent, working) = (silent.listen(0).unwrap(), Listener::bind("127.0.0.1:0").unwrap());
+        let _fills_the_queue = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
+        let addresses = [silent.local_addr().unwrap(), working.address()];
+        let socket = reach("a name", race(&addresses)).await.unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), working.address());
+    }
+
+    #[test]
+    fn a_working_family_is_reached_however_many_addresses_the_other_has() {
+        let [six, four] = ["[::1]:1", "127.0.0.1:1"].map(|text| text.parse::<SocketAddr>().unwrap());
+        assert_eq!(alternating(&[&[six; 20][..], &[four]].concat())[..3], [six, four, six]);
+    }
+
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn an_accepted_socket_has_its_listeners_options() {
-        use super::*;
         let listener = Listener::bind("127.0.0.1:0").unwrap();
         let _caller = TcpStream::connect(listener.address()).await.unwrap();
         let socket = accepted(listener.into_async().accept().await.unwrap().0).unwrap();

@@ -18,6 +18,8 @@ pub use crate::os::fs::link_folder;
 pub use crate::os::fs::lock_folder;
 /// How many hard links a file has.
 pub use crate::os::fs::names_of;
+/// If this process is root's and a file is another user's, that user's number.
+pub use crate::os::fs::other_owner_for_root;
 /// Renames a file, in place of any that has the new name.
 pub use crate::os::fs::rename;
 /// Makes the names in a folder durable: those that were created, renamed or removed.
@@ -29,6 +31,14 @@ pub use crate::types::Identity;
 /// Makes the name of the file at `path` durable.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     sync_folder(&std::path::absolute(path)?.with_file_name(""))
+}
+
+/// Gives a finished `draft` the name that a user has chosen, and never in place of another file. That may be on a network
+/// share, and some of those cannot sync a folder.
+pub fn save_as_new(draft: tempfile::NamedTempFile, path: &Path) -> io::Result<()> {
+    crate::os::fs::sync_anywhere(draft.as_file())?;
+    draft.persist_noclobber(path)?;
+    sync_name(path).or_else(|error| if crate::os::fs::is_unsupported(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Makes a durable file that is never seen without `contents`, unless there is one at `path` already.

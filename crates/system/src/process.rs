@@ -13,6 +13,8 @@ pub use crate::os::process::limit_file_size;
 pub use crate::os::process::lower_thread_priority;
 /// The command that shows a file in its default program.
 pub use crate::os::process::opener;
+/// From here on, SIGHUP does nothing. On Windows a closed console always ends its processes, so that asks for an orderly stop.
+pub use crate::os::process::outlive_terminal;
 /// Runs a command in place of this process, and returns only if it cannot start. On Windows, this process waits for
 /// the command and exits with its code.
 pub use crate::os::process::replace_with;

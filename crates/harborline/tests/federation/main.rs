@@ -47,5 +47,6 @@ mod staleness;
 mod successors;
 mod torture;
 mod typed;
+mod untended;
 mod upgrade;
 mod wrong_clocks;

@@ -18,6 +18,15 @@ impl Federation {
     }
 }
 
+/// A client that trusts the certificate that `https` has made in `folder`, and makes a new connection for each request.
+pub fn trusting(folder: &std::path::Path) -> Agent {
+    let pem = fs::read(folder.join("https-authority.crt")).unwrap();
+    let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&pem).unwrap()]);
+    let config =
+        Agent::config_builder().http_status_as_error(false).proxy(None).timeout_global(Some(PATIENCE));
+    config.max_idle_connections(0).tls_config(TlsConfig::builder().root_certs(roots).build()).build().into()
+}
+
 fn status(peer: &Peer, request: &str, body: &Value) -> u16 {
     peer.send(request, &[], &body.to_string()).status().as_u16()
 }
@@ -71,9 +80,7 @@ fn a_renewed_certificate_is_taken_up_though_a_connection_comes_between_its_two_f
     federation.out(&format!("https 127.0.0.1 --listen {listen} --dir p1"));
     let pem = fs::read(federation.path("p1/https.crt")).unwrap();
     fs::write(federation.path("p1/https.crt"), &pem).unwrap();
-    let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&pem).unwrap()]);
-    let config = Agent::config_builder().http_status_as_error(false).proxy(None);
-    let agent = Agent::from(config.tls_config(TlsConfig::builder().root_certs(roots).build()).build());
+    let agent = trusting(&federation.path("p1"));
     let is_renewed = ["https.crt", "https.key"].map(|file| {
         system::fs::rename(federation.path("p1").join(file), federation.path("p0").join(file)).unwrap();
         agent.get(format!("https://{listen}/v1/health")).call().is_ok()
@@ -91,11 +98,10 @@ fn a_running_peer_takes_up_a_certificate_in_other_files_and_keeps_it_until_it_st
     federation.resume();
     federation.out(&format!("{https} --dir p1"));
     let shows = |folder: &str| {
-        let pem = fs::read(federation.path(folder).join("https.crt")).unwrap();
-        let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&pem).unwrap()]);
-        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
-        let agent = Agent::from(config.tls_config(TlsConfig::builder().root_certs(roots).build()).build());
-        agent.get(format!("https://127.0.0.1:{}/v1/health", port[0])).call().is_ok()
+        trusting(&federation.path(folder))
+            .get(format!("https://127.0.0.1:{}/v1/health", port[0]))
+            .call()
+            .is_ok()
     };
     assert_eq!(["p0", "p1"].map(shows), [true, false]);
     federation.out(&format!("{https} --certificate p1/https.crt --key p1/https.key --dir p0"));
@@ -126,13 +132,7 @@ fn another_machine_books_over_tls_with_a_named_token_and_a_renewed_certificate_n
     let listen = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap();
     let certify = |federation: &Federation| {
         federation.out(&format!("https {host} --listen {listen}"));
-        let pem = fs::read(federation.path("p0/https.crt")).unwrap();
-        let roots = RootCerts::new_with_certs(&[Certificate::from_pem(&pem).unwrap()]);
-        let config =
-            Agent::config_builder().http_status_as_error(false).proxy(None).timeout_global(Some(PATIENCE));
-        Agent::from(
-            config.max_idle_connections(0).tls_config(TlsConfig::builder().root_certs(roots).build()).build(),
-        )
+        trusting(&federation.path("p0"))
     };
     let first = certify(&federation);
     federation.stop(Signal::TERM);

@@ -28,9 +28,7 @@ async fn write(client: &Client, min_height: Option<Height>, path: &Path) -> Resu
     let write = async {
         let mut file = system::private::temporary(&folder)?;
         client.export::<anyhow::Error>(min_height, tempfile_in(&folder)?, BufWriter::new(&mut file)).await?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path).map_err(io::Error::from)?;
-        anyhow::Ok(system::fs::sync_folder(&folder)?)
+        anyhow::Ok(system::fs::save_as_new(file, path)?)
     };
     match write.await {
         Err(error) if error.is::<io::Error>() => {

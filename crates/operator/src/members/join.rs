@@ -122,6 +122,7 @@ impl Newcomer {
             http_port: ports[1],
             threads: std::thread::available_parallelism()?.min(THREADS_MAX),
             upload_kb_per_s: None,
+            webhook_proxy: None,
             patience_seconds: 30,
             archive_megabytes: Settings::archive_megabytes(),
             answers_strangers: false,

@@ -50,7 +50,7 @@ impl Keys {
             file.display()
         );
         let keys = Self(rand::random());
-        home::write_private(file, &passphrase::lock(file, keys.line().into())?)?;
+        home::write_new(file, &passphrase::lock(file, keys.line().into())?)?;
         warn!("The new root key is in {}. Keep a copy offline: no one can make it again.", file.display());
         Ok(keys)
     }

@@ -5,6 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+use rustix::io::Errno;
+
 use crate::types::Identity;
 
 #[allow(clippy::disallowed_methods, reason = "this is the rename that the others call")]
@@ -28,6 +30,21 @@ pub fn give_to_owner_of_folder(path: &Path) {
     if let Ok(folder) = path.with_file_name(".").metadata() {
         _ = std::os::unix::fs::lchown(path, Some(folder.uid()), None);
     }
+}
+
+pub fn other_owner_for_root(path: &Path) -> Option<u32> {
+    Some(path.metadata().ok()?.uid()).filter(|owner| *owner != 0 && rustix::process::geteuid().is_root())
+}
+
+pub fn is_unsupported(error: &io::Error) -> bool {
+    Errno::from_io_error(error)
+        .is_some_and(|found| [Errno::INVAL, Errno::NOTSUP, Errno::OPNOTSUPP].contains(&found))
+}
+
+/// On macOS a full sync also flushes the drive's cache, and a share refuses that.
+pub fn sync_anywhere(file: &File) -> io::Result<()> {
+    file.sync_all()
+        .or_else(|error| if is_unsupported(&error) { Ok(rustix::fs::fsync(file)?) } else { Err(error) })
 }
 
 pub fn names_of(path: &Path) -> io::Result<u64> {

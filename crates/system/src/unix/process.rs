@@ -65,6 +65,11 @@ pub fn has_open(_: u32, _: &Path) -> bool {
     true
 }
 
+/// Tokio's handler stays for the life of the process.
+pub fn outlive_terminal() -> io::Result<()> {
+    unix::signal(SignalKind::hangup()).map(drop)
+}
+
 pub struct StopRequests([unix::Signal; 2]);
 
 impl StopRequests {

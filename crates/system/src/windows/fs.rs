@@ -7,7 +7,10 @@ use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
 use winapi_util::file::Information;
-use windows_sys::Win32::Foundation::{ERROR_ACCESS_DENIED, ERROR_LOCK_VIOLATION, ERROR_SHARING_VIOLATION};
+use windows_sys::Win32::Foundation::{
+    ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_LOCK_VIOLATION, ERROR_NOT_SUPPORTED,
+    ERROR_SHARING_VIOLATION,
+};
 use windows_sys::Win32::Storage::FileSystem::{
     FILE_FLAG_BACKUP_SEMANTICS, GetDiskFreeSpaceExW, LOCKFILE_EXCLUSIVE_LOCK, LOCKFILE_FAIL_IMMEDIATELY,
     LockFileEx, UnlockFile,
@@ -95,6 +98,20 @@ pub fn identity(path: &Path) -> io::Result<Identity> {
 
 /// A new file inherits its folder's permissions.
 pub fn give_to_owner_of_folder(_: &Path) {}
+
+pub fn other_owner_for_root(_: &Path) -> Option<u32> {
+    None
+}
+
+pub fn is_unsupported(error: &io::Error) -> bool {
+    [ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED]
+        .iter()
+        .any(|code| error.raw_os_error() == Some(*code as i32))
+}
+
+pub fn sync_anywhere(file: &File) -> io::Result<()> {
+    file.sync_all()
+}
 
 pub fn names_of(path: &Path) -> io::Result<u64> {
     Ok(information(path)?.number_of_links())

@@ -8,7 +8,7 @@ use std::process::{Command, ExitCode};
 
 use tokio::io::AsyncReadExt;
 use tokio::net::windows::named_pipe::{NamedPipeServer, ServerOptions};
-use tokio::signal::windows::{CtrlC, CtrlClose, ctrl_c, ctrl_close};
+use tokio::signal::windows::{CtrlC, CtrlClose, CtrlShutdown, ctrl_c, ctrl_close, ctrl_shutdown};
 use tokio::sync::mpsc;
 use windows_sys::Win32::Storage::FileSystem::SECURITY_IDENTIFICATION;
 use windows_sys::Win32::System::Console::FreeConsole;
@@ -83,9 +83,14 @@ pub fn signal(id: u32, signal: Signal) -> io::Result<()> {
     }
 }
 
+pub fn outlive_terminal() -> io::Result<()> {
+    Ok(())
+}
+
 pub struct StopRequests {
     interrupt: CtrlC,
     closed_window: CtrlClose,
+    shutdown: CtrlShutdown,
     piped: mpsc::Receiver<()>,
 }
 
@@ -96,13 +101,14 @@ impl StopRequests {
         if let Ok(pipe) = listen(true) {
             tokio::spawn(read_requests(pipe, sender));
         }
-        Ok(Self { interrupt: ctrl_c()?, closed_window: ctrl_close()?, piped })
+        Ok(Self { interrupt: ctrl_c()?, closed_window: ctrl_close()?, shutdown: ctrl_shutdown()?, piped })
     }
 
     pub async fn next(&mut self) {
         tokio::select! {
             _ = self.interrupt.recv() => {}
             _ = self.closed_window.recv() => {}
+            _ = self.shutdown.recv() => {}
             Some(()) = self.piped.recv() => {}
         }
     }

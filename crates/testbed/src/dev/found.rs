@@ -151,6 +151,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             http_port: http_ports[nth],
             threads: NonZero::try_from(cores.div_ceil(rivals(number)))?,
             upload_kb_per_s: None,
+            webhook_proxy: None,
             patience_seconds: 30,
             archive_megabytes: Settings::archive_megabytes(),
             answers_strangers: false,

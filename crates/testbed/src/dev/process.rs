@@ -25,6 +25,7 @@ pub struct Processes {
 pub fn command(words: &[PathBuf], log: &Path) -> std::io::Result<Command> {
     let errors = OpenOptions::new().create(true).append(true).open(log)?;
     let mut peer = Command::new(&words[0]);
+    peer.env("HARBORLINE_OF_TESTBED", "true");
     peer.args(&words[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(errors);
     Ok(peer)
 }

@@ -108,6 +108,11 @@ pub async fn run(command: Command) -> Result<()> {
             home::write_new(&file, &lock(&files, root)?)?;
             let names = Vec::from_iter(files.into_keys()).join(", ");
             say!("{} has {names}. Only the root key {root} opens it.", file.display());
+            if let Ok(Some(https)) = gateway::https::Https::read(&home)
+                && https.certificate.is_absolute()
+            {
+                say!("It names {} and its key, and has neither.", https.certificate.display());
+            }
             say!("Keep the peer's key apart from it. To restore it, give --key {}", home.secrets()?.key());
         }
         Command::Restore { file, root, key, peer } => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use gateway::health::REVOKED;
+use gateway::https::{Certificate, Https, expiry_warning};
 use gateway::shapes::Status;
 use gateway::webhooks::WebhookList;
 use home::Home;
@@ -43,7 +44,10 @@ pub async fn run(home: &Home, json: bool) -> ExitCode {
             timeout(BLOCK_TIME_MAX, lacks_sealing_key(home))
         );
         found.extend([("peer", peer(home).await), ("port", port), ("others", others), ("clock", clock)]);
-        found.extend(archive(home).await.map(|archive| ("archive", archive)));
+        let status = status(home).await;
+        found.extend(status.as_ref().and_then(archive).map(|archive| ("archive", archive)));
+        found.extend(status.as_ref().map(|status| ("room", room(status))));
+        found.extend(listeners(home, status).map(|why| ("listen", Err(anyhow!(why)))));
         found.extend(relays.transpose().map(|relays| ("relays", relays)));
         if let Ok(Ok(protocol)) = protocol {
             found.extend(crate::cli::upgrade::warning(protocol).map(|why| ("log", Err(anyhow!(why)))));
@@ -114,10 +118,34 @@ async fn peer(home: &Home) -> Result<String> {
 }
 
 /// Nothing, if the peer does not answer, which [`peer`] reports.
-async fn archive(home: &Home) -> Option<Result<String>> {
+async fn status(home: &Home) -> Option<Status> {
     let gateway = Remote::to(home).map(Remote::impatient).ok()?;
-    let Status { archive, archive_warning, .. } =
-        spawn_blocking(move || gateway.get("/v1/status", &[])).await.ok()?.ok()?;
+    spawn_blocking(move || gateway.get("/v1/status", &[])).await.ok()?.ok()
+}
+
+fn room(Status { room_warning, days_left, .. }: &Status) -> Result<String> {
+    room_warning.clone().map_or(Ok(()), |warning| Err(anyhow!(warning)))?;
+    let falling =
+        days_left.by_name().into_iter().filter_map(|(room, days)| Some(format!("{room} {}", days?)));
+    Ok(match Vec::from_iter(falling).join(", ") {
+        none if none.is_empty() => "it has not seen its disk, archive or budget fall over a whole day".into(),
+        all => format!("days left at the past week's rate: {all}"),
+    })
+}
+
+/// What is wrong with the optional listeners. Of a peer that is not running, only the certificate can be checked.
+fn listeners(home: &Home, status: Option<Status>) -> Option<String> {
+    let check = || Https::read(home)?.map(|https| Certificate::open(home, &https)).transpose();
+    status.map_or_else(
+        || match check() {
+            Ok(certificate) => expiry_warning(certificate?.end(), jiff::Timestamp::now()),
+            Err(why) => Some(format!("the gateway's TLS port cannot be opened: {why:#}")),
+        },
+        |status| status.listener_warning,
+    )
+}
+
+fn archive(Status { archive, archive_warning, .. }: &Status) -> Option<Result<String>> {
     // A peer of release 0.2.0 gives no limit, and does not look for a lag.
     let words = format!(
         "it has every epoch up to {}, and this peer's part takes {:.1} of its {} MB",
@@ -125,10 +153,10 @@ async fn archive(home: &Home) -> Option<Result<String>> {
         archive.bytes as f64 / 1e6,
         archive.bytes_max? / 1_000_000
     );
-    Some(archive_warning.map_or(Ok(words), |warning| Err(anyhow!(warning))))
+    Some(archive_warning.clone().map_or(Ok(words), |warning| Err(anyhow!(warning))))
 }
 
-/// Likewise.
+/// None, if the peer does not answer.
 async fn stalled_webhooks(home: &Home) -> Vec<String> {
     let gateway = Remote::to(home).map(Remote::impatient);
     let listed = spawn_blocking(|| gateway?.get::<WebhookList>("/v1/webhooks", &[])).await;

@@ -105,7 +105,9 @@ pub fn show(gateway: &Remote, how: &How) -> Result<ExitCode> {
     if let Some(height) = status.closed_at {
         words += &format!("\nA resolution closed the log at height {height}, so it takes no more writes.");
     }
-    for warning in status.presence_warning.iter().chain(&status.archive_warning).chain(&unreadable(status)) {
+    let Status { presence_warning, archive_warning, listener_warning, room_warning, .. } = status;
+    let warnings = [presence_warning, archive_warning, listener_warning, room_warning, &unreadable(status)];
+    for warning in warnings.into_iter().flatten() {
         words += &format!("\nWarning: {warning}.");
     }
     if let Some(trouble) = trouble {

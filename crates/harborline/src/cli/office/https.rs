@@ -2,18 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
-use gateway::https::{Certificate, Https};
-use home::Home;
+use anyhow::{Context, Result, ensure};
+use gateway::https::{Certificate, Https, expiry_warning};
+use jiff::Timestamp;
 use operator::remote::Whose;
-use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair};
-use sha2::{Digest, Sha256};
-
-const DAY: Duration = Duration::from_secs(86_400);
-/// Apple's systems refuse a certificate that lasts over 825 days.
-const LIFE_DAYS: u32 = 820;
 
 /// Let other machines and phones reach a peer's gateway, over TLS. A new certificate takes effect at once, and the rest when the
 /// peer next starts
@@ -27,7 +20,7 @@ pub struct Args {
     /// Where to listen
     #[arg(long, default_value = "0.0.0.0:7443")]
     listen: SocketAddr,
-    /// A certificate for that name, with its chain, in PEM [default: a new self-signed one, unless only --listen changes]
+    /// A certificate for that name, with its chain, in PEM [default: a new one of its own, unless only --listen changes]
     #[arg(long, value_name = "FILE", requires = "key")]
     certificate: Option<PathBuf>,
     /// That certificate's private key, in PEM
@@ -52,11 +45,15 @@ pub fn run(args: Args) -> Result<()> {
         Some((certificate, key)) => (std::path::absolute(certificate)?, std::path::absolute(key)?),
         None => match home::read_optional_toml::<Https>(&file) {
             Ok(Some(old)) if old.host == host && old.listen != args.listen => (old.certificate, old.key),
-            _ => self_sign(&home, &host)?,
+            _ => super::certify::make(&home, &host)?,
         },
     };
     let https = Https { listen: args.listen, host, certificate, key };
-    Certificate::open(&home, &https).context("nothing changed")?;
+    let (end, now) = (Certificate::open(&home, &https).context("nothing changed")?.end(), Timestamp::now());
+    if let Some(warning) = expiry_warning(end, now) {
+        ensure!(end >= now, "nothing changed: {warning}");
+        warn!("Warning: {warning}.");
+    }
     home::write_toml(&file, &https)?;
     say!(
         "From the peer's next start, its gateway also answers at {}. If it has TLS already, it uses this certificate \
@@ -64,25 +61,4 @@ pub fn run(args: Args) -> Result<()> {
         https.url()
     );
     Ok(())
-}
-
-/// Returns the names of the certificate's file and the key's, in the peer's folder.
-fn self_sign(home: &Home, host: &str) -> Result<(PathBuf, PathBuf)> {
-    let mut terms = CertificateParams::new([host.to_owned()]).context("that is no host's name or address")?;
-    terms.distinguished_name.push(DnType::CommonName, host);
-    terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-    let now = SystemTime::now();
-    (terms.not_before, terms.not_after) = ((now - DAY).into(), (now + DAY * LIFE_DAYS).into());
-    let key = KeyPair::generate()?;
-    let (certificate, files) =
-        (terms.self_signed(&key)?, (PathBuf::from("https.crt"), PathBuf::from("https.key")));
-    home::write_private(&home.dir().join(&files.1), key.serialize_pem().as_bytes())?;
-    home::write_private(&home.dir().join(&files.0), certificate.pem().as_bytes())?;
-    say!(
-        "Made a self-signed certificate that lasts {LIFE_DAYS} days. Have each device trust {}.\nIts SHA-256 \
-         fingerprint is {}.",
-        home.dir().join(&files.0).display(),
-        hex::encode(Sha256::digest(certificate.der()))
-    );
-    Ok(files)
 }

@@ -1,5 +1,6 @@
 //! The commands that open a peer's gateway to an office: TLS, a socket, tokens and webhooks.
 
+mod certify;
 mod https;
 mod socket;
 mod tokens;
