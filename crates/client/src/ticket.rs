@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use proofs::outcome::Receipt;
 use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
-use proofs::{FederationId, Genesis, Hash, Height, Key};
+use proofs::{FederationId, Genesis, Hash, Height, Key, Rule};
 
 /// All that it takes to look a transaction up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,16 +46,30 @@ impl Ticket {
     /// Whether it was sent to this log. Another's transaction is in none of the blocks, though its rows may have been
     /// imported.
     pub fn is_of(&self, genesis: &Genesis) -> bool {
-        let mut federations = genesis.lineage().map(|(id, _)| id).chain([genesis.id()]);
-        federations.any(|federation| Self::new(federation, self.id, self.read_height) == *self)
+        self.was_sent_to(genesis.id()) || self.last_kept(genesis).is_some()
+    }
+
+    /// Whether it is from before a recovery, and so can be in none of the blocks since. Those may have the heights of
+    /// blocks that were lost, so its read's height alone does not tell.
+    pub fn is_inherited(&self, genesis: &Genesis) -> bool {
+        self.last_kept(genesis).is_some() || self.read_height < genesis.federation().settings.origin
+    }
+
+    fn was_sent_to(&self, federation: FederationId) -> bool {
+        Self::new(federation, self.id, self.read_height) == *self
+    }
+
+    /// If its federation has been recovered, the last of that federation's blocks that this log has.
+    fn last_kept(&self, genesis: &Genesis) -> Option<Height> {
+        genesis.lineage().find(|(federation, _)| self.was_sent_to(*federation)).map(|(_, last)| last)
     }
 
     /// Whether its window goes past the last block that a recovery kept, and a later block may have been confirmed and lost.
     pub fn may_be_in_a_lost_block(&self, genesis: &Genesis) -> bool {
-        let outlasts = |(federation, last)| {
-            Self::new(federation, self.id, self.read_height) == *self && self.last_height() > last
-        };
-        genesis.lineage().any(outlasts) && !genesis.founding().v2.keeps_heights
+        let is_whole = genesis.founding().v2.keeps_heights
+            && genesis.registry().protocol().has(Rule::ProvedWholeRecoveries);
+        self.last_kept(genesis)
+            .is_some_and(|last| self.read_height > last || self.last_height() > last && !is_whole)
     }
 
     /// The last height at which it can commit.

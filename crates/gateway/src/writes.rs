@@ -207,7 +207,7 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
             Read the key.";
         return Ok(Json(Answer::unknown(words.into())));
     }
-    let is_inherited = ticket.read_height < gateway.config.genesis.federation().settings.origin;
+    let is_inherited = ticket.is_inherited(&gateway.config.genesis);
     let persisted = if is_inherited { persisted_fate(&gateway, ticket).await } else { None };
     let fate = if let Some(fate) = persisted {
         fate

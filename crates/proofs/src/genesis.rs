@@ -45,7 +45,7 @@ extended!(Founding { name, time, settings, registry, imported, predecessor } + {
 pub struct FoundingV2 {
     /// The generation of the log's first federation: 0, unless that was restored from an export.
     pub first_generation: Generation,
-    /// Set if no recovery of this log is known to have lost a block. It is part of the identity, and nothing rests on it.
+    /// Set if no recovery of this log is known to have lost a block, and from version 4 only if none can have.
     pub keeps_heights: bool,
 }
 

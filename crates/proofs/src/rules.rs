@@ -107,6 +107,8 @@ rules! {
         NamedSuccessors,
         /// A no-show hides a visit's times of arrival and completion, and does not erase them.
         NoShowsKeepTimes,
+        /// A recovery's genesis says that it lost no block only if liars among the salvages cannot have hidden one.
+        ProvedWholeRecoveries,
         /// On disk, each row has a checksum.
         RowChecksums,
         /// On disk, each file of blocks has a state of the ledger.

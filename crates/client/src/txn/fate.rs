@@ -28,7 +28,7 @@ impl Client {
         if !ticket.is_of(self.genesis()) {
             return Err(Error::Undecided { ticket });
         }
-        if ticket.read_height < core.settings().origin {
+        if ticket.is_inherited(self.genesis()) {
             return core.search_inherited(ticket, deadline).await.ok_or(Error::Undecided { ticket });
         }
         let doubt = PendingTransaction { ticket, absent_through: ticket.read_height };

@@ -325,9 +325,11 @@ impl Remains {
             predecessor: Some(Box::new(predecessor)),
             v2: old.founding().v2.clone(),
         };
-        // Blocks that a liar may be hiding do not count, since each drafter judges that by its own peer's seats.
+        // Every drafter must come to the same genesis, so here none trusts its own peer's seats.
+        let liars =
+            if founding.registry.protocol().has(Rule::ProvedWholeRecoveries) { ONE_HONEST - 1 } else { 0 };
         let is_whole =
-            self.seats_heard >= ONE_HONEST && self.abandoned.is_none() && self.unrebuilt.is_empty();
+            self.seats_heard >= ONE_HONEST + liars && self.abandoned.is_none() && self.unrebuilt.is_empty();
         let was_whole = old.founding().v2.keeps_heights || !old.may_reuse_heights();
         founding.v2.keeps_heights =
             is_whole && was_whole && founding.registry.protocol().has(Rule::Generations);
