@@ -47,7 +47,8 @@ pub struct Fetcher {
     serial: u64,
     views: BTreeMap<Shard, Fetch<Viewing>>,
     catalogs: BTreeMap<Bundle, Fetch<Cataloguing>>,
-    stripes: BTreeMap<(Bundle, u32), Fetch<Gathering>>,
+    /// By first item and end, since one caller may want a whole stripe while another wants only its first block.
+    stripes: BTreeMap<(Bundle, u32, u32), Fetch<Gathering>>,
     trails: BTreeMap<(Height, Part), Fetch<Following>>,
     leaves: Leaves,
     /// Holders that have sent no pieces since a long wait for them, the latest first. They are asked last.
@@ -261,7 +262,7 @@ impl Fetcher {
         items: &Range<u32>,
         is_filed: bool,
     ) -> Option<Vec<Gathered>> {
-        let (key, now) = ((catalog.bundle(), items.start), cx.now.tick);
+        let (key, now) = ((catalog.bundle(), items.start, items.end), cx.now.tick);
         let new = || {
             // Every archivist reads all of a new snapshot. Each keeps to the same sources, and so needs a third of the links.
             let start = match view.maker(key.0) {
@@ -377,11 +378,14 @@ impl Fetcher {
     pub fn is_in_vain(&self, bundle: Bundle) -> bool {
         let contents = self.catalogs.get(&bundle).map(|fetch| &fetch.state);
         contents.is_some_and(|own| own.catalog.is_none() && own.misses >= QUICK_MISSES_MAX)
-            || self.stripes.range((bundle, 0)..=(bundle, u32::MAX)).any(|(_, fetch)| fetch.state.is_in_vain())
+            || self
+                .stripes
+                .range((bundle, 0, 0)..=(bundle, u32::MAX, u32::MAX))
+                .any(|(_, fetch)| fetch.state.is_in_vain())
     }
 
     pub fn forget_stripe(&mut self, bundle: Bundle, items: &Range<u32>) {
-        self.stripes.remove(&(bundle, items.start));
+        self.stripes.remove(&(bundle, items.start, items.end));
     }
 
     pub fn forget_unwanted(&mut self, now: Tick) {
@@ -753,6 +757,18 @@ mod tests {
         };
         let reply = |to, query| super::super::answer(holders.get(&to)?, query);
         assert!(closed.is_got(seeks, reply), "the blocks cannot be rebuilt");
+    }
+
+    #[test]
+    fn a_search_for_a_stripe_is_not_joined_to_one_for_its_first_block() {
+        let closed = Closed::new();
+        let holder = closed.holder(0..0, 0..50);
+        let seeks = |cx: &mut Context<Node>, fetcher: &mut Fetcher| {
+            let mut count =
+                |items| fetcher.stripe(cx, (&closed.view, &closed.catalog), &items, true).map(|it| it.len());
+            [count(0..1), count(0..8)] == [Some(1), Some(8)]
+        };
+        assert!(closed.is_got(seeks, |_, query| super::super::answer(&holder, query)));
     }
 
     /// When each of 20 searches for one stripe ends, if we may upload `limit` bytes a second and one holder of four is silent.

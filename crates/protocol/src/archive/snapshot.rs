@@ -45,6 +45,9 @@ pub fn inspect(
 
 /// Rebuilds `items`, and codes them again. Pieces that pass one by one may still be no code at all.
 pub fn recode(catalog: &Catalog, items: &Range<u32>, gathered: &[Gathered]) -> io::Result<Vec<Coded>> {
+    if gathered.len() != items.len() {
+        return Err(io::Error::other("the pieces are not of that stripe"));
+    }
     let recode = |(gathered, coding): (&Gathered, _)| {
         Some(Coded::new(gathered.rebuild()?)).filter(|coded| coded.coding() == coding)
     };
