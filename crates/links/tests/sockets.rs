@@ -431,25 +431,29 @@ async fn closed_links_say_when_their_port_is_free() {
     Listener::bind(&address).unwrap();
 }
 
-/// The receiver's handler takes eight events and then waits, so nothing more is read or echoed.
 #[tokio::test]
 async fn the_spare_lane_waits_for_echoes_and_holds_up_no_other_lane() {
     let mut peer = End::start(listening(1));
     let sender = End::start(config(2)).knowing(&peer);
     sender.reach(&peer).await;
-    for _ in 0..1000 {
-        sender.links.send(&peer.key, Lane::Spare, vec![7; 10_000].into());
+    // The handler then waits for room, so nothing more is read or echoed.
+    let mut fillers = 0;
+    while fillers <= peer.events.max_capacity() as u64 {
+        let heard = peer.links.counters().received_messages;
+        sender.send(&peer, "filler");
+        until(|| peer.links.counters().received_messages > heard || peer.events.capacity() == 0).await;
+        fillers += 1;
     }
-    until(|| peer.events.capacity() == 0).await;
+    (0..1000).for_each(|_| sender.links.send(&peer.key, Lane::Spare, vec![7; 10_000].into()));
+    until(|| sender.links.counters().sent_bytes > 10_000).await;
     sender.send(&peer, "vote");
-    let mut before = 0;
-    while peer.receive(sender.key).await != "vote" {
-        before += 1;
+    let mut lengths = Vec::new();
+    for _ in 0..fillers + 1001 {
+        lengths.push(peer.receive(sender.key).await.len());
     }
-    assert!(before < 30, "the vote came after {before} spare messages");
-    for _ in before..1000 {
-        assert_eq!(peer.receive(sender.key).await.len(), 10_000);
-    }
+    let before =
+        lengths.iter().take_while(|length| **length != "vote".len()).filter(|it| **it == 10_000).count();
+    assert!(before < 10, "the vote came after {before} spare messages");
 }
 
 #[tokio::test]

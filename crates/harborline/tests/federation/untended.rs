@@ -18,8 +18,8 @@ fn assert_all_warn(federation: &Federation, field: &str, words: &str) {
     let peer = &federation.peers[0];
     let health = peer.get("/v1/health");
     assert!(health[field].as_str().is_some_and(|warning| warning.contains(words)), "{health}");
-    federation.run("status").says(0, words);
-    federation.run("doctor").says(1, words);
+    federation.run("status --dir p0").says(0, words);
+    federation.run("doctor --dir p0").says(1, words);
     peer.put(json!({"dock/yard/key": "written"}));
 }
 
@@ -155,7 +155,7 @@ fn webhooks_go_through_the_proxy_in_the_settings() {
     federation.out("appointment book DC 2100-01-04T08:00:00Z --minutes 60 --load L1");
     let mut first = String::new();
     std::io::BufRead::read_line(&mut std::io::BufReader::new(proxy.accept().unwrap().0), &mut first).unwrap();
-    assert!(first.starts_with("CONNECT tms.invalid:8080"), "{first}");
+    assert!(first.starts_with("POST http://tms.invalid:8080/in "), "{first}");
 }
 
 #[test]

@@ -8,7 +8,8 @@ use protocol::Message;
 
 /// What one connection sends before the next has its turn.
 const TURN_BYTES: u64 = 16 << 10;
-/// An echo comes this long after its mark has left the uplink. So the spare lane sees no queue at the receiver, as a real one does.
+/// An echo comes this long after its mark has passed. A real window spans the uplink and the downlink. Here a message crosses
+/// one and then the other, so each has a window.
 const ECHO_MS: u64 = 70;
 
 pub fn lane_of(message: &Message, bytes: u64) -> Lane {
@@ -49,7 +50,7 @@ struct Connection<T> {
     /// What has been written, which nothing can pass.
     socket: VecDeque<Written<T>>,
     unsent: u64,
-    /// On an uplink, once the spare lane has been used.
+    /// Once the spare lane has been used.
     window: Option<Window>,
 }
 
@@ -106,7 +107,6 @@ impl<T> Connection<T> {
 /// A full downlink holds a real sender back. Here there is no flow control, and all that was sent waits for the downlink.
 pub struct Line<K, T> {
     writes: Writes,
-    is_uplink: bool,
     /// Those that have something to send, or a window.
     connections: BTreeMap<K, Connection<T>>,
     /// Those whose sockets are not empty.
@@ -120,11 +120,7 @@ pub struct Line<K, T> {
 impl<K: Copy + Ord, T> Line<K, T> {
     pub fn new(writes: Writes) -> Self {
         let (connections, turns, marks) = Default::default();
-        Self { writes, is_uplink: true, connections, turns, marks, now_ms: 0 }
-    }
-
-    pub fn downlink(writes: Writes) -> Self {
-        Self { is_uplink: false, ..Self::new(writes) }
+        Self { writes, connections, turns, marks, now_ms: 0 }
     }
 
     fn write(&mut self, key: K, change: impl FnOnce(&mut Connection<T>)) {
@@ -138,9 +134,8 @@ impl<K: Copy + Ord, T> Line<K, T> {
     }
 
     pub fn push(&mut self, key: K, lane: Lane, bytes: u64, item: T) {
-        let has_window = self.is_uplink && lane == Lane::Spare;
         self.write(key, |connection| {
-            if has_window {
+            if lane == Lane::Spare {
                 connection.window.get_or_insert_default();
             }
             connection.lanes[lane as usize].push_back((bytes, item));

@@ -141,7 +141,7 @@ impl Machines {
         let writes = Writes::under(limits.sent_bytes_per_s().map(links::Limit::new).as_ref());
         let machine = |_| Machine {
             uplink: Line::new(writes),
-            downlink: Line::downlink(writes),
+            downlink: Line::new(writes),
             turns: 0,
             mbit_s: None,
             holds_senders_back: false,
