@@ -17,6 +17,7 @@ use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 use super::canvass::{Canvass, PACE};
 use super::certificates::{Certificates, Checked};
 use super::gather::Gathering;
+use super::pace::Slowness;
 use super::pre_recovery::{Leaves, Part, Trail, survivors};
 use super::serve::contents;
 use super::view::View;
@@ -53,6 +54,7 @@ pub struct Fetcher {
     leaves: Leaves,
     /// Holders that have sent no pieces since a long wait for them, the latest first. They are asked last.
     silent: VecDeque<PeerKey>,
+    slowness: Slowness,
 }
 
 struct Fetch<T> {
@@ -281,8 +283,7 @@ impl Fetcher {
             return Some(fetch.state.items.clone());
         }
         if cx.is_time(fetch.ask_at) {
-            // Our own uplink is the best guess at the holders'.
-            let patience = fetch.state.patience(super::pace::slowness(&cx.me.options));
+            let patience = fetch.state.patience(self.slowness.of_holders(&cx.me.options));
             fetch.ask_at = cx.wake_by(now + patience);
             if patience > LONG_WAIT {
                 self.silent.retain(|peer| !fetch.state.awaited().contains(peer));
@@ -295,7 +296,9 @@ impl Fetcher {
             }
             fetch.state.lose_patience();
         }
-        ask(cx, fetch.state.to_ask(), fetch.id, fetch.state.query);
+        let sources = fetch.state.to_ask();
+        sources.iter().for_each(|source| _ = fetch.state.asked_at.entry(source.key).or_insert(now));
+        ask(cx, sources, fetch.id, fetch.state.query);
         None
     }
 
@@ -409,7 +412,12 @@ impl Fetcher {
             self.silent.retain(|peer| *peer != from);
         }
         if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
+            let was_short = fetch.state.missing() > 0;
             fetch.state.receive(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
+            let has_ended = was_short && fetch.state.missing() == 0;
+            if let Some(slowness) = fetch.state.slowness_of(from, cx.now.tick).filter(|_| has_ended) {
+                self.slowness.note(slowness);
+            }
         } else if let Some(Fetch { state, id, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
             let sought = state.trail.sought();
             let shown = match answer {

@@ -9,12 +9,19 @@ use proofs::pieces::{Coding, Gathered, PIECES_NEEDED};
 use proofs::{Contact, PeerKey};
 
 use super::view::Source;
-use crate::runtime::ms;
+use crate::runtime::{Tick, ms};
 use crate::storage::archive::Pieces;
 use crate::wire::archive::Query;
 
+/// What a holder gets besides the time for its bytes.
+const TRIP_MS: u64 = 700;
+/// The pace that the archivist's timeouts suit, if links are not slow.
+const BYTES_A_MS: u64 = 2000;
+
 pub struct Gathering {
     pub query: Query,
+    /// When each source was first asked, if the caller notes that.
+    pub asked_at: BTreeMap<PeerKey, Tick>,
     bytes: u64,
     pub items: Vec<Gathered>,
     /// Those who have given nothing yet, the next to ask first.
@@ -39,6 +46,7 @@ impl Gathering {
         };
         Self {
             query: Query::Pieces { bundle: catalog.bundle(), first: items.start, count: items.len() as u8 },
+            asked_at: BTreeMap::new(),
             bytes,
             items: codings.iter().map(begin).collect(),
             unasked: sources.len(),
@@ -50,7 +58,14 @@ impl Gathering {
 
     /// How long those who are asked get, before others are asked as well. Slow links lengthen only the time for the bytes.
     pub fn patience(&self, slowness: u32) -> Duration {
-        ms(700 + self.bytes * u64::from(slowness) / 2000)
+        ms(TRIP_MS + self.bytes * u64::from(slowness) / BYTES_A_MS)
+    }
+
+    /// The slowness at which `source`, which has answered `now`, would have had twice the time that it took. Few bytes say
+    /// nothing of a link.
+    pub(super) fn slowness_of(&self, source: PeerKey, now: Tick) -> Option<u64> {
+        let took_ms = now.since(*self.asked_at.get(&source)?).as_millis() as u64;
+        (self.bytes >= 32 << 10).then(|| (2 * took_ms).saturating_sub(TRIP_MS) * BYTES_A_MS / self.bytes)
     }
 
     /// Those who have been asked, and have not answered.

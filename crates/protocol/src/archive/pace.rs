@@ -47,6 +47,24 @@ pub fn slowness(options: &Options) -> u32 {
     (TIMED_FOR_BYTES_A_SECOND / bytes_a_second(options)).max(1) as u32
 }
 
+/// How slow the holders of the last few stripes were. The least counts, so liars cannot raise it while others answer.
+#[derive(Default)]
+pub struct Slowness([u64; 4]);
+
+impl Slowness {
+    const MAX: u64 = 32;
+
+    pub fn note(&mut self, slowness: u64) {
+        self.0.rotate_left(1);
+        self.0[0] = slowness;
+    }
+
+    /// Until stripes have come, our own uplink is the best guess at the holders'.
+    pub fn of_holders(&self, options: &Options) -> u32 {
+        slowness(options).max(self.0.into_iter().fold(Self::MAX, u64::min) as u32)
+    }
+}
+
 /// The time from the start of a stripe of `bytes` to the start of the next. All `stripes_left` must fit in `time_left`.
 pub fn gap(archivists: usize, bytes: usize, stripes_left: usize, time_left: Duration) -> Duration {
     let shared = Duration::from_secs_f64(bytes as f64 * archivists as f64 / VAULT_BYTES_A_SECOND);
@@ -69,6 +87,16 @@ mod tests {
             spent + gap(archivists, 256 << 10, stripes_left, time_left)
         };
         (1..=4 * megabytes).rev().fold(Duration::ZERO, after).as_secs()
+    }
+
+    #[test]
+    fn holders_get_more_time_only_after_four_slow_stripes_in_a_row() {
+        let mut learned = Slowness::default();
+        let after_each = [20, 9, 20, 20, 900, 900, 900, 900, 0].map(|slowness| {
+            learned.note(slowness);
+            learned.of_holders(&Options::default())
+        });
+        assert_eq!(after_each, [1, 1, 1, 9, 9, 20, 20, 32, 1]);
     }
 
     #[test]
