@@ -29,6 +29,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [read-index](decisions/read-index.md) | Seats sign that their round has not ended, so a fresh read waits for no block |
 | [first-window](decisions/first-window.md) | A backlog for the log no longer cuts the load to far under what the log carries, and the other cures that were raced |
 | [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
+| [spare-lane](decisions/spare-lane.md) | The archive and copies of shards take only what a line has left |
+| [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |
@@ -235,6 +237,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A running peer never missed its files of blocks or rows](bugs/storage/files-lost-under-a-running-peer.md)
 - [An epoch was never archived unless one peer had all of its certificates](bugs/archive/certificates-from-one-peer.md)
 - [The only holder of an old epoch was crowded out by holders of newer ones](bugs/archive/crowded-out-by-newer-epochs.md)
+- [A search for a stripe was joined to one for its first block](bugs/archive/two-searches-shared-one-fetch.md)
 - [The archive's snapshots starved the rounds on office uplinks](bugs/archive/snapshots-starved-rounds.md)
 - [A wiped peer that was out of room said `mending` for good](bugs/archive/wiped-and-out-of-room.md)
 - [Under an upload limit, one silent holder slowed every stripe](bugs/archive/silent-holder-under-an-upload-limit.md)
@@ -261,6 +264,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A recovery abandoned the old archive](bugs/recovery/abandoned-archive.md)
 - [A recovered federation with short epochs never archived its first](bugs/recovery/old-vaults.md)
 - [A restore dropped confirmed bookings](bugs/recovery/closing-a-log.md)
+- [After a recovery, the import could not fill a shard](bugs/storage/import-after-a-recovery.md)
 - [An imported row had no history](bugs/recovery/imported-rows.md)
 - [A restore under a new root key](bugs/recovery/restored-under-a-new-root.md)
 - [An import dropped one of two holders of a key, and an export did not sync its folder](bugs/recovery/import-and-export.md)

@@ -1424,6 +1424,24 @@ export interface components {
         Content: string | {
             base64: string;
         };
+        /** @description How long each kind of room will last. Each is null while it is not falling, and until the peer has watched it for a day. */
+        DaysLeft: {
+            /**
+             * Format: int32
+             * @description What is left of `archive_megabytes`.
+             */
+            archive?: number | null;
+            /**
+             * Format: int32
+             * @description The broker's budget of space in the log. Only a member of the pool knows that.
+             */
+            budget?: number | null;
+            /**
+             * Format: int32
+             * @description The free space on the disk that has the peer's data.
+             */
+            disk?: number | null;
+        };
         /**
          * Format: int64
          * @description A whole number, which may be negative.
@@ -1589,15 +1607,20 @@ export interface components {
              * @description How long after that this peer had its certificate, by this machine's clock.
              */
             certified_after_ms: number;
+            days_left: components["schemas"]["DaysLeft"];
             /** @description Why some or all bookings cannot be made through this peer now. Null while it is healthy. */
             error?: string | null;
             in_pool: boolean;
+            /** @description What to do about a TLS port or a Unix socket that cannot be opened, or a certificate with under 30 days left. */
+            listener_warning?: string | null;
             /** @description Whether it has shown, since it started, that it cannot vote twice. */
             may_vote: boolean;
             /** @description What to do about absent brokers, before they stop the log. Null while over 80% of the stake is present. */
             presence_warning?: string | null;
             /** @description Whether the registry counts on this peer. One that is joining is given shards once it does. */
             present: boolean;
+            /** @description What to do about a disk or a budget with under 30 days left. */
+            room_warning?: string | null;
             /** @description Those that this peer keeps, in order. */
             shards: components["schemas"]["ShardHealth"][];
             shards_in_all: number;
@@ -2216,6 +2239,7 @@ export interface components {
              * @description Null unless this peer has learned that a resolution closed the log. Then it is the last height that can have a write.
              */
             closed_at?: number | null;
+            days_left: components["schemas"]["DaysLeft"];
             /** Format: int32 */
             epoch: number;
             federation: string;
@@ -2229,6 +2253,8 @@ export interface components {
              * @description The newest certified block that this peer has.
              */
             height: number;
+            /** @description Null unless the TLS port or the Unix socket cannot be opened, or the certificate has under 30 days left. */
+            listener_warning?: string | null;
             /**
              * @description Whether it is still making good what its disk may have lost before it started. Until it has, its seats
              *     may lack their pieces of old blocks, so wipe no more disks meanwhile.
@@ -2260,6 +2286,8 @@ export interface components {
             ready_for_protocol?: number | null;
             /** @description Whether the registry seems not to have this peer: it has been revoked, or is not enrolled yet. */
             revoked: boolean;
+            /** @description Null unless one of `days_left` is under 30. */
+            room_warning?: string | null;
             /** @description The log's root at that height, in hex. */
             root: string;
             /** Format: int32 */

@@ -14,3 +14,10 @@ The booking is indeed not in the new log, and its loss was accepted by name. But
 That flag covers the whole lineage, and is never set under protocol version 1. So some tickets that did fail are now "unknown" too.
 
 **Test.** `after_a_recovery_a_ticket_has_failed_if_and_only_if_every_block_of_its_window_shows_that` shows it only when it meets the race.
+
+## The fix missed most lost bookings
+
+A separate check rolled every disk back past two bookings. The second had read a block that was itself lost, so its read height was above the new log's origin. It was searched for in the new log, and called failed.
+`Ticket::is_inherited` now goes by the ticket's federation. The outside check's case `ticket_read_in_a_lost_block.py` shows it with no race.
+
+The same check saw that `keeps_heights` was set though lying salvages could hide a block. From version 4 it needs salvages for 133 seats, of which 67 are surely honest, and under earlier versions tickets do not rest on it.
