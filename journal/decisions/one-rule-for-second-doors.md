@@ -39,6 +39,10 @@ With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.4
 
 **Another wrong guess** was that sharing the key of the start was enough beside 0.2.0. A separate test raced a gateway of each release at overlapping times, and two sheets got two doors in 8 tries of 8. So until protocol version 4, rows and forms take that release's key for each day too.
 
+**Zeros inside a name.** At first each name had one canonical form, and `48213-01` and `48213-1` were two loads, as were `48213` and `48213.000`.
+No canonical form can mend that and keep the pairs that were the same already. `48213-01` is `4821301`, and `48213-1` is `482131`, so by transitivity no zero counts anywhere: `L10` would be `L100`, and `48201` would be `48021`. Firms number their loads in sequence, so those would meet daily.
+So a name has up to three readings, and two loads are the same if they share one. The lock has its keys for each reading, so it conflicts just where the comparison matches. A name with no separator before a zero and no fraction has one reading, and costs what it did.
+
 **Numbers.** A marker holds a digest of its request's text, so old spellings must still be found. A request now has both digests. A new marker gets the one without fractions only under protocol version 4, since a gateway of 0.2.0 would refuse the repeat.
 A key that was stored before then with `1200.0` is known only by that spelling: to try every spelling of n numbers takes 2^n digests.
 
@@ -51,4 +55,4 @@ A key that was stored before then with `1200.0` is known only by that spelling: 
 The first form at a facility with 47,500 of them ended `unknown` after 53 s, since the search outlived its snapshot and began again. 0.2.0 looked only at the wanted time, and took 0.5 s.
 Keeping one search for all of a form's attempts would end the `unknown`. That was not done, since a gateway of 0.2.0 does not take the lock that shows a listing to be out of date. The growth needs a listing that the gateway keeps and brings up to date, or an index of loads.
 
-Loads such as `48213-01` and `48213-1`, or `48213` and `48213.000`, are still two loads.
+

@@ -69,6 +69,22 @@ async fn a_corrected_row_is_refused_until_a_second_door_is_asked_for() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sheet_that_a_spreadsheet_has_saved_again_gives_no_second_door_in_turn_or_in_a_race() {
+    let dock = dock().await;
+    let desks = [dock.desks[1].clone(), desk_of(&dock.federation.client().0, 1).await];
+    let pairs = [("#-01", "#-1"), ("#", "#.000"), ("#.10", "#.1"), ("#-01", "#01")];
+    for (nth, (one, other)) in (0..16).zip(pairs.into_iter().cycle()) {
+        let row =
+            |hour, name: &str| sheet(&[stop(nth, hour, &name.replace('#', &format!("{}", 48211 + nth)))]);
+        let (first, second) = (run(&desks[0], row(8, one)), run(&desks[1], row(12, other)));
+        let mut both = if nth < 4 { [first.await, second.await] } else { tokio::join!(first, second).into() };
+        both.sort();
+        assert_eq!(both, [[Booked], [Invalid]], "{nth}: {one} and {other}");
+    }
+    assert_eq!(run(&desks[0], sheet(&[stop(20, 8, "7-01"), stop(20, 8, "7-1")])).await, [Booked, Invalid]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_series_grows_in_steps_and_a_shifted_one_is_refused() {
     let dock = dock().await;
     let desk = &dock.desks[1];

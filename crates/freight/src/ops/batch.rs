@@ -35,7 +35,7 @@ use crate::ops::booking::{Doubt, Forecast, Order, Source, ask_of_row};
 use crate::ops::columns::Choices;
 use crate::ops::limited::Limited;
 use crate::ops::load::Load;
-use crate::ops::same::respell_numbers;
+use crate::ops::same::{by_load, respell_numbers};
 use crate::ops::sheet::{Sheet, read_sheet};
 use crate::ops::site::no_facility;
 use crate::ops::turns::{limited_reach, neighbours, rank, whole_pages};
@@ -184,15 +184,14 @@ fn window(sites: &Sites, order: &Order) -> Span {
 
 /// Numbers `orders`, and splits them so that the transactions of different groups cannot conflict by a guard, or more than once by a lock.
 fn conflicting<'a>(orders: &[&'a Order], sites: &Sites) -> Vec<Vec<(usize, &'a Order)>> {
-    let mut by_load = BTreeMap::<_, Vec<_>>::new();
-    for row @ (_, order) in orders.iter().copied().enumerate() {
-        by_load.entry((!is_limited(sites, order)).then(|| order.load.identity())).or_default().push(row);
-    }
+    let (limited, others) =
+        orders.iter().copied().enumerate().partition(|(_, order)| is_limited(sites, order));
+    let groups = [limited].into_iter().chain(by_load(others, |(_, order)| ((), &order.load)));
     let reach = |order: &Order| match is_limited(sites, order) {
         true => limited_reach(order),
         false => whole_pages(window(sites, order)),
     };
-    by_load.into_values().flat_map(|rows| neighbours(rows, reach)).collect()
+    groups.flat_map(|rows| neighbours(rows, reach)).collect()
 }
 
 /// Those of `rows` that compete with others, as far as that bears on this step. They are in the order in which they choose.
@@ -224,8 +223,10 @@ fn each_week<'a>(
         let first = *seen.entry((place.clone(), typed.marked_load(&order))).or_insert(*number);
         require!(first == *number, "row {first} asks for the very same appointment");
         if !order.is_wrong() && !may_take_second_doors {
-            let same = Load { load: order.load.identity(), ..order.load.clone() }.likeness();
-            let first = *alike.entry((place, same)).or_insert(*number);
+            let readings =
+                order.load.readings().into_iter().map(|load| Load { load, ..order.load.clone() }.likeness());
+            let firsts = readings.map(|same| *alike.entry((place.clone(), same)).or_insert(*number));
+            let first = firsts.fold(*number, usize::min);
             let why = format!(
                 "row {first} asks for the same appointment, but for spelling or for columns that are not shared. If the load needs \
                  both doors, ask for a second one (`second_door`, `--second-door`)"

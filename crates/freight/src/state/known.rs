@@ -59,8 +59,8 @@ pub struct Known {
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
     /// A hash of the load that each of this broker's appointments was booked with.
     pub load_fingerprints: Cache<claims::Tag, u64, 262_144>,
-    /// A hash of the load that each of them had after its claim or edit at some position.
-    pub present_loads: Cache<(claims::Tag, Option<claims::Position>), u64, 131_072>,
+    /// The hashed readings of the load that each of them had after its claim or edit at some position.
+    pub present_loads: Cache<(claims::Tag, Option<claims::Position>), Arc<[u64]>, 131_072>,
     /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
     pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
     pub batches: Batches,

@@ -10,6 +10,7 @@
 //! | a window, a form, or a batch's first row for the load | load, wide | load, and wide if it has a window |
 //! | a batch's further rows, while the load's key still has that batch's name | load | wide |
 //!
+//! A load has those two keys for each of its [readings](Load::readings), so two requests share some just if their loads are the same.
 //! Each also reads and writes a key for its start and details. The load's key alone would be as safe, but a weekly series, or a
 //! program that books many times under one load's name, would then get one booking in each block.
 //!
@@ -42,8 +43,12 @@ pub enum Taker {
     Other(Height),
 }
 
-fn put(tx: &Tx, key: Key, writer: &[u8]) {
-    tx.put(key, Value::new(writer.to_vec()).expect("it is short"));
+fn read(tx: &Tx, keys: &[Key]) {
+    keys.iter().for_each(|key| tx.depend_on_key(key));
+}
+
+fn put(tx: &Tx, keys: &[Key], writer: &[u8]) {
+    keys.iter().for_each(|key| tx.put(key.clone(), Value::new(writer.to_vec()).expect("it is short")));
 }
 
 impl Lock<'_> {
@@ -51,18 +56,21 @@ impl Lock<'_> {
         keys::lock(self.freight.broker_name(), self.secret.digest(&json(name)))
     }
 
-    fn key_of(&self, part: impl Serialize) -> Key {
-        self.key(&("lock", self.resource.name.deed_key().as_str(), part, self.load.identity()))
-    }
-
-    fn load_and_wide(&self) -> [Key; 2] {
-        ["load", "wide"].map(|part| self.key_of(part))
+    /// A key for each reading of the load.
+    fn keys_of(&self, part: impl Serialize) -> Vec<Key> {
+        let deed = self.resource.name.deed_key();
+        self.load
+            .readings()
+            .iter()
+            .map(|reading| self.key(&("lock", deed.as_str(), &part, reading)))
+            .collect()
     }
 
     /// Who has taken it, as far as that bears on the request that names its `search` so.
     pub async fn taker(&self, tx: &Tx, search: &[u8]) -> Result<Taker, Error> {
-        let rows = tx.snapshot().rows(&self.load_and_wide()).await?;
-        let is_own = rows[0].iter().flat_map(|row| &row.value).any(|value| value.as_bytes() == search);
+        let rows = tx.snapshot().rows(&["load", "wide"].map(|part| self.keys_of(part)).concat()).await?;
+        let mut writers = rows[..rows.len() / 2].iter().map(|row| row.as_ref()?.value.as_ref());
+        let is_own = writers.all(|writer| writer.is_some_and(|it| it.as_bytes() == search));
         let last = rows.iter().flatten().map(|row| row.position.height).max();
         Ok(if is_own { Taker::Own } else { Taker::Other(last.unwrap_or_default()) })
     }
@@ -82,12 +90,12 @@ impl Lock<'_> {
             .for_each(|page| self.take_as_0_2_0(tx, page));
         // Twins may differ in whether they name their door or their length. Release 0.2.0 takes this key too.
         let (facility, likeness) = (self.resource.name.label.as_str(), self.load.likeness().to_string());
-        let (of_start, [of_load, wide]) =
-            (self.key(&("twins", facility, first.since_epoch(), likeness)), self.load_and_wide());
-        tx.depend_on_key(&of_start);
+        let of_start = &[self.key(&("twins", facility, first.since_epoch(), likeness))];
+        let [of_load, wide] = &["load", "wide"].map(|part| self.keys_of(part));
+        read(tx, of_start);
         put(tx, of_start, &[]);
         if first < last || search.is_some() {
-            tx.depend_on_key(&of_load);
+            read(tx, of_load);
         }
         if let Some(search) = search
             && self.taker(tx, search).await? == Taker::Own
@@ -95,7 +103,7 @@ impl Lock<'_> {
             put(tx, wide, &[]);
             return Ok(());
         }
-        tx.depend_on_key(&wide);
+        read(tx, wide);
         put(tx, of_load, search.unwrap_or_default());
         if first < last {
             put(tx, wide, &[]);
@@ -105,9 +113,9 @@ impl Lock<'_> {
 
     /// For a request that has looked at all of the load's pallets on the run of `page`.
     pub fn take_on_run(&self, tx: &Tx, page: Page) {
-        let key = self.key_of(page.day());
-        tx.depend_on_key(&key);
-        put(tx, key, &[]);
+        let keys = &self.keys_of(page.day());
+        read(tx, keys);
+        put(tx, keys, &[]);
         self.take_as_0_2_0(tx, page);
     }
 
@@ -115,8 +123,8 @@ impl Lock<'_> {
     fn take_as_0_2_0(&self, tx: &Tx, page: Page) {
         if !self.freight.client().tip().protocol.has(Rule::RespelledNumbers) {
             let deed = self.resource.name.deed_key();
-            let key = self.key(&("lock", deed.as_str(), page.day(), self.load.letters_and_digits()));
-            tx.depend_on_key(&key);
+            let key = &[self.key(&("lock", deed.as_str(), page.day(), self.load.letters_and_digits()))];
+            read(tx, key);
             put(tx, key, &[]);
         }
     }

@@ -25,6 +25,7 @@ use crate::ops::booking::upcoming::Upcoming;
 use crate::ops::booking::{Order, Source, ask_of_row, unnamed_ids};
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
+use crate::ops::same::by_load;
 use crate::ops::story::{Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::{Appointment, Error, Freight, Saved, State};
@@ -85,11 +86,8 @@ pub struct Standing {
 
 /// Tells each of `orders`, which are the parts of one request, which others could have the same twin.
 pub fn introduce<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for order in orders {
-        groups.entry((order.facility.label(), order.load.identity())).or_default().push(order);
-    }
-    for group in groups.into_values().filter(|group| group.len() > 1) {
+    let groups = by_load(Vec::from_iter(orders), |order| (order.facility.label(), &order.load));
+    for group in groups.into_iter().filter(|group| group.len() > 1) {
         let all = Arc::<[Order]>::from_iter(group.iter().map(|order| Order::clone(order)));
         group.into_iter().enumerate().for_each(|(nth, order)| order.siblings = Some((all.clone(), nth)));
     }

@@ -4,7 +4,7 @@
 //! yesterday on, and opens the loads of those at the facility that this handle has not opened before. All rows of a batch share one
 //! listing, which is read again only once another request has taken [the lock](super::lock) of a row's load.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use client::Tx;
@@ -39,14 +39,16 @@ struct Listing<T> {
 struct AtFacility<T> {
     /// Each with the position of its last claim or edit.
     appointments: Vec<(Id, Option<Position>)>,
-    by_load: OnceCell<ByLoad<T>>,
+    by_load: OnceCell<ByLoad>,
+    /// What the request has made of each load's appointments.
+    verdicts: parking_lot::Mutex<HashMap<Arc<[u64]>, Arc<OnceCell<T>>>>,
 }
 
-/// By its fingerprint, each load's appointments and what the request has made of them.
-type ByLoad<T> = HashMap<u64, (Vec<Id>, OnceCell<T>)>;
+/// The appointments that have each reading of a load, by its fingerprint.
+type ByLoad = HashMap<u64, Vec<Id>>;
 
-fn fingerprint(load: &Load) -> u64 {
-    Hash::of("identity of a load", &load.identity()).number()
+fn fingerprints(load: &Load) -> Arc<[u64]> {
+    load.readings().iter().map(|reading| Hash::of("reading of a load", reading).number()).collect()
 }
 
 impl<T> Default for Upcoming<T> {
@@ -77,7 +79,12 @@ impl<T: Clone + Default> Upcoming<T> {
         let Some(there) = listing.facilities.get(&lock.resource.name.label) else { return Ok(T::default()) };
         let freight = &lock.freight.at_least(listing.height);
         let by_load = there.by_load.get_or_try_init(|| freight.sort_by_load(&there.appointments)).await?;
-        let Some((ids, verdict)) = by_load.get(&fingerprint(lock.load)) else { return Ok(T::default()) };
+        let load = fingerprints(lock.load);
+        let ids = BTreeSet::from_iter(load.iter().filter_map(|it| by_load.get(it)).flatten().copied());
+        if ids.is_empty() {
+            return Ok(T::default());
+        }
+        let (ids, verdict) = (&Vec::from_iter(ids), there.verdicts.lock().entry(load).or_default().clone());
         let judge = || async {
             let snapshot = &freight.snapshot().await?;
             let stories = freight.stories(snapshot, ids).await?;
@@ -101,7 +108,11 @@ impl<T: Clone + Default> Upcoming<T> {
         let (pages, mut facilities) =
             ([freight.now().minus(DAY_MINUTES).page(), Page::LAST], BTreeMap::new());
         for (id, candidate) in freight.claimed_in(pages, height).await? {
-            let new = || AtFacility { appointments: Vec::new(), by_load: OnceCell::new() };
+            let new = || AtFacility {
+                appointments: Vec::new(),
+                by_load: OnceCell::new(),
+                verdicts: Default::default(),
+            };
             facilities
                 .entry(candidate.facility)
                 .or_insert_with(new)
@@ -114,12 +125,11 @@ impl<T: Clone + Default> Upcoming<T> {
 
 impl Freight {
     /// `appointments` by the fingerprints of their present loads. Only an edit changes a load, and that is a later position.
-    async fn sort_by_load<T>(&self, appointments: &[(Id, Option<Position>)]) -> Result<ByLoad<T>, Error> {
-        let (known, mut by_load, mut unread) =
-            (&self.known().present_loads, HashMap::<_, (Vec<_>, _)>::new(), BTreeMap::new());
+    async fn sort_by_load(&self, appointments: &[(Id, Option<Position>)]) -> Result<ByLoad, Error> {
+        let (known, mut by_load, mut unread) = (&self.known().present_loads, ByLoad::new(), BTreeMap::new());
         for (id, changed) in appointments {
             match known.get(&(id.tag(), *changed)) {
-                Some(load) => by_load.entry(load).or_default().0.push(*id),
+                Some(load) => load.iter().for_each(|it| by_load.entry(*it).or_default().push(*id)),
                 None => _ = unread.insert(*id, *changed),
             }
         }
@@ -127,9 +137,9 @@ impl Freight {
             let snapshot = &self.snapshot().await?;
             let newest = self.stories(snapshot, some).await?.iter().map(Story::newest).collect();
             for (placed, load) in self.open_all(newest, header_of(snapshot).height).await? {
-                if let Some(load) = load.as_ref().map(fingerprint) {
+                if let Some(load) = load.as_ref().map(fingerprints) {
+                    load.iter().for_each(|it| by_load.entry(*it).or_default().push(placed.id));
                     known.put((placed.id.tag(), unread[&placed.id]), load);
-                    by_load.entry(load).or_default().0.push(placed.id);
                 }
             }
         }
