@@ -49,10 +49,22 @@ A key that was stored before then with `1200.0` is known only by that spelling: 
 **Tests.** `second_doors.rs` in the client's tests draws 300 pairs from twelve kinds of request, races each pair through two gateways, and compares the doors with both orders in turn. With only the key of the start left in the lock, it fails at its 29th pair. Without the further rows' write, `of_two_versions_of_a_loads_stops_that_race_only_one_is_booked` fails.
 `tests/test_sheets.py` has the rest against real peers.
 
-## What is left
+## The listing grew, and was replaced
 
-**A form's cost grows with its broker's appointments to come,** since each attempt lists them for all facilities. In an unoptimized build, with 71,500, a form took 1.4 s at an empty facility, against 0.39 for a keyed booking, and eight at once took 6.5 s each.
-The first form at a facility with 47,500 of them ended `unknown` after 53 s, since the search outlived its snapshot and began again. 0.2.0 looked only at the wanted time, and took 0.5 s.
-Keeping one search for all of a form's attempts would end the `unknown`. That was not done, since a gateway of 0.2.0 does not take the lock that shows a listing to be out of date. The growth needs a listing that the gateway keeps and brings up to date, or an index of loads.
+Each attempt of a form listed its broker's appointments to come at all facilities. In an unoptimized build, with 71,500, a form took 1.4 s at an empty facility, against 0.39 for a keyed booking, and eight at once took 6.5 s each.
+The first form at a facility with 47,500 of them ended `unknown` after 53 s. Appointments were opened 512 at a time in order of id, so each part replayed every page, and eight forms each opened them all.
+
+| option | why or why not |
+| --- | --- |
+| keep one search for all of a form's attempts | a gateway of 0.2.0 does not take the lock that shows a listing to be out of date |
+| follow the broker's copies with a watch | a form would pay for every booking at every facility since the last form |
+| one range of the copies for each facility | copies lie by day and then by facility, and that layout is frozen |
+| one range for each day, from the last row seen there | chosen |
+
+A handle keeps an index for each facility (`state/loads.rs`), which every attempt brings up to its own height, so it still sees what a gateway of 0.2.0 has booked.
+The first proof asks for 32 days. Beside it, two reads of one row each find the next day on which the broker has any claim, and the next on which the facility has. The listing goes on from the later of those, so a rival's rows can only fail to shorten it.
+`a_form_reads_only_what_is_new_at_its_own_facility` counts the bytes.
+
+**What is left.** A gateway's first form at a facility still opens all that its broker has to come there, once, in order of day.
 
 

@@ -1,6 +1,9 @@
 //! No sheet or form gives a load a second door at a facility unasked, in turn or in a race.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use RowResult::{Already, Booked, Invalid};
@@ -9,6 +12,8 @@ use freight::{
     TripRequest, other_appointment,
 };
 use futures::future::join_all;
+use proofs::claims::Copies;
+use proofs::{BrokerId, Height};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -151,6 +156,40 @@ async fn a_form_is_held_to_the_doors_that_its_load_has_now() {
     let stranded = form(5, "L2").await.expect("a later plan may restore it");
     desk.cancel(&stranded, None, None).await.unwrap();
     assert_eq!(form(6, "L2").await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_form_reads_only_what_is_new_at_its_own_facility() {
+    let dock = dock().await;
+    let plan = dock.desks[0].facility("F").await.unwrap();
+    let plan = serde_json::json!({"time_zone": plan.time_zone, "doors": plan.doors, "hours": plan.hours});
+    let (plan, refuse) = (serde_json::from_value(plan).unwrap(), Stranding::Refuse);
+    dock.desks[0].change_facility("G", &plan, Default::default(), refuse, None).await.unwrap();
+    let (client, wire) = dock.federation.client();
+    let (desk, bytes) = (&desk_of(&client, 1).await, Arc::new(AtomicUsize::new(0)));
+    let counted = bytes.clone();
+    wire.tamper(move |_, message| {
+        counted.fetch_add(proofs::codec::encoded_len(&message), Relaxed);
+        vec![message]
+    });
+    let bytes_of_form = async |facility: &str, load: &str| {
+        let request = AppointmentRequest { facility: facility.into(), ..stop(300, 8, load) };
+        bytes.store(0, Relaxed);
+        let ended = desk.book(&request, Some(&format!("harborline-first:{facility} {load}"))).await;
+        (bytes.load(Relaxed), other(ended).is_some())
+    };
+    bytes_of_form("G", "first").await;
+
+    let rows = Vec::from_iter((0..1440).map(|nth| stop(nth / 72, nth % 24, &format!("L{nth}"))));
+    assert_eq!(run(&dock.desks[1], sheet(&rows)).await, [Booked; 1440]);
+    let copies = dock.brokers[1].client().list(&Copies(BrokerId(1)).folder(), Height(0)).await.unwrap().rows;
+    let listing = proofs::codec::encoded_len(&copies);
+    let (elsewhere, is_refused) = bytes_of_form("G", "L7").await;
+    assert!(!is_refused && elsewhere < listing / 2, "{elsewhere} bytes, and a listing has {listing}");
+    assert!(bytes_of_form("F", "L1439").await.1);
+    dock.desks[1].book(&stop(900, 8, "far"), Some("far")).await.unwrap();
+    let (again, is_refused) = bytes_of_form("F", "far").await;
+    assert!(is_refused && again < listing / 2, "{again} bytes, and a listing has {listing}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,7 +98,7 @@ impl fmt::Display for Name {
 }
 
 /// Names one of a broker's appointments or bookings of trailer space. It is random or a keyed hash, so it says nothing of the load.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(u128);
 
 impl Id {

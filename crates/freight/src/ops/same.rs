@@ -99,6 +99,11 @@ impl Load {
         )
     }
 
+    /// A short hash of each reading.
+    pub fn fingerprints(&self) -> BTreeSet<u64> {
+        self.readings().iter().map(|reading| Hash::of("reading of a load", reading).number()).collect()
+    }
+
     /// What release 0.2.0 has for a reading.
     pub fn letters_and_digits(&self) -> String {
         self.load.to_lowercase().nfd().filter(|each| each.is_alphanumeric()).collect()

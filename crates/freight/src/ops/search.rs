@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use async_recursion::async_recursion as boxed;
 use client::At;
 use futures::FutureExt;
-use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Position, Target};
+use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Target};
 use proofs::{Hash, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -77,10 +77,8 @@ impl Search {
 }
 
 /// An appointment that a search may find.
-pub(crate) struct Candidate {
-    pub facility: Label,
-    /// The position of its last claim or edit of its load. Version 1's bookings have none.
-    pub changed: Option<Position>,
+struct Candidate {
+    facility: Label,
     may_be_edited: bool,
 }
 
@@ -209,7 +207,7 @@ impl Freight {
     }
 
     /// The same, with only the edits that were made in those pages.
-    pub(crate) async fn claimed_in(
+    async fn claimed_in(
         &self,
         [first, last]: [Page; 2],
         height: Height,
@@ -218,12 +216,11 @@ impl Freight {
         let keep = |row| {
             let (resource, entry) =
                 Entry::parse_copy(&row).filter(|(resource, _)| resource.name.kind == Kind::Facility)?;
-            let position = Some(entry.position);
             match (&entry.fact, Remark::in_entry(&entry)) {
                 (Fact::Claim { tag, .. }, _) => {
-                    Some((Target::Claim(entry.position), position, Some((*tag, resource.name.label))))
+                    Some((Target::Claim(entry.position), Some((*tag, resource.name.label))))
                 }
-                (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, position, None)),
+                (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, None)),
                 _ => None,
             }
         };
@@ -233,23 +230,19 @@ impl Freight {
             let is_within = |old: &Recorded| first <= old.span.pages()[1] && old.span.pages()[0] <= last;
             let keep = |row| {
                 let old = Recorded::parse(&row).filter(is_within)?;
-                Some((Target::Old(old.id.tag()), None, Some((old.id.tag(), old.facility.label()))))
+                Some((Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label()))))
             };
             rows.extend(self.client().sift(&old_keys::records(self.broker_name()), None, at, keep).await?.0);
         }
-        let mut edits = BTreeMap::new();
-        for (target, position, _) in rows.iter().filter(|(.., claim)| claim.is_none()) {
-            let last: &mut Option<Position> = edits.entry(*target).or_default();
-            *last = (*last).max(*position);
-        }
+        let edits =
+            BTreeSet::from_iter(rows.iter().filter(|(_, claim)| claim.is_none()).map(|(target, _)| *target));
         let mut ids = BTreeMap::new();
-        for (target, position, claim) in rows {
+        for (target, claim) in rows {
             if let Some((tag, facility)) = claim
                 && let Some(id) = Id::in_tag(tag)
             {
-                let it = ids.entry(id).or_insert(Candidate { facility, changed: None, may_be_edited: false });
-                it.changed = it.changed.max(position).max(edits.get(&target).copied().flatten());
-                it.may_be_edited |= edits.contains_key(&target);
+                let it = ids.entry(id).or_insert(Candidate { facility, may_be_edited: false });
+                it.may_be_edited |= edits.contains(&target);
             }
         }
         Ok(ids)

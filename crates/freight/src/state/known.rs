@@ -12,9 +12,11 @@ use tokio::sync::OnceCell;
 use crate::cache::Cache;
 use crate::model::booked::Booked;
 use crate::model::cells::Cells;
+use crate::model::name::Id;
 use crate::model::pair::PairKeys;
 use crate::model::site::Site;
 use crate::model::title::Title;
+use crate::state::loads::LoadIndex;
 use crate::state::pages::Pages;
 use crate::{Error, SealingKey};
 
@@ -59,11 +61,20 @@ pub struct Known {
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
     /// A hash of the load that each of this broker's appointments was booked with.
     pub load_fingerprints: Cache<claims::Tag, u64, 262_144>,
-    /// The hashed readings of the load that each of them had after its claim or edit at some position.
-    pub present_loads: Cache<(claims::Tag, Option<claims::Position>), Arc<[u64]>, 131_072>,
+    /// Each weighs as much as its claims, of which one takes about 130 bytes.
+    pub load_indexes: Cache<claims::Resource, Arc<SharedIndex>, 131_072>,
+    /// The last page of each appointment that version 1 booked for this broker, by facility.
+    pub old_bookings: OnceCell<BTreeMap<claims::Label, Vec<(Page, Id)>>>,
     /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
     pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
     pub batches: Batches,
+}
+
+#[derive(Default)]
+pub struct SharedIndex {
+    pub index: Mutex<LoadIndex>,
+    /// Held while loads are opened, so that requests which come together open each once.
+    pub opening: tokio::sync::Mutex<()>,
 }
 
 /// By the next step of a batch: which of its facilities were usable at its first, and when the latest began.

@@ -2,6 +2,7 @@
 
 pub mod keyring;
 pub mod known;
+pub mod loads;
 pub mod markers;
 pub mod pages;
 pub mod plans;

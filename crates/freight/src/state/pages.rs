@@ -2,7 +2,6 @@
 //!
 //! A caller brings the rows that it has had proved, and gets the replay of exactly those. What is kept only saves work.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -10,21 +9,15 @@ use proofs::Time;
 use proofs::claims::{Entry, Page, Replayed, Resource, Sheet};
 use proofs::row::Row;
 
+use crate::cache::Cache;
+
 /// A row takes about 600 bytes here. When the newer half has this many, the older half is dropped.
 const HALF_ROWS_MAX: usize = 32 << 10;
 /// A page costs as much as this many rows, and one that has fewer is quicker to replay afresh.
 const PAGE_ROWS: usize = 16;
 
 #[derive(Default)]
-pub struct Pages(Mutex<Halves>);
-
-#[derive(Default)]
-struct Halves {
-    /// Each with the rows that it has been charged for.
-    newer: HashMap<(Resource, Page), (Slot, usize)>,
-    newer_rows: usize,
-    older: HashMap<(Resource, Page), (Slot, usize)>,
-}
+pub struct Pages(Cache<(Resource, Page), Slot, HALF_ROWS_MAX>);
 
 type Slot = Arc<Mutex<Option<(Arc<[Row]>, Replayed)>>>;
 
@@ -49,22 +42,10 @@ impl Pages {
         if !(PAGE_ROWS..HALF_ROWS_MAX).contains(&rows.len()) {
             return afresh();
         }
-        let slot = self.slot((resource.clone(), page), PAGE_ROWS + rows.len());
+        let slot = self.0.weigh((resource.clone(), page), |_| PAGE_ROWS + rows.len());
         let kept = &mut *slot.lock();
         let extended = kept.take().and_then(|(known, replayed)| replayed.with(added(&known, rows)?, time));
         kept.insert((rows.clone(), extended.unwrap_or_else(afresh))).1.clone()
-    }
-
-    fn slot(&self, page: (Resource, Page), rows: usize) -> Slot {
-        let halves = &mut *self.0.lock();
-        if halves.newer_rows > HALF_ROWS_MAX {
-            *halves = Halves { older: std::mem::take(&mut halves.newer), ..Halves::default() };
-        }
-        let Halves { newer, newer_rows, older } = halves;
-        let (slot, charged) =
-            newer.entry(page).or_insert_with_key(|page| (older.remove(page).unwrap_or_default().0, 0));
-        *newer_rows = *newer_rows + rows - std::mem::replace(charged, rows);
-        slot.clone()
     }
 }
 
