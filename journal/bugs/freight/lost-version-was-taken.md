@@ -14,4 +14,8 @@
 
 **Rejected.** Digesting every load, or the generation, would void versions that 9647447a gave out.
 
-**Left.** A lost request key that is used again for another load, at the same door and time, gives the same first version.
+**The first version was still the same.** A lost booking that was sent again under its key got the same id, door and time, and so the same version. [A check under recoveries](../../testing/checks-of-version-4.md#the-failure) then saw a lost version accepted.
+Now an appointment whose first claim was written after a recovery or a restore, under protocol version 4, has that generation in each of its versions. The claim's row says both, so every reader agrees, and no other appointment's version has changed.
+The test is `a_lost_version_does_not_name_a_booking_that_was_sent_again_and_got_the_same_door`.
+
+**Left.** A log that still runs protocol version 3 gives the first version as release 0.2.0 does, since both releases must agree on it.

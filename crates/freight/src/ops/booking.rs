@@ -426,7 +426,9 @@ impl Freight {
         claims.guards = list(claims.guards.into_iter().chain(guards))?;
         let lapse = |seconds| Time((self.client().log_time().0.div_ceil(1000) + u64::from(seconds)) * 1000);
         let hold = order.hold_seconds.map(|seconds| Hold { lapse: lapse(seconds), confirmer: Party::Holder });
-        Placing::new(id, candidates, claims, hold, 0)
+        let mut placing = Placing::new(id, candidates, claims, hold, 0)?;
+        placing.generation = self.client().genesis().federation().generation.0;
+        Ok(placing)
     }
 
     /// An id that none of the `planned` has. The transaction depends on the id's record, so no id is used twice.

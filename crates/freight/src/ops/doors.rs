@@ -18,7 +18,7 @@ use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::{FreeSpace, list};
-use crate::ops::{appointment, story};
+use crate::ops::{appointment, story, version};
 use crate::{Appointment, ChangeKind, Error, Freight, Saved, State};
 
 const WINDOW_DAYS_MAX: u32 = 7;
@@ -60,6 +60,8 @@ pub struct Placing {
     sequence: u32,
     /// What a move keeps.
     pub remarks: story::Remarks,
+    /// That of the log.
+    pub generation: u32,
 }
 
 impl Wanted {
@@ -317,7 +319,15 @@ impl Placing {
         let starts = taking.takes.iter().flat_map(|take| take.wishes.iter().map(|wish| wish.span().start()));
         taking.deadline = starts.map(|start| Minute::of_claim(start).time()).chain(taking.deadline).min();
         candidates.starts.truncate(1);
-        Ok(Self { id, candidates, claims: taking.into(), hold, sequence, remarks: Default::default() })
+        Ok(Self {
+            id,
+            candidates,
+            claims: taking.into(),
+            hold,
+            sequence,
+            remarks: Default::default(),
+            generation: 0,
+        })
     }
 
     /// What it gets if no rival is quicker. A move that keeps its door takes only the time that it lacks.
@@ -348,7 +358,12 @@ impl Placing {
             lane = won.area.lanes.iter().next().expect("a grant has a lane");
             span = if self.sequence == 0 { won.area.span } else { span };
         }
-        Ok(Saved::now(self.show((span, lane), load), receipt))
+        let mut saved = self.show((span, lane), load);
+        if let Some(receipt) = receipt.filter(|_| self.sequence == 0) {
+            let generation = version::generation_in_version(self.generation, receipt.header().protocol);
+            saved.version = story::Remarks { generation, ..Default::default() }.in_version(saved.version);
+        }
+        Ok(Saved::now(saved, receipt))
     }
 
     fn show(&self, (span, lane): (claims::Span, Lane), load: Option<Load>) -> Appointment {

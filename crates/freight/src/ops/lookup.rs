@@ -9,7 +9,7 @@ use client::{KeyRange, Snapshot};
 use proofs::claims::{self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Old, Page, Resource, Tag};
 use proofs::read::Sieve;
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Position};
+use proofs::{BrokerId, Height, Position, Protocol};
 
 use crate::model::booked::{Booked, MovedTo};
 use crate::model::name::{Id, Name};
@@ -129,11 +129,14 @@ fn evictions(entries: &[Entry], holder: BrokerId) -> impl Iterator<Item = (claim
         .map(|it| (it.moment(), it.clone()))
 }
 
-/// The holds that `holder`'s claims among `entries` were made with.
-fn holds_made(entries: &[Entry], holder: BrokerId) -> impl Iterator<Item = (claims::Target, claims::Hold)> {
+/// The hold that each of `holder`'s claims among `entries` was made with, and the protocol version that wrote it.
+fn claims_made(
+    entries: &[Entry],
+    holder: BrokerId,
+) -> impl Iterator<Item = (claims::Target, (Option<claims::Hold>, Protocol))> {
     entries.iter().filter_map(move |entry| match entry.fact {
         Fact::Claim { hold, .. } if entry.holder == holder => {
-            Some((claims::Target::Claim(entry.position), hold?))
+            Some((claims::Target::Claim(entry.position), (hold, entry.protocol)))
         }
         _ => None,
     })
@@ -351,13 +354,13 @@ impl Freight {
         old: &[Old],
     ) -> Result<BTreeMap<Tag, Claimed>, Error> {
         let (resource, mut claims) = (survey.site.resource(), BTreeMap::<_, Claimed>::new());
-        let mut holds = BTreeMap::new();
+        let mut made = BTreeMap::new();
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
             let evicted = sheet.evicted(holder).map(claims::Target::Claim);
             let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
             let (mut found, mut rulings) =
                 (Vec::<Claim>::new(), BTreeMap::from_iter(evictions(sheet.counted(), holder)));
-            holds.extend(holds_made(sheet.counted(), holder));
+            made.extend(claims_made(sheet.counted(), holder));
             if evicted.is_some() || !old.is_empty() {
                 let mut entries =
                     Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == holder).cloned());
@@ -367,7 +370,7 @@ impl Freight {
                     );
                 }
                 rulings.extend(evictions(&entries, holder));
-                holds.extend(holds_made(&entries, holder));
+                made.extend(claims_made(&entries, holder));
                 let alone = sheet.retold(entries, old.iter().cloned()).at(survey.time);
                 found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
             }
@@ -383,7 +386,10 @@ impl Freight {
                     claim.amendments.insert(index, ruling.clone());
                 }
                 let claimed = claims.entry(claim.tag).or_default();
-                claimed.holds.extend(holds.remove_entry(&claim.target));
+                if let Some((hold, protocol)) = made.remove(&claim.target) {
+                    claimed.holds.extend(hold.map(|hold| (claim.target, hold)));
+                    claimed.protocols.insert(claim.target, protocol);
+                }
                 claimed.claims.push(claim);
             }
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
-use proofs::{BrokerId, Rule, Time, Value};
+use proofs::{BrokerId, Protocol, Rule, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -62,6 +62,8 @@ pub struct Claimed {
     pub claims: Vec<Claim>,
     /// The holds that its claims were made with. A confirmed claim has forgotten its hold.
     pub holds: BTreeMap<Target, Hold>,
+    /// The protocol version that wrote each.
+    pub protocols: BTreeMap<Target, Protocol>,
 }
 
 /// What one transaction did, or a lapse.
@@ -108,6 +110,8 @@ pub struct Remarks {
     pub load: Option<Value>,
     /// See [`Remark::IN_VERSION`].
     pub is_load_in_version: bool,
+    /// See [`version::generation_in_version`].
+    pub generation: Option<u32>,
 }
 
 /// What was done to an appointment.
@@ -141,6 +145,7 @@ pub enum ChangeKind {
 impl Remarks {
     /// The version of a revision that has these remarks, and would otherwise have `version`.
     pub fn in_version(&self, version: u64) -> u64 {
+        let version = self.generation.map_or(version, |generation| version::digest(&(version, generation)));
         let load = self.load.as_ref().filter(|_| self.is_load_in_version);
         load.map_or(version, |sealed| version::digest(&(version, sealed.as_bytes())))
     }
@@ -243,7 +248,7 @@ impl Story {
         (holder, id): (BrokerId, Id),
         (survey, waits): (Arc<Survey>, Arc<OnceLock<Waits>>),
         (booked, old): (Option<Booked>, Option<Recorded>),
-        Claimed { claims, holds }: Claimed,
+        Claimed { claims, holds, protocols }: Claimed,
         generation: Generation,
     ) -> Option<Self> {
         let mut steps = BTreeMap::<Moment, Step>::new();
@@ -279,6 +284,10 @@ impl Story {
                 }
             }
         }
+        let booked_in = match protocols.first_key_value().filter(|_| old.is_none()) {
+            Some((Target::Claim(at), protocol)) => version::generation_in_version(at.generation, *protocol),
+            _ => None,
+        };
         let mut story = Self {
             holder,
             id,
@@ -313,8 +322,9 @@ impl Story {
                 }
                 None => (step.notice, step.changed) = (None, moment.time),
             }
+            let first = || Remarks { generation: booked_in, ..Remarks::default() };
             step.remarks =
-                step.remarks_after(story.steps.last().map(|last| last.remarks.clone()).unwrap_or_default());
+                step.remarks_after(story.steps.last().map_or_else(first, |last| last.remarks.clone()));
             story.steps.push(step);
         }
         (!story.steps.is_empty()).then_some(story)

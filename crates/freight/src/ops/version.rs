@@ -12,7 +12,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use proofs::{Hash, Height};
+use proofs::{Hash, Height, Protocol, Rule};
 use serde::{Deserialize, Serialize};
 
 use crate::error::quoted;
@@ -38,6 +38,12 @@ pub enum Replaces {
 /// A version that only a revision with this `content` has.
 pub(crate) fn digest(content: &impl Serialize) -> u64 {
     DIGEST_MIN + Hash::of("version", &json(content)).number() % DIGEST_MIN
+}
+
+/// What goes into every version of an appointment that was booked in `generation`, by a block of `protocol`. A booking that a
+/// recovery has lost gets the same id when it is sent again, and perhaps the same door, so only this tells the two apart.
+pub(crate) fn generation_in_version(generation: u32, protocol: Protocol) -> Option<u32> {
+    (generation > 0 && protocol.has(Rule::DatedGenerations)).then_some(generation)
 }
 
 impl Freight {

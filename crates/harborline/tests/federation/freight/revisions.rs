@@ -116,6 +116,33 @@ fn a_lost_version_does_not_name_another_edit_of_a_booking_that_was_sent_again() 
     assert_eq!(peer.expect(200, &cancel(&present), Value::Null)["result"], "done");
 }
 
+#[test]
+fn a_lost_version_does_not_name_a_booking_that_was_sent_again_and_got_the_same_door() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let book = |key, clock| {
+        peer.once(key, "POST /v1/appointments", &wish("F", clock, 30, "L"))["appointment"].take()
+    };
+    let kept = book("kept", "09:00");
+    federation.settle();
+    let lost = recover_without(&mut federation, || book("order", "10:00"));
+    let again = book("order", "10:00");
+    assert_eq!(
+        [&again["id"], &again["door"], &again["sequence"]],
+        [&lost["id"], &lost["door"], &lost["sequence"]]
+    );
+    let path = |it: &Value| format!("/v1/appointments/{}", it["id"].as_str().unwrap());
+    let cancel = |it: &Value| format!("DELETE {}?replaces={}", path(it), it["version"]);
+    peer.refuses(409, &cancel(&lost), Value::Null, "has been changed");
+    for booked in [kept, again.clone(), book("order", "10:00")] {
+        assert_eq!(peer.get(&path(&booked))["version"], booked["version"]);
+    }
+    let moving = json!({"start": at("12:00"), "replaces": again["version"]});
+    let moved = peer.post(&format!("{}/move", path(&again)), moving)["appointment"].take();
+    assert_eq!(peer.expect(200, &cancel(&moved), Value::Null)["result"], "done");
+}
+
 /// Cancels an appointment that was booked and edited since a recovery, by the version that release 9647447a gives it. That is
 /// the version that the same requests got before the recovery.
 fn cancel_by_an_earlier_releases_version() -> Value {
