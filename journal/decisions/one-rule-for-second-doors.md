@@ -39,16 +39,32 @@ With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.4
 
 **Another wrong guess** was that sharing the key of the start was enough beside 0.2.0. A separate test raced a gateway of each release at overlapping times, and two sheets got two doors in 8 tries of 8. So until protocol version 4, rows and forms take that release's key for each day too.
 
+**Zeros inside a name.** At first each name had one canonical form, and `48213-01` and `48213-1` were two loads, as were `48213` and `48213.000`.
+No canonical form can mend that and keep the pairs that were the same already. `48213-01` is `4821301`, and `48213-1` is `482131`, so by transitivity no zero counts anywhere: `L10` would be `L100`, and `48201` would be `48021`. Firms number their loads in sequence, so those would meet daily.
+So a name has up to three readings, and two loads are the same if they share one. The lock has its keys for each reading, so it conflicts just where the comparison matches. A name with no separator before a zero and no fraction has one reading, and costs what it did.
+
 **Numbers.** A marker holds a digest of its request's text, so old spellings must still be found. A request now has both digests. A new marker gets the one without fractions only under protocol version 4, since a gateway of 0.2.0 would refuse the repeat.
 A key that was stored before then with `1200.0` is known only by that spelling: to try every spelling of n numbers takes 2^n digests.
 
 **Tests.** `second_doors.rs` in the client's tests draws 300 pairs from twelve kinds of request, races each pair through two gateways, and compares the doors with both orders in turn. With only the key of the start left in the lock, it fails at its 29th pair. Without the further rows' write, `of_two_versions_of_a_loads_stops_that_race_only_one_is_booked` fails.
 `tests/test_sheets.py` has the rest against real peers.
 
-## What is left
+## The listing grew, and was replaced
 
-**A form's cost grows with its broker's appointments to come,** since each attempt lists them for all facilities. In an unoptimized build, with 71,500, a form took 1.4 s at an empty facility, against 0.39 for a keyed booking, and eight at once took 6.5 s each.
-The first form at a facility with 47,500 of them ended `unknown` after 53 s, since the search outlived its snapshot and began again. 0.2.0 looked only at the wanted time, and took 0.5 s.
-Keeping one search for all of a form's attempts would end the `unknown`. That was not done, since a gateway of 0.2.0 does not take the lock that shows a listing to be out of date. The growth needs a listing that the gateway keeps and brings up to date, or an index of loads.
+Each attempt of a form listed its broker's appointments to come at all facilities. In an unoptimized build, with 71,500, a form took 1.4 s at an empty facility, against 0.39 for a keyed booking, and eight at once took 6.5 s each.
+The first form at a facility with 47,500 of them ended `unknown` after 53 s. Appointments were opened 512 at a time in order of id, so each part replayed every page, and eight forms each opened them all.
 
-Loads such as `48213-01` and `48213-1`, or `48213` and `48213.000`, are still two loads.
+| option | why or why not |
+| --- | --- |
+| keep one search for all of a form's attempts | a gateway of 0.2.0 does not take the lock that shows a listing to be out of date |
+| follow the broker's copies with a watch | a form would pay for every booking at every facility since the last form |
+| one range of the copies for each facility | copies lie by day and then by facility, and that layout is frozen |
+| one range for each day, from the last row seen there | chosen |
+
+A handle keeps an index for each facility (`state/loads.rs`), which every attempt brings up to its own height, so it still sees what a gateway of 0.2.0 has booked.
+The first proof asks for 32 days. Beside it, two reads of one row each find the next day on which the broker has any claim, and the next on which the facility has. The listing goes on from the later of those, so a rival's rows can only fail to shorten it.
+`a_form_reads_only_what_is_new_at_its_own_facility` counts the bytes.
+
+**What is left.** A gateway's first form at a facility still opens all that its broker has to come there, once, in order of day.
+
+
