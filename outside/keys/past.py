@@ -109,9 +109,9 @@ class Request:
         return not held if self.route == "releases" else held != self.gives_up["keys"]
 
     def is_lengthened(self, log, place):
-        """Whether the booking that a move gives up was last written again with a further key, which is still as that left it."""
+        """Whether the booking that this moves or replaces was last written again with a further key, which is still as that left it."""
         keys = self.gives_up["keys"]
-        if self.route != "moves" or not keys or (own := log.before(keys[0], place)).place not in log.commits:
+        if self.route == "releases" or not keys or (own := log.before(keys[0], place)).place not in log.commits:
             return False
         others = log.commits[own.place].writes.keys() - set(keys)
         return log.before(keys[0], own.place).value == own.value and any(log.before(key, place) == own for key in others)

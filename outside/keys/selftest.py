@@ -334,6 +334,13 @@ def a_move_is_told_that_its_booking_is_gone(record):
     record.call("moves", lambda call: len(call["body"]["from"]["keys"]) == 1 and is_held(call), result="booked", repeat=False)["answer"]["result"] = "skipped"
 
 
+@plant("P6/skipped-but-held")
+def a_booking_is_told_that_the_one_which_it_replaces_is_gone(record):
+    replaced = lambda call: call["body"].get("replaces", {}).get("keys", [])
+    is_held = lambda call: any(w["id"] == call["answer"]["id"] and w["value"] is None for w in record.history(replaced(call)[0]))
+    record.call("bookings", lambda call: len(replaced(call)) == 1 and is_held(call), result="booked", repeat=False)["answer"]["result"] = "skipped"
+
+
 @plant("P76/saved-but-lost")
 def a_recovery_drops_a_booking(record):
     record.call("keys/held/o/last", lambda call: call["answer"]["value"])["answer"].update(value=None, writer=None, written_at=None)
