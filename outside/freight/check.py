@@ -523,7 +523,7 @@ class Checker:
             elif status == 200 and kind not in WRITES + ("pry",):
                 getattr(self, f"read_{kind}")(call, call["answer"])
             elif kind in WRITES and awaits_the_switch(call):
-                is_due = any(call["began"] < event["at"] for event in self.all("switched"))
+                is_due = self.events[0].get("protocol", 1) < 3 and any(call["began"] < event["at"] for event in self.all("switched"))
                 self.expect(is_due, "a write was told to wait for a switch that was over", words(call), call)
                 is_right = verdict(call) == UNKNOWN if call["key"] else status == 409
                 self.expect(is_right, "a write was told to wait for the switch with the wrong status", gist(call), call)
@@ -797,9 +797,11 @@ def main(path, kind=Checker):
     print("Faults:", ", ".join(f"{count} {kind}" for kind, count in Counter(fault["kind"] for fault in checker.all("fault")).items()) or "none")
     if not model.appointments or not model.spaces:
         violations.append(("the run proves nothing", "no appointment or no space was booked"))
-    if checker.all("replaced"):
-        later = Counter(each.shown["change"] for revisions in model.appointments.values() for was, each in itertools.pairwise(revisions) if was.is_old and not each.is_old)
-        repeats = sum({call["is_old"] for call in calls if verdict(call) == SAVED} == {True, False} for calls in checker.requests.values())
+    for replaced in checker.all("replaced"):
+        is_from_version_1 = checker.events[0]["is_old"]
+        is_old = lambda revision: revision.is_old if is_from_version_1 else revision.time < replaced["at"]
+        later = Counter(each.shown["change"] for revisions in model.appointments.values() for was, each in itertools.pairwise(revisions) if is_old(was) and not is_old(each))
+        repeats = sum({call["is_old"] if is_from_version_1 else call["ended"] < replaced["at"] for call in calls if verdict(call) == SAVED} == {True, False} for calls in checker.requests.values())
         print(f"Across the upgrade, {repeats} request keys were repeated, and old appointments were next", ", ".join(f"{change} ({count})" for change, count in later.items()))
         if not (repeats and later["moved"] and later["cancelled"]):
             violations.append(("the run proves nothing", "no old appointment was moved, none was cancelled, or no old key was repeated"))
