@@ -11,12 +11,13 @@ an expired certificate, phones that trust only authorities, an office with a pro
 | --- | --- | --- |
 | An optional listener fails | One rule for both: report it, and try again | Putting outside certificates in backups mends one cause of many |
 | A certificate for phones | An authority that is limited to the one name, and whose key is never saved. `https.crt` is the usual chain, so 0.2.0 can still serve it | One certificate with `CA:TRUE` is refused as a server's by Firefox and rustls. Keeping the authority's key would allow renewal, but not every device enforces limits on names |
-| Root in another user's folder | Files that commands replace go to the folder's owner. A peer refuses to run as root if its lock file is another user's | Dropping to that user breaks a root key that only root can read. Walking the folder as root could be steered by links. Refusing by the folder's owner would stop containers that work today |
+| Root in another user's folder | The peer's user is the owner of `secrets.toml`. Files that commands replace go to that user, and a peer refuses to run as root unless root has run it before | Dropping to that user breaks a root key that only root can read. Walking the folder as root could be steered by links. Refusing always would stop containers that work today |
 | SIGHUP | A peer ignores it, but for those of `dev`, which end with their terminal as `dev` does | An orderly stop would end a peer under `nohup`, and systemd would not start it again |
 | A proxy for webhooks | A setting | The environment's proxy could read loads without anyone having chosen that |
 | Days left | The fall from the most that was left in the past week, over at least a day | The slope from the week's first note says "never" for days after any clean-up. The peer's own growth misses whatever else fills the disk |
 
-A root key used to be written by the function that now gives files away. It is now written as a user's own file, which never is.
+**A wrong first try** gave files to the folder's owner. A separate test had root join in a folder that another user had made first, and that user could then read the new keys.
+A root key is now written as a user's own file, which is never given away.
 
 ## What is left
 

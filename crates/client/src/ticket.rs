@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use proofs::outcome::Receipt;
 use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
-use proofs::{FederationId, Genesis, Hash, Height, Key, Rule};
+use proofs::{FederationId, Genesis, Hash, Height, Key};
 
 /// All that it takes to look a transaction up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +66,7 @@ impl Ticket {
 
     /// Whether its window goes past the last block that a recovery kept, and a later block may have been confirmed and lost.
     pub fn may_be_in_a_lost_block(&self, genesis: &Genesis) -> bool {
-        let is_whole = genesis.founding().v2.keeps_heights
-            && genesis.registry().protocol().has(Rule::ProvedWholeRecoveries);
+        let is_whole = genesis.is_proved_whole();
         self.last_kept(genesis)
             .is_some_and(|last| self.read_height > last || self.last_height() > last && !is_whole)
     }

@@ -78,6 +78,21 @@ impl Misbehaviour {
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    lock_and_run(args).map_err(|error| {
+        let is_denied = error
+            .downcast_ref()
+            .is_some_and(|cause: &io::Error| cause.kind() == io::ErrorKind::PermissionDenied);
+        match is_denied && cfg!(unix) {
+            true => anyhow!(
+                "{error:#}. If root has left files there, run `sudo chown -R $USER {}`",
+                args.dir.display()
+            ),
+            false => error,
+        }
+    })
+}
+
+fn lock_and_run(args: &Args) -> Result<()> {
     let home = Home::at(&args.dir);
     let (settings, secrets) = (home.settings()?, home.secrets()?);
     home::lock(home.dir())?;

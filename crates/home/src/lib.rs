@@ -375,7 +375,10 @@ impl Home {
     pub fn say_listening(&self) -> Result<File> {
         let path = self.0.join("listening");
         let file = private::create_new(&path).or_else(|error| match error.kind() {
-            ErrorKind::AlreadyExists => OpenOptions::new().write(true).open(&path),
+            ErrorKind::AlreadyExists => File::open(&path).or_else(|_| {
+                // Root may have left it.
+                fs::remove_file(&path).and_then(|()| private::create_new(&path))
+            }),
             _ => Err(error),
         });
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
@@ -607,7 +610,12 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write_private(path, toml::to_string(value)?.as_bytes())
 }
 
-/// Replaces the file whole, so that neither a reader nor a crash finds half of it.
+/// If root runs this command, and `dir` has a peer whose secrets are another user's: that user. The folder's owner may be anyone.
+fn user_other_than_root(dir: &Path) -> Option<u32> {
+    system::fs::other_owner_for_root(&dir.join("secrets.toml"))
+}
+
+/// Replaces the file whole, so that neither a reader nor a crash finds half of it. In a peer's folder, the file is that peer's user's.
 pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
     let draft = path.with_added_extension("draft");
     let write = || {
@@ -615,8 +623,9 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
         _ = fs::remove_file(&draft);
         let mut file = private::create_new(&draft)?;
         file.write_all(bytes)?;
-        // A command may be run under `sudo`, and the peer's own user must be able to read what it leaves.
-        system::fs::give_to_owner_of_folder(&draft);
+        if let Some(user) = user_other_than_root(&path.with_file_name("")) {
+            system::fs::give(&file, user)?;
+        }
         file.sync_all()?;
         system::fs::rename(&draft, path)?;
         sync_name(path)

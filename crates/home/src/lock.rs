@@ -19,10 +19,11 @@ pub fn lock(dir: &Path) -> Result<()> {
 /// Takes `dir` until the result is dropped. Windows may refuse to remove the folder meanwhile.
 pub fn hold(dir: &Path) -> Result<File> {
     let path = dir.join(LOCK);
-    // In a container root may be the peer's own user, in a folder that is another's. It then made this file too.
-    if let Some(user) = system::fs::other_owner_for_root(&path) {
+    // In a container root may always have run a folder that another user made. The lock is then root's.
+    let is_roots = path.exists() && system::fs::other_owner_for_root(&path).is_none();
+    if let Some(user) = crate::user_other_than_root(dir).filter(|_| !is_roots) {
         bail!(
-            "nothing changed: {} is run by user {user}, who could not read the files that root would make there. Run it \
+            "nothing changed: {} belongs to user {user}, who could not read the files that root would make there. Run it \
              as that user, or give the whole folder to root",
             dir.display()
         );

@@ -87,6 +87,12 @@ impl Genesis {
         }
     }
 
+    /// Whether no recovery of this log can have lost a certified block, even if some salvages were false.
+    pub fn is_proved_whole(&self) -> bool {
+        let is_proved = self.registry().protocol().has(Rule::ProvedWholeRecoveries);
+        !self.may_reuse_heights() || is_proved && self.founding().v2.keeps_heights
+    }
+
     pub fn beginning(&self, shard: Shard) -> Beginning {
         let index = usize::from(shard.0);
         match self.predecessor() {

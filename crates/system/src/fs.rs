@@ -8,6 +8,8 @@ use std::path::Path;
 pub use crate::os::fs::FileExt;
 /// The bytes that this user may still write on the disk of a path.
 pub use crate::os::fs::free_bytes;
+/// Makes an open file another user's, which only root can.
+pub use crate::os::fs::give;
 /// Gives a new file to the user who owns its folder, if this process may. It follows no link.
 pub use crate::os::fs::give_to_owner_of_folder;
 /// The [`Identity`] of a file or a folder.

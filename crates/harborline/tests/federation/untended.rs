@@ -129,17 +129,20 @@ fn a_service_file_names_the_link_that_was_called_and_not_its_target() {
 
 /// Only root can give a file away, so for anyone else there is nothing to go wrong.
 #[test]
-fn root_leaves_no_file_that_the_peers_own_user_cannot_read() {
+fn root_gives_what_it_writes_to_the_peers_own_user_and_to_no_one_else() {
     const NOBODY: u32 = 65_534;
     let mut federation = Federation::start("--peers 1 --shards 1");
     federation.stop(Signal::TERM);
-    if ["p0", "p0/lock"].iter().any(|name| chown(federation.path(name), Some(NOBODY), None).is_err()) {
-        return;
+    for (given, owner) in [("p0", 0), ("p0/secrets.toml", NOBODY)] {
+        if chown(federation.path(given), Some(NOBODY), None).is_err() {
+            return;
+        }
+        federation.out("https 127.0.0.1");
+        for name in ["p0/https.toml", "p0/https.key", "p0/https.crt"] {
+            assert_eq!(federation.path(name).metadata().unwrap().uid(), owner, "{name}");
+        }
     }
-    federation.out("https 127.0.0.1");
-    for name in ["p0/https.toml", "p0/https.key", "p0/https.crt"] {
-        assert_eq!(federation.path(name).metadata().unwrap().uid(), NOBODY, "{name}");
-    }
+    fs::remove_file(federation.path("p0/lock")).unwrap();
     federation.run("peer --dir p0").says(1, "Run it as that user");
 }
 

@@ -326,11 +326,12 @@ impl Remains {
             v2: old.founding().v2.clone(),
         };
         // Every drafter must come to the same genesis, so here none trusts its own peer's seats.
-        let liars =
-            if founding.registry.protocol().has(Rule::ProvedWholeRecoveries) { ONE_HONEST - 1 } else { 0 };
+        let (liars, was_whole) = match founding.registry.protocol().has(Rule::ProvedWholeRecoveries) {
+            true => (ONE_HONEST - 1, old.is_proved_whole()),
+            false => (0, old.founding().v2.keeps_heights || !old.may_reuse_heights()),
+        };
         let is_whole =
             self.seats_heard >= ONE_HONEST + liars && self.abandoned.is_none() && self.unrebuilt.is_empty();
-        let was_whole = old.founding().v2.keeps_heights || !old.may_reuse_heights();
         founding.v2.keeps_heights =
             is_whole && was_whole && founding.registry.protocol().has(Rule::Generations);
         Ok(Genesis::new(founding)?)

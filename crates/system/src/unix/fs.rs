@@ -32,6 +32,10 @@ pub fn give_to_owner_of_folder(path: &Path) {
     }
 }
 
+pub fn give(file: &File, user: u32) -> io::Result<()> {
+    std::os::unix::fs::fchown(file, Some(user), None)
+}
+
 pub fn other_owner_for_root(path: &Path) -> Option<u32> {
     Some(path.metadata().ok()?.uid()).filter(|owner| *owner != 0 && rustix::process::geteuid().is_root())
 }

@@ -99,6 +99,10 @@ pub fn identity(path: &Path) -> io::Result<Identity> {
 /// A new file inherits its folder's permissions.
 pub fn give_to_owner_of_folder(_: &Path) {}
 
+pub fn give(_: &File, _: u32) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 pub fn other_owner_for_root(_: &Path) -> Option<u32> {
     None
 }
