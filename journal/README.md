@@ -29,7 +29,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [read-index](decisions/read-index.md) | Seats sign that their round has not ended, so a fresh read waits for no block |
 | [first-window](decisions/first-window.md) | A backlog for the log no longer cuts the load to far under what the log carries, and the other cures that were raced |
 | [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
-| [spare-lane](decisions/spare-lane.md) | The archive and copies of shards take only what a line has left |
+| [spare-lane](decisions/spare-lane.md) | The archive takes only what a line has left |
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |

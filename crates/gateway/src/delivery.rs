@@ -1,10 +1,11 @@
 //! One post to a webhook's receiver, signed and answered as <https://www.standardwebhooks.com> says.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
+use axum::http::{StatusCode, Uri};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
@@ -40,14 +41,24 @@ impl WebhookProxy {
         let is_http =
             |proxy: &ureq::Proxy| matches!(proxy.protocol(), ProxyProtocol::Http | ProxyProtocol::Https);
         // The error leaves the text out, since that may have a password.
-        let read = |url| ureq::Proxy::new(url).ok().filter(is_http).map(Self).context(MALFORMED_PROXY);
+        let read =
+            |url| ureq::Proxy::new(str::trim(url)).ok().filter(is_http).map(Self).context(MALFORMED_PROXY);
         settings.webhook_proxy.as_deref().map(read).transpose()
     }
 }
 
-pub fn agent(proxy: Option<&WebhookProxy>) -> ureq::Agent {
+fn is_on_this_machine(url: &str) -> bool {
+    let is_loopback =
+        |host: &str| host.trim_matches(['[', ']']).parse().is_ok_and(|address: IpAddr| address.is_loopback());
+    url.parse().is_ok_and(|url: Uri| {
+        url.host().is_some_and(|host| host.eq_ignore_ascii_case("localhost") || is_loopback(host))
+    })
+}
+
+/// What posts to `url`. A proxy would take a receiver on loopback for one on its own machine.
+pub fn agent(url: &str, proxy: Option<&WebhookProxy>) -> ureq::Agent {
     let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0);
-    let config = config.proxy(proxy.map(|proxy| proxy.0.clone()));
+    let config = config.proxy(proxy.filter(|_| !is_on_this_machine(url)).map(|proxy| proxy.0.clone()));
     config.timeout_global(Some(ANSWER_TIME_MAX)).build().into()
 }
 
@@ -92,6 +103,16 @@ pub fn wait_in(text: &str, now: Timestamp) -> Option<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_receiver_on_loopback_is_not_reached_through_the_proxy() {
+        let proxy = WebhookProxy(ureq::Proxy::new("http://proxy.invalid:3128").unwrap());
+        let urls = ["http://localhost:80/", "http://127.0.0.2/in", "https://[::1]:1", "http://tms.invalid/"];
+        assert_eq!(
+            urls.map(|url| agent(url, Some(&proxy)).config().proxy().is_some()),
+            [false, false, false, true]
+        );
+    }
 
     #[test]
     fn retry_after_is_seconds_or_a_date_and_is_bounded() {

@@ -245,7 +245,7 @@ pub fn resume(gateway: &Arc<Gateway>) {
 
 impl Sender {
     fn start(gateway: Arc<Gateway>, name: String, to: Subscription) {
-        let (agent, removed) = (delivery::agent(gateway.webhook_proxy.as_ref()), to.removed.clone());
+        let (agent, removed) = (delivery::agent(&to.url, gateway.webhook_proxy.as_ref()), to.removed.clone());
         let mut sender = Self { gateway, name, to, agent, pause: PAUSE_MIN };
         tokio::spawn(removed.run_until_cancelled_owned(async move {
             sender.gateway.tokens.revocations.checked.cancelled().await;

@@ -306,7 +306,7 @@ impl Post {
                 && bytes.len() > CHEAP_ANSWER_BYTES_MAX;
             let lane = match &message {
                 _ if message.can_wait() => Lane::Spare,
-                _ if message.is_fold() => Lane::background(bytes.len()),
+                _ if message.is_background() => Lane::background(bytes.len()),
                 _ if message.is_bulk() || is_dear => Lane::Bulk,
                 _ => Lane::Urgent,
             };

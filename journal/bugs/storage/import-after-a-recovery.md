@@ -10,6 +10,6 @@
 
 **A wrong guess** was that replaying those blocks would need new code.
 
-**Cost.** A keeper with another federation's `rows.imported` in its folder would start from that file again after each failure, until the file is deleted.
+**What was tried against it.** With another log's `rows.imported`, a keeper began from that file again after each failure, ten times a second. It now leaves the import out of the next try.
 
 **Tests.** `the_import_fills_a_shard_whose_rows_every_disk_loses_after_a_recovery` was an expected failure. `the_import_fills_a_shard_through_the_archived_blocks_of_two_recoveries` goes past the 128 blocks that a recovery hands on.

@@ -129,6 +129,21 @@ fn the_import_still_has_a_row_that_every_disk_loses_after_a_recovery() {
 }
 
 #[test]
+fn another_logs_import_does_not_keep_a_shard_from_its_fellows_after_a_recovery() {
+    let other = Federation::start("--peers 1 --shards 1 --keys 10 --epoch-blocks 1000");
+    let (mut federation, _) = founded("--peers 2 --epoch-blocks 1000");
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    let written = federation.peers[0].put(json!({"dock/yard/later": "written"}));
+    federation.stop(Signal::TERM);
+    let data = &federation.peers[0].data;
+    fs::remove_file(data.join("rows")).unwrap();
+    fs::copy(other.peers[0].data.join("rows.imported"), data.join("rows.imported")).unwrap();
+    assert_served_again(&federation.peers, &written);
+}
+
+#[test]
 fn the_import_is_kept_until_the_archive_has_a_snapshot_of_it() {
     let (federation, _) = founded("--peers 1 --epoch-blocks 30");
     let peer = &federation.peers[0];

@@ -52,6 +52,7 @@ pub enum Finding {
         marked: Option<(Mark, Vec<Run>)>,
         has_aside: bool,
         is_in_place: bool,
+        is_from_import: bool,
     },
     /// The disk now starts at this height.
     Saved(Height),
@@ -74,7 +75,10 @@ pub enum Opening {
 
 /// One shard's part in a write.
 pub enum Errand {
-    Open(Opening),
+    Open {
+        opening: Opening,
+        may_import: bool,
+    },
     /// Deletes the copy that was set aside.
     Discard,
     NoteForgery(Height),
@@ -110,6 +114,7 @@ enum After {
     /// With `is_in_place`, what is stored under the shard's own number is a copy that is set aside.
     Open {
         is_in_place: bool,
+        may_import: bool,
     },
     Load(Link),
     Report(Result<Finding, BadRows>),
@@ -124,16 +129,16 @@ fn prepare(
 ) -> After {
     let aside = aside::number_for(shard);
     match errand {
-        Errand::Open(Opening::Afresh) if !stored.contains(&aside) => {
-            After::Open { is_in_place: stored.contains(&shard) }
+        Errand::Open { opening: Opening::Afresh, may_import } if !stored.contains(&aside) => {
+            After::Open { is_in_place: stored.contains(&shard), may_import }
         }
-        Errand::Open(opening) => {
+        Errand::Open { opening, may_import } => {
             changes.extend(match opening {
                 Opening::AsStored => None,
                 Opening::Afresh => Some(Change::Clear(shard)),
                 Opening::Aside => Some(Change::Move { from: aside, to: shard }),
             });
-            After::Open { is_in_place: false }
+            After::Open { is_in_place: false, may_import }
         }
         Errand::Discard => {
             changes.push(Change::Clear(aside));
@@ -165,13 +170,13 @@ fn open(
     mut is_in_place: bool,
 ) -> Result<Finding, BadRows> {
     let mut marked = if is_in_place { None } else { disk.marked(shard)? };
-    if let Some(imported) = imported.filter(|_| marked.as_ref().is_none_or(|(mark, _)| mark.whole.is_none()))
-        && import_again(disk, shard, imported, is_in_place)?
-    {
+    let imported = imported.filter(|_| marked.as_ref().is_none_or(|(mark, _)| mark.whole.is_none()));
+    let is_from_import = imported.map_or(Ok(false), |it| import_again(disk, shard, it, is_in_place))?;
+    if is_from_import {
         (marked, is_in_place) = (disk.marked(shard)?, false);
     }
     let has_aside = is_in_place || disk.shards()?.contains(&aside::number_for(shard));
-    Ok(Finding::Opened { marked, has_aside, is_in_place })
+    Ok(Finding::Opened { marked, has_aside, is_in_place, is_from_import })
 }
 
 impl Job {
@@ -206,8 +211,9 @@ impl Job {
             let load = |shard, link| Ok(Finding::Loaded(link, Tree::over(&*disk.rows(shard)?)?));
             let finish = |(spell, after): (Spell, _)| match after {
                 After::Nothing => None,
-                After::Open { is_in_place } => {
-                    Some((spell, open(&*disk, spell.shard, imported.get(&spell.shard).copied(), is_in_place)))
+                After::Open { is_in_place, may_import } => {
+                    let imported = imported.get(&spell.shard).copied().filter(|_| may_import);
+                    Some((spell, open(&*disk, spell.shard, imported, is_in_place)))
                 }
                 After::Load(link) => Some((spell, load(spell.shard, link))),
                 After::Report(finding) => Some((spell, finding)),

@@ -102,20 +102,16 @@ impl Message {
         matches!(self, Self::Seat(SeatMessage::Fold(_) | SeatMessage::Witness { .. }))
     }
 
-    /// Whether this is bulk that should take only what a line has left: the archive's pieces, or a copy of a shard.
+    /// Whether this is bulk that should take only what a line has left: the archive's pieces.
     pub fn can_wait(&self) -> bool {
-        match self {
-            Self::Answer { answer, .. } => {
-                matches!(
-                    answer,
-                    Answer::Pieces(_)
-                        | Answer::Keeper(
-                            keeper::Answer::Chunk(_) | keeper::Answer::Runs { .. } | keeper::Answer::Draft(_)
-                        )
-                )
-            }
-            _ => matches!(self, Self::Parcel(_)),
-        }
+        matches!(self, Self::Parcel(_) | Self::Answer { answer: Answer::Pieces(_), .. })
+    }
+
+    /// Whether this is bulk that no round waits for, though a shard does: a fold, or what a keeper lacks.
+    pub fn is_background(&self) -> bool {
+        use keeper::Answer::{Chunk, Draft, Runs};
+        self.is_fold()
+            || matches!(self, Self::Answer { answer: Answer::Keeper(Chunk(_) | Runs { .. } | Draft(_)), .. })
     }
 
     /// Whether a member whose certified height is `tip` should catch up before it handles this.

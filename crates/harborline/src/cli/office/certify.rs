@@ -36,7 +36,7 @@ pub fn make(home: &Home, host: &str) -> Result<(PathBuf, PathBuf)> {
         home::write_private(&home.dir().join(name), text.as_bytes())?;
     }
     say!(
-        "Made a certificate that lasts {LIFE_DAYS} days. Have each device trust {}, which can vouch for nothing else.\n\
+        "Made a certificate that lasts {LIFE_DAYS} days. Have each device trust {}, which can sign nothing more.\n\
          Its SHA-256 fingerprint is {}.",
         home.dir().join(AUTHORITY).display(),
         hex::encode(Sha256::digest(authority.der()))

@@ -99,6 +99,10 @@ pub struct Holding {
     pub waiting: Waiting,
     /// Whether the shard had no rows at genesis, so that an empty disk is merely an old one.
     began_empty: bool,
+    /// Whether the rows began from the import, and have yet to match a certified tree.
+    is_from_import: bool,
+    /// Set if that start has just led to a false tree, so that the fellows get their turn.
+    doubts_import: bool,
     /// The root that the rows being loaded must have.
     loading: Option<Hash>,
     flushes: u64,
@@ -128,6 +132,8 @@ impl Holding {
             turn: None,
             waiting: Waiting::default(),
             began_empty,
+            is_from_import: false,
+            doubts_import: false,
             loading: None,
             // The shards take turns.
             flushes: Hash::of("flushes", &spell.shard).number() % FLUSHES_FOR_ROWS,
@@ -179,6 +185,7 @@ impl Holding {
             return self.close(Opening::AsStored, UNREADABLE_PAUSE, context);
         }
         tracing::warn!(%shard, "{fault}, so they are set aside until the shard has been fetched again");
+        self.doubts_import = self.is_from_import;
         self.close(Opening::Afresh, ms(100), context);
     }
 
@@ -221,7 +228,8 @@ impl Holding {
 
     pub fn found(&mut self, finding: Finding, context: &mut Context) -> Result<(), BadRows> {
         match (finding, &mut self.stage) {
-            (Finding::Opened { marked, has_aside, is_in_place }, _) => {
+            (Finding::Opened { marked, has_aside, is_in_place, is_from_import }, _) => {
+                self.is_from_import = is_from_import;
                 (self.aside.exists, self.aside.is_in_place) = (has_aside, is_in_place);
                 let blank = if self.began_empty { Mark::genesis() } else { Mark::default() };
                 let (mark, runs) = marked.unwrap_or((blank, Vec::new()));
@@ -231,6 +239,7 @@ impl Holding {
             }
             (Finding::Loaded(link, tree), _) if self.loading == Some(tree.root()) => {
                 (self.stage, self.failed_reads) = (Stage::Serving(Versions::new(link, tree)), 0);
+                self.is_from_import = false;
             }
             (Finding::Loaded(..), _) => return Err(BadRows::Damaged),
             (Finding::Forged(fold), stage) => {
@@ -364,7 +373,7 @@ impl Holding {
         match &mut self.stage {
             &mut Stage::Closed { opening, at } if at <= now => {
                 self.stage = Stage::Opening;
-                Some(Errand::Open(opening))
+                Some(Errand::Open { opening, may_import: !self.doubts_import })
             }
             Stage::Filling { chunks } if !chunks.is_empty() => {
                 let chunks = std::mem::take(chunks);

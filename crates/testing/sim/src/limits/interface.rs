@@ -15,7 +15,7 @@ const ECHO_MS: u64 = 70;
 pub fn lane_of(message: &Message, bytes: u64) -> Lane {
     match message {
         _ if message.can_wait() => Lane::Spare,
-        _ if message.is_fold() => Lane::background(bytes as usize),
+        _ if message.is_background() => Lane::background(bytes as usize),
         _ if message.is_bulk() => Lane::Bulk,
         _ => Lane::Urgent,
     }
