@@ -163,11 +163,22 @@ impl Placement {
     /// The bit after those that choose a shard.
     const IS_RESOURCE: u16 = 1 << (u16::BITS - Shards::COUNT_MAX.ilog2() - 1);
 
+    /// The label in `folder`, and what follows that.
     #[inline]
-    pub fn of(folder: &[u8]) -> Option<Self> {
+    fn label_in(folder: &[u8]) -> Option<(&[u8], &[u8])> {
         let named = folder.strip_prefix(b"~")?;
         let rest = named.strip_prefix(b"facility/").or_else(|| named.strip_prefix(b"trailer/"))?;
-        let (label, below) = rest.split_at(rest.iter().position(|byte| *byte == b'/')?);
+        Some(rest.split_at(rest.iter().position(|byte| *byte == b'/')?))
+    }
+
+    /// Whether `folder` has one.
+    pub fn has(folder: &[u8]) -> bool {
+        Self::label_in(folder).is_some()
+    }
+
+    #[inline]
+    pub fn of(folder: &[u8]) -> Option<Self> {
+        let (label, below) = Self::label_in(folder)?;
         let shard = (siphasher::sip::SipHasher13::new().hash(label) as u16) & !(2 * Self::IS_RESOURCE - 1);
         Some(Self(if below == b"/" { shard } else { shard | Self::IS_RESOURCE }))
     }

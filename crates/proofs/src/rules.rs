@@ -111,6 +111,8 @@ rules! {
         RowChecksums,
         /// On disk, each file of blocks has a state of the ledger.
         StatesWithBlocks,
+        /// A run's filter knows a claim by its page as well as by its resource.
+        PagedFilters,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
     }

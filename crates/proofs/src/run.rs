@@ -9,7 +9,7 @@ use crate::filter::{Filter, Probe};
 use crate::lanes::Digests;
 use crate::row::{BorrowedRow, Row, take_short};
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
-use crate::{Hash, Height, Key, Shard, Shards, cores, sort};
+use crate::{Hash, Height, Key, Protocol, Rule, Shard, Shards, cores, sort};
 
 pub const UNFOLDED_RUNS_MAX: usize = 255;
 
@@ -17,6 +17,9 @@ pub const UNFOLDED_RUNS_MAX: usize = 255;
 const HASHES_KEPT_MAX: u32 = 2048;
 /// A core hashes at least this many of a block's rows.
 const CORE_ROWS_MIN: usize = 1536;
+
+/// Set in the encoded count of a run whose filter is paged.
+const PAGED: u32 = 1 << 31;
 
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
 pub fn weight(key: &[u8]) -> u32 {
@@ -82,6 +85,8 @@ struct Inner {
     summary: RunSummary,
     /// In the order of their paths.
     rows: Arc<Encoded>,
+    /// Whether its filter is.
+    is_paged: bool,
     /// Two thirds of a run's memory, which can be worked out again. It is boxed, since a seat keeps tens of thousands
     /// of runs that never get one.
     index: OnceLock<Box<(Filter, Sorted)>>,
@@ -90,9 +95,9 @@ struct Inner {
 }
 
 impl Inner {
-    fn new(summary: RunSummary, rows: Arc<Encoded>, index: Option<(Filter, Sorted)>) -> Arc<Self> {
+    fn new(summary: RunSummary, rows: Arc<Encoded>, is_paged: bool, index: Option<(Filter, Sorted)>) -> Arc<Self> {
         let index = index.map(Box::new).map_or_else(OnceLock::new, OnceLock::from);
-        Arc::new(Self { summary, rows, index, paths: OnceLock::new() })
+        Arc::new(Self { summary, rows, is_paged, index, paths: OnceLock::new() })
     }
 }
 
@@ -183,34 +188,48 @@ impl Encoded {
         (0..self.len()).map(|index| weight(self.key(index))).fold(0, u32::saturating_add)
     }
 
-    fn index<'a>(&self, paths: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> (Filter, Sorted) {
+    fn is_paged_under(&self, protocol: Protocol) -> bool {
+        Filter::is_paged_under(protocol, (0..self.len()).map(|index| self.key(index)))
+    }
+
+    fn filter(&self, paths: &Self, is_paged: bool) -> Filter {
+        Filter::of_rows((0..self.len()).map(|index| (self.key(index), paths.encoding(index))), is_paged)
+    }
+
+    fn index(&self, paths: &Self, is_paged: bool) -> (Filter, Sorted) {
         let mut digests = Hasher::with_capacity(paths.len());
         for index in 0..paths.len() {
             self.get(index).digest(&mut digests);
         }
-        let probes = paths.clone().enumerate().map(|(index, path)| Probe::of_key(self.key(index), path));
-        (Filter::of(probes), Sorted::new(paths.zip(digests.finish())))
+        let leaves = (0..paths.len()).map(|index| paths.encoding(index)).zip(digests.finish());
+        (self.filter(paths, is_paged), Sorted::new(leaves))
     }
 }
 
 impl Run {
-    /// The rows may come in any order. Of several with one key, the last position wins.
+    /// A run of the newest protocol version.
     pub fn new(shard: Shard, height: Height, rows: Vec<Row>) -> Self {
+        Self::under(Protocol::NEWEST, shard, height, rows)
+    }
+
+    /// The rows may come in any order. Of several with one key, the last position wins.
+    pub fn under(protocol: Protocol, shard: Shard, height: Height, rows: Vec<Row>) -> Self {
         let rows = Vec::from_iter(rows.iter().map(Row::lend));
         let folders = folder_hashes(rows.iter().map(|row| row.key));
         let order = order(&rows, &folders);
         let rows = Arc::new(Encoded::pick(&rows, &order));
         let paths = rows.paths_in(order.iter().map(|(_, index)| folders[*index]));
-        let (filter, trie) = rows.index((0..paths.len()).map(|index| paths.encoding(index)));
+        let is_paged = rows.is_paged_under(protocol);
+        let (filter, trie) = rows.index(&paths, is_paged);
         let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight: rows.weight() };
-        Self { height, inner: Inner::new(summary, rows, Some((filter, trie))) }
+        Self { height, inner: Inner::new(summary, rows, is_paged, Some((filter, trie))) }
     }
 
     /// Each shard's run, from all of a block's rows in any order. They are shrunk, since a seat wants little more
     /// than their roots.
     ///
     /// In a large store most runs have only a few rows, so they share one sort and one hasher.
-    pub fn all(shards: Shards, height: Height, rows: &[BorrowedRow]) -> Vec<Self> {
+    pub fn all(protocol: Protocol, shards: Shards, height: Height, rows: &[BorrowedRow]) -> Vec<Self> {
         let folders = cores::split(rows.len(), CORE_ROWS_MIN, |some| {
             folder_hashes(rows[some].iter().map(|row| row.key))
         });
@@ -222,13 +241,13 @@ impl Run {
             at + order[at..].partition_point(|(start, _)| Some(shards.of_start(*start)) == shard)
         };
         cores::flatten(cores::split(order.len(), CORE_ROWS_MIN, |some| {
-            Self::hashed(shards, height, (rows, folders), &order[run_start(some.start)..run_start(some.end)])
+            Self::hashed((protocol, shards), height, (rows, folders), &order[run_start(some.start)..run_start(some.end)])
         }))
     }
 
     /// The runs of the rows that `order` picks. `folders` has the hash of each row's folder.
     fn hashed(
-        shards: Shards,
+        (protocol, shards): (Protocol, Shards),
         height: Height,
         (rows, folders): (&[BorrowedRow], &[Hash]),
         order: &[Ranked],
@@ -243,10 +262,9 @@ impl Run {
                 trie.add(hasher, path, leaf);
             }
             let top = trie.finish(|prefix, left, right| hasher.branch(prefix, left, right));
-            let probe = |index| Probe::of_key(packed.key(index), paths.encoding(index));
-            let filter = Filter::of((0..run.len()).map(probe));
-            let root = hasher.later(Hashed::Run, top.as_slice(), &filter);
-            (shards.of_start(run[0].0), root, packed.weight(), packed)
+            let is_paged = packed.is_paged_under(protocol);
+            let root = hasher.later(Hashed::Run, top.as_slice(), &packed.filter(&paths, is_paged));
+            (shards.of_start(run[0].0), root, packed.weight(), (packed, is_paged))
         };
         let runs = order.chunk_by(|a, b| shards.of_start(a.0) == shards.of_start(b.0));
         let (mut runs, mut waiting, mut done) = (runs.peekable(), Vec::new(), Vec::new());
@@ -254,9 +272,9 @@ impl Run {
             let (shard, root, weight, rows) = unhashed(&mut hasher, run);
             waiting.push((shard, root, weight, rows));
             if root.number >= HASHES_KEPT_MAX || runs.peek().is_none() {
-                for (shard, root, weight, rows) in waiting.drain(..) {
+                for (shard, root, weight, (rows, is_paged)) in waiting.drain(..) {
                     let summary = RunSummary { shard, root: hasher.get(root), weight };
-                    done.push(Self { height, inner: Inner::new(summary, Arc::new(rows), None) });
+                    done.push(Self { height, inner: Inner::new(summary, Arc::new(rows), is_paged, None) });
                 }
                 hasher.clear();
             }
@@ -266,14 +284,13 @@ impl Run {
 
     /// The same run in a third of the memory, until something is looked for in it.
     pub fn shrunk(&self) -> Self {
-        Self { height: self.height, inner: Inner::new(self.summary(), self.inner.rows.clone(), None) }
+        let Inner { summary, rows, is_paged, .. } = &*self.inner;
+        Self { height: self.height, inner: Inner::new(*summary, rows.clone(), *is_paged, None) }
     }
 
     fn index(&self) -> &(Filter, Sorted) {
-        self.inner.index.get_or_init(|| {
-            let paths = self.inner.rows.paths();
-            Box::new(self.inner.rows.index((0..paths.len()).map(|index| paths.encoding(index))))
-        })
+        let Inner { rows, is_paged, index, .. } = &*self.inner;
+        index.get_or_init(|| Box::new(rows.index(&rows.paths(), *is_paged)))
     }
 
     pub fn shard(&self) -> Shard {
@@ -360,7 +377,8 @@ impl Eq for Run {}
 
 impl BorshSerialize for Run {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.shard(), self.height, self.count() as u32).serialize(writer)?;
+        let count = self.count() as u32 | if self.inner.is_paged { PAGED } else { 0 };
+        (self.shard(), self.height, count).serialize(writer)?;
         writer.write_all(&self.inner.rows.bytes)
     }
 }
@@ -368,8 +386,10 @@ impl BorshSerialize for Run {
 impl BorshDeserialize for Run {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (shard, height, count) = <(_, _, u32)>::deserialize_reader(reader)?;
+        let protocol = if count & PAGED == 0 { Protocol::default() } else { Rule::PagedFilters.since() };
+        let count = count & !PAGED;
         crate::codec::take_room((count as usize).saturating_mul(size_of::<Row>()))?;
         let rows = (0..count).map(|_| Row::deserialize_reader(reader)).collect::<io::Result<_>>()?;
-        Ok(Self::new(shard, height, rows))
+        Ok(Self::under(protocol, shard, height, rows))
     }
 }

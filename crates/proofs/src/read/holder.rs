@@ -30,6 +30,14 @@ impl HolderProof {
         }
     }
 
+    /// The oldest protocol version whose blocks may carry it.
+    pub fn protocol(&self) -> Protocol {
+        match self {
+            Self::Whole(proof) => proof.protocol(),
+            Self::Folded { .. } => Protocol::default(),
+        }
+    }
+
     /// The broker that held each of `keys` at [`Self::as_of`], or nothing for a key that was free.
     pub fn check(&self, table: Hash, keys: &[Key]) -> Result<Vec<Option<BrokerId>>, BadProof> {
         self.check_under(Protocol::NEWEST, table, keys)

@@ -191,6 +191,12 @@ impl ReadProof {
         self.chain.entry.height
     }
 
+    /// The oldest protocol version whose programs can decode it.
+    pub(super) fn protocol(&self) -> Protocol {
+        let has_pages = self.chain.runs.iter().any(|run| run.filter.is_paged());
+        if has_pages { Rule::PagedFilters.since() } else { Protocol::default() }
+    }
+
     /// What it claims of its shard, which is true if [`Self::check`] passes.
     pub fn entry(&self) -> &crate::table::EntryProof {
         &self.chain.entry

@@ -1,6 +1,6 @@
 //! Several ranges of one shard's folders, with no row left out but those that a range's sieve skips.
 //!
-//! A proof opens every unfolded run, unless the range is of rows that seats write and the run's filter denies its folder.
+//! A proof opens every unfolded run, unless the range is of rows that seats write and the run's filter denies its folder or its page.
 //! A reader that has a range as of an earlier height names that height, and is then shown only the later runs, and nothing
 //! of the tree.
 
@@ -102,7 +102,7 @@ impl Scan {
         for (index, (range, known)) in self.0.iter().enumerate() {
             let after = known.filter(|known| (entry.entry.folded.height..=entry.height).contains(known));
             let (folder, mut left, mut rows) = (range.folder.hash(), range.clone(), Vec::new());
-            let probe = Probe::of_folder(range.folder.as_str().as_bytes(), &folder);
+            let probe = Probe::of_range(range.folder.as_str().as_bytes(), &folder, &range.from, &range.to);
             let mut show = |from: &Bound, to: &Bound| {
                 shown.extend((from < to).then(|| Shown {
                     from: path(&folder, from),

@@ -19,7 +19,7 @@ use crate::identity::Signature;
 use crate::lanes::Digests;
 use crate::read::HolderProof;
 use crate::registry::{Action, CommittedAction};
-use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Value};
+use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Protocol, Value};
 
 // Where the fields of fixed size lie: the federation's tag, the signer, and the offer's nonce and read height.
 const SIGNER_AT: usize = 4;
@@ -56,6 +56,7 @@ pub struct BorrowedHolders {
     pub key_count: usize,
     pub is_whole: bool,
     pub as_of: Height,
+    pub(super) protocol: Protocol,
     /// Where the keys and the proof lie in the transaction.
     range: Range<usize>,
 }
@@ -68,7 +69,7 @@ impl Rare {
             let start = end - rest.len();
             let (keys, proof) = Holders::deserialize(rest).ok()?;
             let (is_whole, range) = (matches!(proof, HolderProof::Whole(_)), start..end - rest.len());
-            Some(BorrowedHolders { key_count: keys.len(), is_whole, as_of: proof.as_of(), range })
+            Some(BorrowedHolders { key_count: keys.len(), is_whole, as_of: proof.as_of(), protocol: proof.protocol(), range })
         };
         let holders = (0..count).map(take).collect::<Option<_>>()?;
         let (action, claims) = super::take_ending(rest).ok()?;

@@ -46,7 +46,8 @@ impl Transaction {
     /// The oldest protocol version whose blocks may carry it.
     pub fn protocol(&self) -> Protocol {
         let of_claims = self.claims().map_or(Protocol::V1, |claims| claims.protocol());
-        self.action().map_or(Protocol::V1, |action| action.protocol()).max(of_claims)
+        let of_action = self.action().map_or(Protocol::V1, |action| action.protocol());
+        self.holders().map(|each| each.protocol).fold(of_action.max(of_claims), Protocol::max)
     }
 }
 

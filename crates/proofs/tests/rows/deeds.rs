@@ -128,7 +128,7 @@ fn a_names_folders_share_a_shard_with_the_deed_first_and_version_1_hashes_them_a
         let (writer, position) = Default::default();
         rows.extend(keys.map(|key| Row { key, value: None, writer, position }));
     }
-    let runs = Run::all(shards, Height(1), &Vec::from_iter(rows.iter().map(Row::lend)));
+    let runs = Run::all(Protocol::NEWEST, shards, Height(1), &Vec::from_iter(rows.iter().map(Row::lend)));
     assert!(runs.len() > 180, "names are spread over the shards");
     assert!(runs.iter().all(|run| run.rows().all(|row| shards.of(&row.key.folder_hash()) == run.shard())));
     assert!(runs.iter().all(|run| *run == Run::new(run.shard(), run.height(), run.rows().collect())));

@@ -140,7 +140,7 @@ proptest! {
             Run::new(shard, height, own.cloned().collect())
         });
         let alone: Vec<_> = alone.filter(|run| run.count() > 0).collect();
-        let together = Run::all(shards, height, &Vec::from_iter(rows.iter().map(|row| row.lend())));
+        let together = Run::all(Protocol::NEWEST, shards, height, &Vec::from_iter(rows.iter().map(|row| row.lend())));
         prop_assert_eq!((encode(&together), together), (encode(&alone), alone));
     }
 

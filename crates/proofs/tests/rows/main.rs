@@ -5,6 +5,7 @@ mod honest;
 mod imports;
 mod lies;
 mod limits;
+mod pages;
 mod scans;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use harborline_proofs::row::{Borrowed, Kept, Path, Row};
 use harborline_proofs::run::{Link, Run};
 use harborline_proofs::table::{Cadence, EntryProof, Table};
 use harborline_proofs::tree::Tree;
-use harborline_proofs::{Hash, Height, Key, Position, Shard, Shards, Writer};
+use harborline_proofs::{Hash, Height, Key, Position, Protocol, Shard, Shards, Writer};
 
 const SHARD: Shard = Shard(0);
 const FOLD_PERIOD: u64 = 3;
@@ -27,6 +28,8 @@ fn key(text: &str) -> Key {
 /// A federation of one shard: its table, an honest keeper, and the model.
 #[derive(Clone)]
 struct World {
+    /// That of the next block.
+    protocol: Protocol,
     table: Table,
     entry: EntryProof,
     runs: Vec<(Link, Run)>,
@@ -41,6 +44,7 @@ impl World {
         let table = Table::empty(Shards::new(1).unwrap());
         let entry = table.prove(SHARD).unwrap();
         Self {
+            protocol: Protocol::NEWEST,
             table,
             entry,
             runs: Vec::new(),
@@ -94,7 +98,7 @@ impl World {
                 changed.rows.iter().filter_map(Borrowed::to_kept).map(|kept| (kept.path.clone(), kept)),
             );
         }
-        let run = (!rows.is_empty()).then(|| Run::new(SHARD, height, rows.into_iter().rev().collect()));
+        let run = (!rows.is_empty()).then(|| Run::under(self.protocol, SHARD, height, rows.into_iter().rev().collect()));
         self.table = self.table.advance(
             height,
             Cadence::every(FOLD_PERIOD),
