@@ -62,7 +62,7 @@ impl Fold {
         let (mut paths, mut writes, mut roots) = (Vec::new(), Vec::new(), Vec::new());
         let hasher = &mut Hasher::default();
         for run in &self.runs {
-            roots.push(run.trie.walk(hasher, |_, path, _, row| {
+            let trie = run.trie.walk(hasher, |_, path, _, row| {
                 let start = paths.len();
                 paths.extend_from_slice(path.used_bytes());
                 writes.push((
@@ -71,10 +71,11 @@ impl Fold {
                     run.height,
                 ));
                 BadProof::unless(writes.len() <= Self::WRITES_MAX, "the fold has too many writes")
-            })?);
+            })?;
+            roots.push(run.root(hasher, trie));
         }
         let to =
-            self.runs.iter().zip(roots).fold(self.from, |to, (run, root)| run.link(to, hasher.get(root)));
+            self.runs.iter().zip(roots).fold(self.from, |to, (run, root)| to.then(run.height, hasher.get(root)));
         hasher.clear();
 
         let mut writes: Vec<_> = writes.iter().map(|write| (&paths[write.0.clone()], write)).collect();

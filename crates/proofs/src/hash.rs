@@ -1,5 +1,6 @@
 //! The 32-byte digest that every commitment is made of.
 
+use std::cell::Cell;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,17 +8,35 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Hash(pub [u8; 32]);
 
+thread_local! {
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// Lends `work` an empty buffer that this thread has used before. New memory is seldom in the cache.
+#[inline(always)]
+pub(crate) fn with_scratch<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    const KEPT_BYTES_MAX: usize = 4 << 10;
+    let mut bytes = SCRATCH.try_with(Cell::take).unwrap_or_default();
+    let done = work(&mut bytes);
+    if bytes.capacity() <= KEPT_BYTES_MAX {
+        bytes.clear();
+        _ = SCRATCH.try_with(|scratch| scratch.set(bytes));
+    }
+    done
+}
+
 impl Hash {
     pub const ZERO: Self = Self([0; 32]);
 
     /// Hashes the encoding of `value`. Each use has its own `purpose`, so no digest can stand in for another.
     pub fn of(purpose: &'static str, value: &(impl BorshSerialize + ?Sized)) -> Self {
         // An encoding comes a few bytes at a time, and the hasher is several times quicker given them at once.
-        let mut bytes = Vec::with_capacity(512);
-        bytes.push(purpose.len() as u8);
-        bytes.extend_from_slice(purpose.as_bytes());
-        value.serialize(&mut bytes).expect("a vector takes any bytes");
-        Self(blake3::hash(&bytes).into())
+        with_scratch(|bytes| {
+            bytes.push(purpose.len() as u8);
+            bytes.extend_from_slice(purpose.as_bytes());
+            value.serialize(bytes).expect("a vector takes any bytes");
+            Self::of_bulk(bytes)
+        })
     }
 
     /// The same for a value that is encoded already, in pieces.

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::filter::{Filter, Probe};
 use crate::lanes::Digests;
 use crate::row::{BorrowedRow, Row, take_short};
-use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
+use crate::trie::{Builder, Hashed, Hasher, Later, PartialTree, Prefix, Sorted, Span, start_of};
 use crate::{Hash, Height, Key, Protocol, Rule, Shard, Shards, cores, sort};
 
 pub const UNFOLDED_RUNS_MAX: usize = 255;
@@ -67,9 +67,9 @@ fn run_root(trie: Hash, filter: &Filter) -> Hash {
 }
 
 impl RunProof {
-    /// The link of the run of which it is true, given its trie's root.
-    pub(crate) fn link(&self, previous: Link, trie: Hash) -> Link {
-        previous.then(self.height, run_root(trie, &self.filter))
+    /// The root of the run of which it is true, given its trie's.
+    pub(crate) fn root(&self, hasher: &mut Hasher, trie: Later) -> Later {
+        hasher.later(Hashed::Run, &[trie], &self.filter)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The ranges that were scanned lately, with their rows.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -22,9 +22,9 @@ pub struct ScanCache {
 
 #[derive(Default)]
 struct Halves {
-    newer: BTreeMap<KeyRange, (Height, Scanned)>,
+    newer: HashMap<KeyRange, (Height, Scanned)>,
     newer_bytes: usize,
-    older: BTreeMap<KeyRange, (Height, Scanned)>,
+    older: HashMap<KeyRange, (Height, Scanned)>,
 }
 
 impl ScanCache {

@@ -138,6 +138,44 @@ pub(super) struct Spelling(SmallVec<[u8; 128]>);
 /// What is left to read of a key. It is lenient, so a parser spells its result again and compares.
 pub(super) struct Reading<'a>(pub &'a str);
 
+/// Up to four numbers as a key spells them, after a section's few letters.
+struct Numbers {
+    room: [u8; 48],
+    len: usize,
+}
+
+impl Numbers {
+    #[inline(always)]
+    fn of<const COUNT: usize>(start: &str, numbers: [u64; COUNT], is_reversed: bool) -> Self {
+        let (mut room, mut len) = ([0; 48], start.len());
+        room[..len].copy_from_slice(start.as_bytes());
+        for number in numbers {
+            let digits = (u64::BITS - number.leading_zeros()).div_ceil(4) as u8;
+            let (length, number) = if is_reversed { (b'Z' - digits, !number) } else { (b'A' + digits, number) };
+            room[len] = length;
+            len += 1 + usize::from(digits);
+            for nth in 0..usize::from(digits) {
+                room[len - 1 - nth] = b"0123456789abcdef"[(number >> (4 * nth)) as usize % 16];
+            }
+        }
+        Self { room, len }
+    }
+
+    #[inline(always)]
+    fn of_position(start: &str, Position { generation, height, index, row }: Position, is_reversed: bool) -> Self {
+        Self::of(start, [generation.into(), height.0, index.into(), row.into()], is_reversed)
+    }
+
+    /// What follows the group in a [`RowName`].
+    fn of_row(section: Section, position: Position) -> Self {
+        Self::of_position(section.text(), position, section == Section::Evictions)
+    }
+
+    fn bytes(&self) -> &[u8] {
+        &self.room[..self.len]
+    }
+}
+
 impl Spelling {
     #[inline(always)]
     pub fn text(mut self, text: &str) -> Self {
@@ -147,25 +185,23 @@ impl Spelling {
 
     #[inline(always)]
     pub fn number(self, number: impl Into<u64>) -> Self {
-        self.ordered(number.into(), false)
+        self.numbers(Numbers::of("", [number.into()], false))
     }
 
     #[inline(always)]
-    fn ordered(mut self, number: u64, is_reversed: bool) -> Self {
-        let digits = (u64::BITS - number.leading_zeros()).div_ceil(4) as u8;
-        let (length, number) = if is_reversed { (b'Z' - digits, !number) } else { (b'A' + digits, number) };
-        self.0.push(length);
-        self.0.extend((0..digits).rev().map(|nth| b"0123456789abcdef"[(number >> (4 * nth)) as usize % 16]));
+    fn numbers(mut self, numbers: Numbers) -> Self {
+        self.0.extend_from_slice(numbers.bytes());
         self
     }
 
-    pub fn position(self, Position { generation, height, index, row }: Position, is_reversed: bool) -> Self {
-        let numbers = [generation.into(), height.0, index.into(), row.into()];
-        numbers.into_iter().fold(self, |start, number| start.ordered(number, is_reversed))
+    #[inline(always)]
+    pub fn position(self, position: Position, is_reversed: bool) -> Self {
+        self.numbers(Numbers::of_position("", position, is_reversed))
     }
 
+    #[inline(always)]
     pub fn row(self, section: Section, position: Position) -> Self {
-        self.text(section.text()).position(position, section == Section::Evictions)
+        self.numbers(Numbers::of_row(section, position))
     }
 
     fn page(self, page: Option<Page>) -> Self {
@@ -433,12 +469,12 @@ impl Section {
 impl<'a> RowName<'a> {
     /// `name` is what follows a key's folder.
     pub fn parse(name: &'a str) -> Option<Self> {
-        let (start, position) = name.split_at(name.rfind('.')? + 1);
+        let (start, position) = name.split_at(name.bytes().rposition(|byte| byte == b'.')? + 1);
         let sections = [Section::Evictions, Section::Signed(Party::Holder), Section::Signed(Party::Owner)];
         let (group, section) =
             sections.into_iter().find_map(|it| Some((start.strip_suffix(it.text())?, it)))?;
         let position = Reading(position).position(section == Section::Evictions)?;
-        let is_exact = Spelling::default().row(section, position).bytes() == &name.as_bytes()[group.len()..];
+        let is_exact = Numbers::of_row(section, position).bytes() == &name.as_bytes()[group.len()..];
         is_exact.then_some(Self { group, section, position })
     }
 }

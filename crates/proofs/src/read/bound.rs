@@ -4,20 +4,22 @@ use std::io::{self, Read, Write};
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::Key;
-use crate::codec::List;
+use crate::codec::invalid;
 
 /// A place among a folder's names. It may end in a byte that no name has.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Bound(Vec<u8>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Bound(SmallVec<[u8; 32]>);
 
 impl Bound {
     /// A name is shorter than its key, so bytes past these cannot change which names come before a bound.
     const BYTES_MAX: usize = Key::BYTES_MAX;
 
     pub fn join(parts: &[&[u8]]) -> Self {
-        let mut bytes = parts.concat();
+        let mut bytes = SmallVec::new();
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
         bytes.truncate(Self::BYTES_MAX);
         Self(bytes)
     }
@@ -44,6 +46,8 @@ impl BorshSerialize for Bound {
 
 impl BorshDeserialize for Bound {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        List::<u8, { Self::BYTES_MAX }>::deserialize_reader(reader).map(|bytes| Self(bytes.into_vec()))
+        let (len, mut room) = (u8::deserialize_reader(reader)?, [0; Self::BYTES_MAX]);
+        let bytes = room.get_mut(..len.into()).ok_or_else(|| invalid("a long bound"))?;
+        reader.read_exact(bytes).map(|()| Self(SmallVec::from_slice(bytes)))
     }
 }

@@ -33,7 +33,7 @@ use crate::row::Leaf;
 use crate::run::{Link, Run, RunProof};
 use crate::table::EntryProof;
 use crate::tree::{Rows, Tree};
-use crate::trie::{Checked, PartialTree};
+use crate::trie::{Checked, Hasher, PartialTree};
 use crate::{BadProof, Hash, Height};
 
 /// How many runs a proof can pass through.
@@ -103,12 +103,16 @@ impl Chain {
     /// The runs, newest first, if they are those of the entry and the entry is that of `folder`'s shard.
     fn runs(&self, folder: &Hash) -> Result<Vec<CheckedRun<'_>>, BadProof> {
         BadProof::unless(self.entry.shards.of(folder) == self.entry.shard, "it is about another shard")?;
-        let (mut runs, mut link) = (Vec::with_capacity(self.runs.len()), self.base);
+        let (hasher, mut link) = (&mut Hasher::with_capacity(4 * self.runs.len()), self.base);
+        let mut unhashed = Vec::with_capacity(self.runs.len());
         for proof in self.runs.iter().rev() {
-            let trie = proof.trie.check()?;
-            link = proof.link(link, trie.root());
-            runs.push(CheckedRun { proof, trie, link });
+            let trie = proof.trie.check_later(hasher)?;
+            unhashed.push((proof, proof.root(hasher, trie.root), trie));
         }
+        let mut runs = Vec::from_iter(unhashed.into_iter().map(|(proof, root, trie)| {
+            link = link.then(proof.height, hasher.get(root));
+            CheckedRun { proof, trie: trie.finish(hasher), link }
+        }));
         runs.reverse();
         BadProof::unless(link == self.entry.entry.head, "the runs are not the shard's newest").map(|()| runs)
     }

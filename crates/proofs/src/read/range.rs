@@ -8,7 +8,7 @@ use crate::row::Row;
 use crate::{Folder, Key};
 
 /// The keys of a folder whose names are from one place up to, and not including, another.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct KeyRange {
     pub(super) folder: Folder,
     pub(super) from: Bound,
@@ -59,7 +59,8 @@ impl KeyRange {
     }
 
     pub fn holds(&self, key: &Key) -> bool {
-        self.folder.holds(key) && (&*self.from..&*self.to).contains(&key.name().as_bytes())
+        let (folder, name) = key.split();
+        (&*self.from..&*self.to).contains(&name.as_bytes()) && folder == self.folder.as_str()
     }
 
     /// Whether one scan can have `later` after this range, given that their folders are in order.
@@ -70,8 +71,9 @@ impl KeyRange {
     /// Moves the start past `key`, which must be the first in the range, and past whatever the sieve then skips.
     /// Returns whether it skipped anything.
     pub(super) fn pass(&mut self, key: &Key) -> bool {
-        let (after, sieve) = (Bound::after(key.name()), self.sieve.as_mut());
-        let later = sieve.and_then(|sieve| sieve.pass(key.name())).filter(|later| *later > after);
+        let name = key.name();
+        let (after, sieve) = (Bound::after(name), self.sieve.as_mut());
+        let later = sieve.and_then(|sieve| sieve.pass(name)).filter(|later| *later > after);
         let has_skipped = later.is_some();
         self.from = later.unwrap_or(after);
         has_skipped

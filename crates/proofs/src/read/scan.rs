@@ -5,7 +5,8 @@
 //! of the tree.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
+use std::iter::repeat_n;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -17,7 +18,7 @@ use crate::row::{Kept, Leaf, Path, Row};
 use crate::run::{Link, Run, RunProof};
 use crate::table::EntryProof;
 use crate::tree::BadRows;
-use crate::trie::{PartialTree, Span};
+use crate::trie::{Hasher, PartialTree, Span};
 use crate::{BadProof, Hash, Height};
 
 /// What one proof is to show: ranges in the order of their paths, and apart. Each may have a height as of which the
@@ -70,11 +71,11 @@ impl Scan {
 
     /// There is none unless the ranges are in order of their folders' hashes and their starts, apart, and not too many.
     pub fn new(ranges: Vec<(KeyRange, Option<Height>)>) -> Option<Self> {
-        let edges = ranges.iter().flat_map(|(range, _)| {
-            let folder = range.folder.hash();
+        let scan = Self(List::new(ranges).ok().filter(|ranges| !ranges.is_empty())?);
+        let edges = scan.0.iter().zip(scan.folders()).flat_map(|((range, _), folder)| {
             [(folder, (&range.from).min(&range.to)), (folder, &range.to)]
         });
-        (edges.is_sorted() && !ranges.is_empty()).then(|| List::new(ranges).ok().map(Self))?
+        edges.is_sorted().then_some(scan)
     }
 
     pub fn ranges(&self) -> &[(KeyRange, Option<Height>)] {
@@ -91,45 +92,82 @@ impl Scan {
         BadProof::unless(rest.is_none(), "a scan is cut short").map(|()| ranges)
     }
 
-    /// Goes through the ranges until the proof is full. `first_in` gives the first row of what is left of a range, among
-    /// those written after a height if there is one. It is also told whether its last row was just before that.
+    /// The hash of each range's folder.
+    fn folders(&self) -> Vec<Hash> {
+        let same = self.0.chunk_by(|a, b| a.0.folder == b.0.folder);
+        same.flat_map(|same| repeat_n(same[0].0.folder.hash(), same.len())).collect()
+    }
+
+    /// Goes through the ranges until the proof is full. `first_in` gives the first row of what is left of a range.
     fn walk<E>(
         &self,
-        entry: &EntryProof,
-        mut first_in: impl FnMut(&KeyRange, Option<Height>, bool) -> Result<Option<Row>, E>,
+        (entry, folders): (&EntryProof, &[Hash]),
+        mut first_in: impl FnMut(&Left) -> Result<Option<Row>, E>,
     ) -> Result<(ProvenScan, Vec<Shown>), E> {
-        let (mut ranges, mut shown, mut count, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
-        for (index, (range, known)) in self.0.iter().enumerate() {
+        let (mut ranges, mut shown) = (Vec::with_capacity(self.0.len()), Vec::with_capacity(self.0.len()));
+        let (mut count, mut bytes) = (0, 0);
+        for (index, ((range, known), folder)) in self.0.iter().zip(folders).enumerate() {
             let after = known.filter(|known| (entry.entry.folded.height..=entry.height).contains(known));
-            let (folder, mut left, mut rows) = (range.folder.hash(), range.clone(), Vec::new());
-            let probe = Probe::of_range(range.folder.as_str().as_bytes(), &folder, &range.from, &range.to);
+            let probe = Probe::of_range(range.folder.as_str().as_bytes(), folder, &range.from, &range.to);
+            let mut left = Left { index, range: range.clone(), folder, after, probe, follows: false };
             let mut show = |from: &Bound, to: &Bound| {
                 shown.extend((from < to).then(|| Shown {
-                    from: path(&folder, from),
-                    to: path(&folder, to),
+                    from: path(folder, from),
+                    to: path(folder, to),
                     after,
                     probe,
                 }));
             };
-            let (mut start, mut follows, mut is_full) = (left.from.clone(), false, false);
-            while !is_full && left.from < left.to {
-                let Some(row) = first_in(&left, after, follows)? else { break };
-                follows = !left.pass(&row.key);
-                if !follows {
-                    show(&std::mem::replace(&mut start, left.from.clone()), &Bound::after(row.key.name()));
+            let (mut start, mut rows, mut is_full) = (range.from.clone(), Vec::new(), false);
+            while !is_full && left.range.from < left.range.to {
+                let Some(row) = first_in(&left)? else { break };
+                left.follows = !left.range.pass(&row.key);
+                if !left.follows {
+                    show(&std::mem::replace(&mut start, left.range.from.clone()), &Bound::after(row.key.name()));
                 }
                 (count, bytes) = (count + 1, bytes + row.bytes());
                 is_full = count == ScanProof::ROWS_MAX || bytes > ScanProof::ROW_BYTES;
                 rows.push(row);
             }
-            show(&start, if is_full { &left.from } else { &left.to });
+            show(&start, if is_full { &left.range.from } else { &range.to });
             ranges.push(ProvenRange { rows, is_update: after.is_some() });
             if is_full {
-                let rest = [(left, *known)].into_iter().chain(self.0[index + 1..].iter().cloned());
+                let rest = [(left.range, *known)].into_iter().chain(self.0[index + 1..].iter().cloned());
                 return Ok((ProvenScan { ranges, rest: Some(Self(List::first_of(rest))) }, shown));
             }
         }
         Ok((ProvenScan { ranges, rest: None }, shown))
+    }
+}
+
+/// What is left of a scan's range.
+struct Left<'a> {
+    index: usize,
+    range: KeyRange,
+    folder: &'a Hash,
+    /// Only rows that were written after this count.
+    after: Option<Height>,
+    probe: Option<Probe>,
+    /// Whether the last row was just before `range`.
+    follows: bool,
+}
+
+impl ProvenScan {
+    /// Every row, in order, with its path, which `room` takes. `folders` has the hash of each range's.
+    fn with_paths<'a>(&'a self, folders: &[Hash], room: &'a mut Vec<u8>) -> Vec<(&'a [u8], &'a Row)> {
+        let count = self.ranges.iter().map(|range| range.rows.len()).sum();
+        let mut ends = Vec::with_capacity(count);
+        room.reserve(64 * count);
+        for (range, folder) in self.ranges.iter().zip(folders) {
+            for row in &range.rows {
+                let start = room.len();
+                room.extend_from_slice(&folder.0);
+                room.extend_from_slice(row.key.name().as_bytes());
+                room.push(0);
+                ends.push((start..room.len(), row));
+            }
+        }
+        ends.into_iter().map(|(path, row)| (&room[path], row)).collect()
     }
 }
 
@@ -175,13 +213,15 @@ impl<'a> Cursor<'a> {
     /// Rows that are read ahead are wasted if the sieve then skips them.
     const ROWS_AHEAD: usize = 32;
 
-    fn new(view: View<'a>, range: &KeyRange, after: Option<Height>) -> Self {
-        let (folder, runs) = (range.folder.hash(), after.map_or(view.unfolded(), |it| view.runs_after(it)));
-        let (first, last) = (path(&folder, &range.from), path(&folder, &range.to));
+    fn new(view: View<'a>, &Left { ref range, folder, after, probe, .. }: &Left) -> Self {
+        let runs = after.map_or_else(|| view.unfolded(), |it| view.runs_after(it));
+        let (first, last) = (path(folder, &range.from), path(folder, &range.to));
         let mut cursor = Self { runs, heads: BinaryHeap::new(), folded: VecDeque::new(), unread: None };
         for (place, (_, run)) in runs.iter().enumerate() {
-            let rows = run.trie().find(Span { first: &first, last: &last });
-            cursor.push(place, [rows.start, rows.end]);
+            if probe.is_none_or(|probe| run.may_hold(probe)) {
+                let rows = run.trie().find(Span { first: &first, last: &last });
+                cursor.push(place, [rows.start, rows.end]);
+            }
         }
         Self { unread: after.is_none().then_some((first, last)), ..cursor }
     }
@@ -222,10 +262,10 @@ impl ScanProof {
     const ROW_BYTES: usize = 1 << 20;
 
     pub fn prove(view: View, scan: &Scan) -> Result<Self, BadRows> {
-        let mut cursor = None;
-        let (found, shown) = scan.walk(view.entry, |range, after, follows| {
-            cursor.take_if(|_| !follows);
-            cursor.get_or_insert_with(|| Cursor::new(view, range, after)).next(view)
+        let (mut cursor, folders) = (None, scan.folders());
+        let (found, shown) = scan.walk((view.entry, &folders), |left| {
+            cursor.take_if(|_| !left.follows);
+            cursor.get_or_insert_with(|| Cursor::new(view, left)).next(view)
         })?;
         let chain = Chain::prove(view.entry, view.unfolded(), |run| {
             let mut needed = shown.iter().filter(|it| it.needs(run.height())).peekable();
@@ -248,38 +288,43 @@ impl ScanProof {
         let entry = &self.chain.entry;
         let folded = entry.check(table)?.folded;
         BadProof::unless(self.chain.base.height >= folded.height, "the runs reach back past the tree")?;
-        let is_here = |(range, _): &(KeyRange, _)| entry.shards.of(&range.folder.hash()) == entry.shard;
-        BadProof::unless(scan.0.iter().all(is_here), "it is about another shard")?;
-        let runs = self.chain.runs(&scan.0[0].0.folder.hash())?;
-        let tree = self.tree.as_ref().map(|tree| self.chain.tree(tree)).transpose()?;
+        let folders = scan.folders();
+        let is_here = |folder| entry.shards.of(folder) == entry.shard;
+        BadProof::unless(folders.iter().all(is_here), "it is about another shard")?;
 
         let mut claimed = self.rows.iter().peekable();
-        let (proven, shown) = scan.walk::<BadProof>(entry, |range, _, _| {
-            Ok(claimed.next_if(|row| range.holds(&row.key)).cloned())
+        let (proven, shown) = scan.walk::<BadProof>((entry, &folders), |left| {
+            Ok(claimed.next_if(|row| left.range.holds(&row.key)).cloned())
         })?;
         BadProof::unless(claimed.next().is_none(), WRONG)?;
-        let mut newest = BTreeMap::new();
+        let room = &mut Vec::new();
+        let rows = proven.with_paths(&folders, room);
+        let mut digests = Hasher::with_capacity(rows.len());
+        rows.iter().for_each(|(_, row)| _ = row.lend().digest(&mut digests));
+        let leaves = Vec::from_iter(rows.iter().map(|(path, _)| *path).zip(digests.finish()));
+
+        let runs = self.chain.runs(&folders[0])?;
+        let tree = self.tree.as_ref().map(|tree| self.chain.tree(tree)).transpose()?;
+        let mut newest = Vec::with_capacity(leaves.len());
         for shown in &shown {
             // A trie pads a short path with zeros, so it also shows the name that a range stops short of.
             let is_within = |(path, _): &(&[u8], Hash)| (&*shown.from..&*shown.to).contains(path);
+            let first = newest.len();
+            let admits = |run: &RunProof| shown.probe.is_none_or(|probe| run.filter.admits(probe));
+            for run in runs.iter().filter(|run| shown.needs(run.proof.height) && admits(run.proof)) {
+                newest.extend(run.trie.leaves(shown.span())?.filter(is_within));
+            }
             if let Some(after) = shown.after {
                 BadProof::unless(self.chain.base.height <= after, "the runs do not reach back far enough")?;
             } else {
-                let leaves = tree.as_ref().ok_or(BadProof("the tree is left out"))?.range(shown.span())?;
-                newest.extend(leaves.into_iter().map(|(path, leaf)| (path, leaf.row)).filter(is_within));
+                let leaves = tree.as_ref().ok_or(BadProof("the tree is left out"))?.leaves(shown.span())?;
+                newest.extend(leaves.map(|(path, leaf)| (path, leaf.row)).filter(is_within));
             }
-            let admits = |run: &RunProof| shown.probe.is_none_or(|probe| run.filter.admits(probe));
-            for run in runs.iter().rev().filter(|run| shown.needs(run.proof.height) && admits(run.proof)) {
-                newest.extend(run.trie.range(shown.span())?.into_iter().filter(is_within));
-            }
+            // The sort is stable, so each key's newest write stays first.
+            newest[first..].sort_by_key(|(path, _)| *path);
         }
-        let is_same = |(row, (path, digest)): (&Row, (&&[u8], &Hash))| {
-            *Path::of(&row.key) == **path && row.digest() == *digest
-        };
-        BadProof::unless(
-            self.rows.len() == newest.len() && self.rows.iter().zip(&newest).all(is_same),
-            WRONG,
-        )?;
+        newest.dedup_by_key(|(path, _)| *path);
+        BadProof::unless(newest == leaves, WRONG)?;
         Ok(proven)
     }
 }

@@ -9,7 +9,7 @@ use crate::Key;
 use crate::claims::{Party, Position, RowName, Section};
 
 /// A rule for skipping rows by their [`RowName`]s, and how far a scan has got in applying it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Sieve {
     rows_max: u32,
     skips_evicted: bool,
@@ -66,7 +66,7 @@ impl Sieve {
         {
             return at(RowName { position: *evicted, ..name });
         }
-        let section = &text.as_bytes()[..=text.rfind('.')?];
+        let section = &text.as_bytes()[..=text.bytes().rposition(|byte| byte == b'.')?];
         if *self.section != *section {
             (self.section, self.count) = (Bound::join(&[section]), 0);
         }

@@ -11,6 +11,7 @@ use borsh::BorshSerialize;
 
 use super::Prefix;
 use crate::Hash;
+use crate::hash::with_scratch;
 use crate::lanes::Digests;
 
 const PADDED_BYTES: usize = 128;
@@ -47,9 +48,10 @@ impl Hashed {
     }
 
     pub(crate) fn hash(self, value: &impl BorshSerialize) -> Hash {
-        let mut bytes = Vec::with_capacity(4 * PADDED_BYTES);
-        self.write(0, value, &mut bytes);
-        hash_one(&bytes)
+        with_scratch(|bytes| {
+            self.write(0, value, bytes);
+            hash_one(bytes)
+        })
     }
 }
 

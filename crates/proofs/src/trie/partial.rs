@@ -6,10 +6,11 @@
 //! The nodes are written top down and left to right, each with only the bits that its parent has not given.
 
 use std::cmp::Ordering;
+use std::io::{self, Read, Write};
 use std::marker::PhantomData;
-use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use super::{EMPTY, Hasher, Later, PATH_BYTES_MAX, Prefix, Span, Trail};
 use crate::{BadProof, Hash};
@@ -19,10 +20,48 @@ const LONG_BRANCH: u8 = 253;
 const LEAF: u8 = 254;
 const HIDDEN: u8 = 255;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Most runs in a read are hidden whole, and those take no memory of their own.
+const HIDDEN_BYTES: usize = 1 + size_of::<Hash>();
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PartialTree<Leaf = Hash> {
-    nodes: Vec<u8>,
+    nodes: SmallVec<[u8; HIDDEN_BYTES.next_multiple_of(4)]>,
     leaf: PhantomData<Leaf>,
+}
+
+impl<Leaf> PartialTree<Leaf> {
+    pub(crate) fn of(nodes: &[u8]) -> Self {
+        Self { nodes: SmallVec::from_slice(nodes), leaf: PhantomData }
+    }
+
+    /// Shows nothing but its `root`.
+    pub(crate) fn hidden(root: &Hash) -> Self {
+        let mut nodes = [HIDDEN; HIDDEN_BYTES];
+        nodes[1..].copy_from_slice(&root.0);
+        Self::of(&nodes)
+    }
+
+    /// Its root, if it shows nothing else.
+    pub(crate) fn hidden_root(&self) -> Option<Hash> {
+        self.nodes.strip_prefix(&[HIDDEN])?.try_into().ok().map(Hash)
+    }
+}
+
+impl<Leaf> BorshSerialize for PartialTree<Leaf> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.nodes[..].serialize(writer)
+    }
+}
+
+impl<Leaf> BorshDeserialize for PartialTree<Leaf> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (len, mut room) = (u32::deserialize_reader(reader)?, [0; HIDDEN_BYTES]);
+        if let Some(nodes) = room.get_mut(..len as usize) {
+            return reader.read_exact(nodes).map(|()| Self::of(nodes));
+        }
+        let nodes = Vec::<u8>::deserialize_reader(&mut len.to_le_bytes().chain(reader))?;
+        Ok(Self { nodes: nodes.into(), leaf: PhantomData })
+    }
 }
 
 pub(crate) struct Prover(Vec<u8>);
@@ -68,7 +107,7 @@ impl Prover {
     }
 
     pub fn finish<Leaf>(self) -> PartialTree<Leaf> {
-        PartialTree { nodes: self.0, leaf: PhantomData }
+        PartialTree { nodes: self.0.into(), leaf: PhantomData }
     }
 }
 
@@ -113,7 +152,7 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
         }
         let (mut reader, mut trail) = (Reader(&self.nodes), Trail::default());
         // The branches above, each with its left side once that is done. Each is deeper than the last.
-        let mut above: Vec<(usize, Option<Later>)> = Vec::with_capacity(32);
+        let mut above = SmallVec::<[(usize, Option<Later>); 32]>::new();
         loop {
             let tag = reader.take()?;
             if tag != HIDDEN {
@@ -151,21 +190,35 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
 
     /// Hashes every node, once. The caller must compare the root with one that it trusts.
     pub fn check(&self) -> Result<Checked<Leaf>, BadProof> {
-        // Most runs in a read are hidden whole.
-        if let [HIDDEN, root @ ..] = &self.nodes[..]
-            && let Ok(root) = root.try_into()
-        {
-            let ends = vec![End { start: 0, bits: 0, leaf: None }];
-            return Ok(Checked { root: Hash(root), prefixes: Vec::new(), ends });
+        let hasher = &mut Hasher::with_capacity(self.nodes.len() / 16);
+        Ok(self.check_later(hasher)?.finish(hasher))
+    }
+
+    /// The same, for one of many tries whose nodes are hashed together.
+    pub(crate) fn check_later(&self, hasher: &mut Hasher) -> Result<Unhashed<Leaf>, BadProof> {
+        if let Some(root) = self.hidden_root() {
+            return Ok(Unhashed { root: hasher.known(root), prefixes: Vec::new(), ends: None });
         }
-        let mut hasher = Hasher::with_capacity(self.nodes.len() / 16);
         let (mut prefixes, mut ends) = (Vec::with_capacity(128), Vec::with_capacity(self.nodes.len() / 32));
-        let root = self.walk(&mut hasher, |_, prefix, _, leaf| {
+        let root = self.walk(hasher, |_, prefix, _, leaf| {
             ends.push(End { start: prefixes.len(), bits: prefix.bits, leaf });
             prefixes.extend_from_slice(prefix.used_bytes());
             Ok(())
         })?;
-        Ok(Checked { root: hasher.get(root), prefixes, ends })
+        Ok(Unhashed { root, prefixes, ends: Some(ends) })
+    }
+}
+
+/// A [`Checked`] whose root is still to be worked out.
+pub(crate) struct Unhashed<Leaf = Hash> {
+    pub root: Later,
+    prefixes: Vec<u8>,
+    ends: Option<Vec<End<Leaf>>>,
+}
+
+impl<Leaf> Unhashed<Leaf> {
+    pub fn finish(self, hasher: &mut Hasher) -> Checked<Leaf> {
+        Checked { root: hasher.get(self.root), prefixes: self.prefixes, ends: self.ends }
     }
 }
 
@@ -182,7 +235,8 @@ struct End<Leaf> {
 pub struct Checked<Leaf = Hash> {
     root: Hash,
     prefixes: Vec<u8>,
-    ends: Vec<End<Leaf>>,
+    /// There are none if it is hidden whole.
+    ends: Option<Vec<End<Leaf>>>,
 }
 
 impl<Leaf: Copy> Checked<Leaf> {
@@ -194,22 +248,24 @@ impl<Leaf: Copy> Checked<Leaf> {
         Prefix { bytes: &self.prefixes[end.start..], bits: end.bits }
     }
 
-    fn reaching(&self, span: Span) -> Range<usize> {
-        let start = self.ends.partition_point(|end| self.prefix(end).compare(span.first) == Ordering::Less);
-        let rest = self.ends[start..].iter();
-        start..start + rest.take_while(|end| self.prefix(end).compare(span.last) != Ordering::Greater).count()
+    /// Every leaf in `span`, in order. Fails if any could be hidden.
+    pub(crate) fn leaves(&self, span: Span) -> Result<impl Iterator<Item = (&[u8], Leaf)> + use<'_, Leaf>, BadProof> {
+        const HIDES: BadProof = BadProof("it hides part of what was asked for");
+        let ends = self.ends.as_deref().ok_or(HIDES)?;
+        let ends = &ends[ends.partition_point(|end| self.prefix(end).compare(span.first) == Ordering::Less)..];
+        let reach = ends.iter().take_while(|end| self.prefix(end).compare(span.last) != Ordering::Greater);
+        let ends = &ends[..reach.count()];
+        let shown = |end: &End<Leaf>| Some((self.prefix(end).used_bytes(), end.leaf?));
+        ends.iter().all(|end| end.leaf.is_some()).then(|| ends.iter().filter_map(shown)).ok_or(HIDES)
     }
 
-    /// Every leaf in `span`, in order. Fails if any could be hidden.
+    /// The same, collected.
     pub fn range(&self, span: Span) -> Result<Vec<(&[u8], Leaf)>, BadProof> {
-        let shown = |end| Some((self.prefix(end).used_bytes(), end.leaf?));
-        let leaves: Option<_> = self.ends[self.reaching(span)].iter().map(shown).collect();
-        leaves.ok_or(BadProof("it hides part of what was asked for"))
+        self.leaves(span).map(Vec::from_iter)
     }
 
     /// The leaf at `path`, or `None` if there is certainly none. Fails if it could be hidden.
     pub fn get(&self, path: &[u8]) -> Result<Option<Leaf>, BadProof> {
-        let leaves = self.range(Span::only(path))?;
-        Ok(leaves.first().filter(|(found, _)| *found == path).map(|(_, leaf)| *leaf))
+        Ok(self.leaves(Span::only(path))?.next().filter(|(found, _)| *found == path).map(|(_, leaf)| leaf))
     }
 }

@@ -65,7 +65,10 @@ impl<'a> Prefix<'a> {
     #[inline]
     pub fn compare(self, path: &[u8]) -> Ordering {
         let whole = self.bits / 8;
-        let differs = (0..whole).find(|&index| self.bytes[index] != byte_at(path, index));
+        // Paths in one folder share 32 bytes.
+        let words = self.bytes[..whole].as_chunks::<8>().0.iter().zip(path.as_chunks::<8>().0);
+        let same = 8 * words.take_while(|(ours, theirs)| ours == theirs).count();
+        let differs = (same..whole).find(|&index| self.bytes[index] != byte_at(path, index));
         let (index, mask) = differs.map_or((whole, mask(self.bits)), |index| (index, 0xff));
         (byte_at(self.bytes, index) & mask).cmp(&(byte_at(path, index) & mask))
     }

@@ -137,6 +137,9 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
 
     /// Also gives `shown` the index of each leaf in the proof, in order. Not all need lie in `spans`.
     pub(crate) fn prove_with(&self, spans: &[Span], shown: impl FnMut(usize)) -> PartialTree<Leaf> {
+        if spans.is_empty() && !self.is_empty() {
+            return PartialTree::hidden(&self.root);
+        }
         let mut prover = Prover::default();
         self.show(0, spans, &mut prover, shown);
         prover.finish()
@@ -154,7 +157,7 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
             prover.hidden(&self.root);
             return;
         }
-        let mut stack = Vec::with_capacity(16);
+        let mut stack = smallvec::SmallVec::<[_; 16]>::new();
         stack.extend(self.hashes.len().checked_sub(1).map(|top| (top, known, spans)));
         while let Some((node, known, spans)) = stack.pop() {
             if spans.is_empty() {
