@@ -14,6 +14,7 @@ pub mod chunk;
 pub mod claims;
 pub mod codec;
 pub mod committee;
+mod compact;
 pub mod compressed_fold;
 mod consent;
 pub mod cores;

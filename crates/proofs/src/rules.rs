@@ -113,6 +113,8 @@ rules! {
         StatesWithBlocks,
         /// A run's filter knows a claim by its page as well as by its resource.
         PagedFilters,
+        /// Keepers' answers to reads and scans leave out what the reader can work out.
+        DenseProofs,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
     }

@@ -4,6 +4,7 @@
 use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
 use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
+use proofs::row::Row;
 use proofs::{CertifiedHeader, Height};
 use protocol::wire::keeper::{Answer, At, Query};
 use tokio::time::Instant;
@@ -30,7 +31,8 @@ impl Core {
             exact => exact,
         };
         let scan = Scan::new(ranges.iter().cloned().zip(heights()).collect()).expect("they make one scan");
-        let (header, proven) = self.scan_showing(scan, at, deadline, drop).await?;
+        let kept = Vec::from_iter(known.iter().map(|known| known.as_ref().map_or(&[][..], |(_, rows)| rows)));
+        let (header, proven) = self.scan_showing((scan, &kept), at, deadline, drop).await?;
         let complete =
             |((range, known), ProvenRange { rows, is_update }): ((&KeyRange, Option<(_, Scanned)>), _)| {
                 let rows = match known.filter(|_| is_update) {
@@ -66,7 +68,7 @@ impl Core {
             self.ask_keepers(shard, at, Pace::Prompt, deadline, query, check).boxed().await?;
         let mut rest = proven.add_to(&mut ranges);
         while let Some(scan) = rest {
-            let (_, (proven, _)) = self.scan_once(&scan, At::Exactly(header.height), deadline).await?;
+            let (_, (proven, _)) = self.scan_once((&scan, &[]), At::Exactly(header.height), deadline).await?;
             rest = proven.add_to(&mut ranges);
         }
         for ((range, _), ProvenRange { rows, .. }) in owned.ranges().iter().zip(ranges) {
@@ -75,17 +77,19 @@ impl Core {
         Ok(header)
     }
 
-    /// Asks for as many proofs as `scan` takes, all of one height, and gives `show` each.
+    /// Asks for as many proofs as `scan` takes, all of one height, and gives `show` each. `kept` has the rows of each range,
+    /// if the scan names a height for any.
     pub async fn scan_showing(
         &self,
-        mut scan: Scan,
+        (mut scan, kept): (Scan, &[&[Row]]),
         mut at: At,
         deadline: Instant,
         mut show: impl FnMut(Box<ScanProof>),
     ) -> Result<(CertifiedHeader, Vec<ProvenRange>), Error> {
         let mut ranges = Vec::new();
         loop {
-            let (header, (proven, proof)) = self.scan_once(&scan, at, deadline).await?;
+            let kept = &kept[kept.len().saturating_sub(scan.ranges().len())..];
+            let (header, (proven, proof)) = self.scan_once((&scan, kept), at, deadline).await?;
             show(proof);
             match proven.add_to(&mut ranges) {
                 Some(rest) => (scan, at) = (rest, At::Exactly(header.height)),
@@ -97,13 +101,14 @@ impl Core {
     #[boxed]
     pub async fn scan_once(
         &self,
-        scan: &Scan,
+        (scan, kept): (&Scan, &[&[Row]]),
         at: At,
         deadline: Instant,
     ) -> Result<(CertifiedHeader, (ProvenScan, Box<ScanProof>)), Error> {
         let query = |at| Query::Scan { scan: scan.clone(), at, follows_deed: false };
+        let kept = |index: usize| kept.get(index).copied().unwrap_or_default();
         let check = |answer, table| match answer {
-            Answer::Scan(proof) => Ok((proof.check(table, scan)?, proof)),
+            Answer::Scan(proof) => Ok((proof.check_keeping(table, scan, kept)?, proof)),
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&scan.ranges()[0].0.folder().hash());

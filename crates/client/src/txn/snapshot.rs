@@ -166,7 +166,7 @@ impl Snapshot {
         let prove = |at, deadline| async move {
             let mut proofs = Vec::new();
             let (header, _) =
-                self.core().scan_showing(scan.clone(), at, deadline, |proof| proofs.push(*proof)).await?;
+                self.core().scan_showing((scan.clone(), &[]), at, deadline, |proof| proofs.push(*proof)).await?;
             Ok((header, proofs))
         };
         self.insist_on_height();

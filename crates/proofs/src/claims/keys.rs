@@ -477,6 +477,17 @@ impl<'a> RowName<'a> {
         let is_exact = Numbers::of_row(section, position).bytes() == &name.as_bytes()[group.len()..];
         is_exact.then_some(Self { group, section, position })
     }
+
+    /// If `name` ends as that of a holder's own row does, what precedes that ending, and the position that the ending spells.
+    pub(crate) fn split_own(name: &[u8]) -> Option<(&[u8], Position)> {
+        let name = RowName::parse(str::from_utf8(name).ok()?)?;
+        (name.section == Section::Signed(Party::Holder)).then_some((name.group.as_bytes(), name.position))
+    }
+
+    /// Undoes [`Self::split_own`].
+    pub(crate) fn end_own(name: &mut Vec<u8>, position: Position) {
+        name.extend_from_slice(Numbers::of_row(Section::Signed(Party::Holder), position).bytes());
+    }
 }
 
 impl fmt::Display for RowName<'_> {

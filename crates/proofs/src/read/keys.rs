@@ -1,7 +1,10 @@
 //! The newest write to each of some keys of one shard, or that there never was one.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::dense::Dense;
 use super::known::KnownRun;
 use super::{Chain, CheckedRun, KnownRuns, ProvenHistory, Stretch, View};
 use crate::codec::List;
@@ -22,6 +25,8 @@ pub struct ReadProof {
     pub(super) tree: Option<PartialTree<Leaf>>,
     /// One for each key, in the order asked.
     pub(super) rows: List<Option<Row>, { ReadProof::KEYS_MAX }>,
+    #[borsh(skip)]
+    dense: Dense,
 }
 
 /// What a key held at a height.
@@ -183,7 +188,26 @@ impl ReadProof {
         let tree = (!sought.is_empty()).then(in_tree).transpose()?;
         found.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         let row = |key| found.binary_search_by(|row| row.key.cmp(key)).ok().map(|index| found[index].clone());
-        Ok(Self { chain, opened, tree, rows: List::first_of(keys.iter().map(row)) })
+        Ok(Self { chain, opened, tree, rows: List::first_of(keys.iter().map(row)), dense: Dense::default() })
+    }
+
+    /// The same proof, which [`Self::send`] gives in the dense form.
+    pub fn densely(self) -> Self {
+        let dense = Dense::new(&self.chain, |bytes| (&self.opened, &self.tree, &self.rows).serialize(bytes));
+        Self { dense, ..self }
+    }
+
+    /// Encodes it as a keeper's answer.
+    pub fn send(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.dense.send(self, writer)
+    }
+
+    pub fn receive(reader: &mut impl io::Read) -> io::Result<Box<Self>> {
+        let rest = |chain, bytes: &mut &[u8]| {
+            let (opened, tree, rows) = BorshDeserialize::deserialize(bytes).ok()?;
+            Some(Self { chain, opened, tree, rows, dense: Dense::default() })
+        };
+        Dense::receive(reader, rest, |proof| &mut proof.dense)
     }
 
     /// The height that it claims to be of.

@@ -6,6 +6,7 @@
 
 mod bound;
 mod changes;
+mod dense;
 mod history;
 mod holder;
 mod keys;
@@ -102,11 +103,21 @@ impl Chain {
 
     /// The runs, newest first, if they are those of the entry and the entry is that of `folder`'s shard.
     fn runs(&self, folder: &Hash) -> Result<Vec<CheckedRun<'_>>, BadProof> {
+        self.runs_implying(folder, |_| &[])
+    }
+
+    /// The same, where the run of a height may be abridged by the leaves that `implied` gives for that height.
+    fn runs_implying<'a>(
+        &self,
+        folder: &Hash,
+        mut implied: impl FnMut(Height) -> &'a [(&'a [u8], Hash)],
+    ) -> Result<Vec<CheckedRun<'_>>, BadProof> {
         BadProof::unless(self.entry.shards.of(folder) == self.entry.shard, "it is about another shard")?;
         let (hasher, mut link) = (&mut Hasher::with_capacity(4 * self.runs.len()), self.base);
         let mut unhashed = Vec::with_capacity(self.runs.len());
         for proof in self.runs.iter().rev() {
-            let trie = proof.trie.check_later(hasher)?;
+            let filled = proof.trie.filled(implied(proof.height))?;
+            let trie = filled.as_ref().unwrap_or(&proof.trie).check_later(hasher)?;
             unhashed.push((proof, proof.root(hasher, trie.root), trie));
         }
         let mut runs = Vec::from_iter(unhashed.into_iter().map(|(proof, root, trie)| {

@@ -3,14 +3,20 @@
 //! A proof opens every unfolded run, unless the range is of rows that seats write and the run's filter denies its folder or its page.
 //! A reader that has a range as of an earlier height names that height, and is then shown only the later runs, and nothing
 //! of the tree.
+//!
+//! A dense proof's tries leave out the leaves that its rows imply. If the shard has been folded past the reader's height, a
+//! dense proof may also leave out the rows that the reader has. The reader puts all of that back, and checks the whole. So what it
+//! has kept is never believed, and a row that is left out wrongly gives a wrong root.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::io;
 use std::iter::repeat_n;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::bound::Bound;
+use super::dense::{Dense, put_rows, take_rows};
 use super::{Chain, KeyRange, View};
 use crate::codec::{List, invalid};
 use crate::filter::Probe;
@@ -33,6 +39,8 @@ pub struct ScanProof {
     tree: Option<PartialTree<Leaf>>,
     /// In order, with tombstones.
     pub(super) rows: List<Row, { ScanProof::ROWS_MAX }>,
+    #[borsh(skip)]
+    dense: Dense,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +98,11 @@ impl Scan {
             rest = proof.check(table, &scan)?.add_to(&mut ranges);
         }
         BadProof::unless(rest.is_none(), "a scan is cut short").map(|()| ranges)
+    }
+
+    /// The height as of which the reader has the range at `index`, if the tree of `entry` is later than that.
+    fn outdated(&self, index: usize, entry: &EntryProof) -> Option<Height> {
+        self.0[index].1.filter(|known| *known < entry.entry.folded.height)
     }
 
     /// The hash of each range's folder.
@@ -261,9 +274,58 @@ impl ScanProof {
     /// A proof ends with the row that takes it past this.
     const ROW_BYTES: usize = 1 << 20;
 
+    /// A plain proof, which a program of any protocol version with claims can check.
     pub fn prove(view: View, scan: &Scan) -> Result<Self, BadRows> {
-        let (mut cursor, folders) = (None, scan.folders());
-        let (found, shown) = scan.walk((view.entry, &folders), |left| {
+        let (found, chain, tree) = Self::find(view, scan, &scan.folders())?;
+        let rows = List::first_of(found.ranges.into_iter().flat_map(|range| range.rows));
+        Ok(Self { chain, tree, rows, dense: Dense::default() })
+    }
+
+    /// A proof that [`Self::send`] gives in the dense form. If it `spares_kept` rows, only [`Self::check_keeping`] passes it.
+    pub fn prove_densely(view: View, scan: &Scan, spares_kept: bool) -> Result<Self, BadRows> {
+        let (folders, room) = (scan.folders(), &mut Vec::new());
+        let (found, Chain { entry, base, runs }, mut tree) = Self::find(view, scan, &folders)?;
+        let rows = found.with_paths(&folders, room);
+        let is_newest = |path: &[u8], height: Height| {
+            rows.binary_search_by_key(&path, |(path, _)| path).is_ok_and(|at| rows[at].1.position.height == height)
+        };
+        let mut runs = runs.into_vec();
+        runs.iter_mut().for_each(|RunProof { height, trie, .. }| trie.abridge(|path, _| is_newest(path, *height)));
+        if let Some(tree) = &mut tree {
+            tree.abridge(|path, leaf| leaf == Leaf::of_first(leaf.row, leaf.height) && is_newest(path, leaf.height));
+        }
+        let rows = List::first_of(found.ranges.into_iter().enumerate().flat_map(|(index, range)| {
+            let kept = scan.outdated(index, view.entry).filter(|_| spares_kept);
+            range.rows.into_iter().filter(move |row| Some(row.position.height) > kept)
+        }));
+        let chain = Chain { entry, base, runs: List::first_of(runs) };
+        let dense = Dense::new(&chain, |bytes| {
+            put_rows(bytes, &rows, view.entry.height);
+            tree.serialize(bytes)
+        });
+        Ok(Self { chain, tree, rows, dense })
+    }
+
+    /// Encodes it as a keeper's answer.
+    pub fn send(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.dense.send(self, writer)
+    }
+
+    pub fn receive(reader: &mut impl io::Read) -> io::Result<Box<Self>> {
+        let rest = |chain: Chain, bytes: &mut &[u8]| {
+            let (rows, tree) = (take_rows(bytes, chain.entry.height)?, Option::deserialize(bytes).ok()?);
+            Some(Self { chain, tree, rows, dense: Dense::default() })
+        };
+        Dense::receive(reader, rest, |proof| &mut proof.dense)
+    }
+
+    fn find(
+        view: View,
+        scan: &Scan,
+        folders: &[Hash],
+    ) -> Result<(ProvenScan, Chain, Option<PartialTree<Leaf>>), BadRows> {
+        let mut cursor = None;
+        let (found, shown) = scan.walk((view.entry, folders), |left| {
             cursor.take_if(|_| !left.follows);
             cursor.get_or_insert_with(|| Cursor::new(view, left)).next(view)
         })?;
@@ -275,7 +337,7 @@ impl ScanProof {
         });
         let whole = Vec::from_iter(shown.iter().filter(|shown| shown.after.is_none()).map(Shown::span));
         let tree = (!whole.is_empty()).then(|| view.tree.prove(&whole, view.rows, |_| ())).transpose()?;
-        Ok(Self { chain, tree, rows: List::first_of(found.ranges.into_iter().flat_map(|range| range.rows)) })
+        Ok((found, chain, tree))
     }
 
     /// The height that it claims to be of.
@@ -284,6 +346,16 @@ impl ScanProof {
     }
 
     pub fn check(&self, table: Hash, scan: &Scan) -> Result<ProvenScan, BadProof> {
+        self.check_keeping(table, scan, |_| &[])
+    }
+
+    /// The same for a reader that has `kept` the rows of the range at each index, as of the height that `scan` names for it.
+    pub fn check_keeping<'a>(
+        &self,
+        table: Hash,
+        scan: &Scan,
+        kept: impl Fn(usize) -> &'a [Row],
+    ) -> Result<ProvenScan, BadProof> {
         const WRONG: &str = "the rows are not those of the ranges";
         let entry = &self.chain.entry;
         let folded = entry.check(table)?.folded;
@@ -292,9 +364,17 @@ impl ScanProof {
         let is_here = |folder| entry.shards.of(folder) == entry.shard;
         BadProof::unless(folders.iter().all(is_here), "it is about another shard")?;
 
-        let mut claimed = self.rows.iter().peekable();
-        let (proven, shown) = scan.walk::<BadProof>((entry, &folders), |left| {
-            Ok(claimed.next_if(|row| left.range.holds(&row.key)).cloned())
+        let (mut claimed, mut old) = (self.rows.iter().peekable(), &[][..]);
+        let (proven, shown) = scan.walk::<BadProof>((entry, &folders), |Left { index, range, follows, .. }| {
+            if !follows {
+                old = scan.outdated(*index, entry).map_or(&[], |_| kept(*index));
+                old = &old[old.partition_point(|row| *row.key.name().as_bytes() < *range.from)..];
+            }
+            let older = old.first().filter(|row| range.holds(&row.key));
+            let is_next = |row: &&Row| range.holds(&row.key) && older.is_none_or(|older| row.key <= older.key);
+            let next = claimed.next_if(is_next).or(older);
+            old = &old[usize::from(older.zip(next).is_some_and(|(older, next)| older.key == next.key))..];
+            Ok(next.cloned())
         })?;
         BadProof::unless(claimed.next().is_none(), WRONG)?;
         let room = &mut Vec::new();
@@ -303,8 +383,24 @@ impl ScanProof {
         rows.iter().for_each(|(_, row)| _ = row.lend().digest(&mut digests));
         let leaves = Vec::from_iter(rows.iter().map(|(path, _)| *path).zip(digests.finish()));
 
-        let runs = self.chain.runs(&folders[0])?;
-        let tree = self.tree.as_ref().map(|tree| self.chain.tree(tree)).transpose()?;
+        let (mut in_runs, mut in_tree) = (Vec::new(), Vec::new());
+        for (&(path, digest), (_, row)) in leaves.iter().zip(&rows) {
+            match row.position.height {
+                height if height > folded.height => in_runs.push((height, (path, digest))),
+                height => in_tree.push((path, Leaf::of_first(digest, height))),
+            }
+        }
+        in_runs.sort_by_key(|(height, _)| *height);
+        let (heights, in_runs): (Vec<_>, Vec<_>) = in_runs.into_iter().unzip();
+        // Each leaf serves one run, so a liar cannot have the rows written out again for every run that it makes up.
+        let mut used = 0;
+        let runs = self.chain.runs_implying(&folders[0], |run| {
+            let start = used + heights[used..].partition_point(|height| *height < run);
+            used = start + heights[start..].partition_point(|height| *height == run);
+            &in_runs[start..used]
+        })?;
+        let tree = |tree: &PartialTree<Leaf>| self.chain.tree(tree.filled(&in_tree)?.as_ref().unwrap_or(tree));
+        let tree = self.tree.as_ref().map(tree).transpose()?;
         let mut newest = Vec::with_capacity(leaves.len());
         for shown in &shown {
             // A trie pads a short path with zeros, so it also shows the name that a range stops short of.

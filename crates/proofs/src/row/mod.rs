@@ -136,6 +136,11 @@ impl Leaf {
         Self { row, height, past: old.and_then(|old| chain(old.chain(), old.height)).into() }
     }
 
+    /// The leaf of a key that has been written only once, at `height`. No block has height 0, so that is an import's.
+    pub(crate) fn of_first(row: Hash, height: Height) -> Self {
+        Self { row, height, past: if height == Height(0) { PastDigest::Import } else { PastDigest::None } }
+    }
+
     /// The hash chain that the key's next write extends.
     pub(crate) fn chain(self) -> Option<Hash> {
         match self.past {

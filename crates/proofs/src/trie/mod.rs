@@ -3,12 +3,14 @@
 //! A set of leaves has exactly one root. A branch's hash covers its whole prefix, so a subtree keeps its hash
 //! whatever is inserted around it, and paths that start alike form one ordered subtree. Leaves are never removed.
 
+mod abridged;
 mod hasher;
 mod opened;
 mod partial;
 mod prefix;
 mod sorted;
 
+pub(crate) use abridged::Node;
 pub(crate) use hasher::{Hashed, Hasher, Later};
 pub(crate) use opened::Opened;
 pub(crate) use partial::Prover;

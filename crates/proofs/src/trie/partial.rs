@@ -16,9 +16,9 @@ use super::{EMPTY, Hasher, Later, PATH_BYTES_MAX, Prefix, Span, Trail};
 use crate::{BadProof, Hash};
 
 // A node's first byte. Anything less is a branch, and counts the bits that its prefix adds.
-const LONG_BRANCH: u8 = 253;
-const LEAF: u8 = 254;
-const HIDDEN: u8 = 255;
+pub(super) const LONG_BRANCH: u8 = 253;
+pub(super) const LEAF: u8 = 254;
+pub(super) const HIDDEN: u8 = 255;
 
 /// Most runs in a read are hidden whole, and those take no memory of their own.
 const HIDDEN_BYTES: usize = 1 + size_of::<Hash>();
@@ -32,6 +32,10 @@ pub struct PartialTree<Leaf = Hash> {
 impl<Leaf> PartialTree<Leaf> {
     pub(crate) fn of(nodes: &[u8]) -> Self {
         Self { nodes: SmallVec::from_slice(nodes), leaf: PhantomData }
+    }
+
+    pub(crate) fn nodes(&self) -> &[u8] {
+        &self.nodes
     }
 
     /// Shows nothing but its `root`.
@@ -64,7 +68,7 @@ impl<Leaf> BorshDeserialize for PartialTree<Leaf> {
     }
 }
 
-pub(crate) struct Prover(Vec<u8>);
+pub(crate) struct Prover(pub(super) Vec<u8>);
 
 impl Default for Prover {
     /// Has room for one path through a run.
@@ -111,14 +115,14 @@ impl Prover {
     }
 }
 
-struct Reader<'a>(&'a [u8]);
+pub(super) struct Reader<'a>(pub &'a [u8]);
 
 impl Reader<'_> {
-    fn take<T: BorshDeserialize>(&mut self) -> Result<T, BadProof> {
+    pub fn take<T: BorshDeserialize>(&mut self) -> Result<T, BadProof> {
         T::deserialize(&mut self.0).map_err(|_| BadProof("a node is malformed"))
     }
 
-    fn extend(&mut self, trail: &mut Trail, bits: usize) -> Result<(), BadProof> {
+    pub fn extend(&mut self, trail: &mut Trail, bits: usize) -> Result<(), BadProof> {
         let known = trail.prefix().bits;
         BadProof::unless((known..=PATH_BYTES_MAX * 8).contains(&bits), "a path has an impossible length")?;
         if bits > known {

@@ -1,7 +1,7 @@
 //! Scans of the rows that seats write: by a name's deed, and past runs whose filters deny the folder.
 
 use harborline_proofs::claims::{Kind, Name, Resource};
-use harborline_proofs::codec::{encode, encoded_len};
+use harborline_proofs::codec::encode;
 use harborline_proofs::read::{HolderProof, KeyRange, ReadProof, Scan, ScanProof};
 use harborline_proofs::row::Row;
 use harborline_proofs::run::Run;
@@ -104,13 +104,23 @@ fn a_keeper_can_neither_name_another_owner_nor_hide_the_deed_or_a_run() {
 
 #[test]
 fn a_run_of_other_facilities_claims_adds_under_100_bytes_to_a_scan() {
-    let mut world = rivals(Some(1));
-    let bytes = |world: &World| encoded_len(&ScanProof::prove(world.view(), &by_deed(world, "")).unwrap());
-    let before = bytes(&world);
-    for block in 0..40 {
-        world.block((0..24).map(|nth| write(&format!("g{block}-{nth}"), 1, "a")), false);
+    // What a keeper sends under each version.
+    let bytes = |world: &World| {
+        let (scan, mut sent) = (by_deed(world, ""), Vec::new());
+        let proof = match world.protocol {
+            Protocol::V3 => ScanProof::prove(world.view(), &scan),
+            _ => ScanProof::prove_densely(world.view(), &scan, false),
+        };
+        proof.unwrap().send(&mut sent).map(|()| sent.len()).unwrap()
+    };
+    for protocol in [Protocol::V3, Protocol::V4] {
+        let mut world = World { protocol, ..rivals(Some(1)) };
+        let before = bytes(&world);
+        for block in 0..40 {
+            world.block((0..24).map(|nth| write(&format!("g{block}-{nth}"), 1, "a")), false);
+        }
+        assert!(bytes(&world) - before < 40 * 100, "{} bytes", bytes(&world) - before);
     }
-    assert!(bytes(&world) - before < 40 * 100, "{} bytes", bytes(&world) - before);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Proofs about rows, against a plain map of every write.
 
 mod deeds;
+mod dense;
 mod honest;
 mod imports;
 mod lies;

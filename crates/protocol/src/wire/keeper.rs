@@ -91,7 +91,7 @@ pub struct UnprovedRows {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
-    Read(Box<ReadProof>),
+    Read(#[borsh(serialize_with = "ReadProof::send", deserialize_with = "ReadProof::receive")] Box<ReadProof>),
     List(Box<ListProof>),
     History(Box<HistoryProof>),
     Changes(Box<ChangesProof>),
@@ -101,7 +101,7 @@ pub enum Answer {
         before: Link,
         runs: List<Run, 255>,
     },
-    Scan(Box<ScanProof>),
+    Scan(#[borsh(serialize_with = "ScanProof::send", deserialize_with = "ScanProof::receive")] Box<ScanProof>),
     Draft(UnprovedRows),
 }
 

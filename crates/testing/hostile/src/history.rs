@@ -118,6 +118,14 @@ impl History {
     }
 
     /// The last block's body.
+    /// What a scan of `range` gave at `height`.
+    pub fn rows_in(&self, range: &proofs::read::KeyRange, height: proofs::Height) -> Vec<proofs::row::Row> {
+        let runs = (1..=height.0.min(TIP)).flat_map(|height| &self.log.block(height).runs);
+        let rows = runs.flat_map(|runs| runs.values()).flat_map(proofs::run::Run::rows);
+        let newest = std::collections::BTreeMap::from_iter(rows.map(|row| (row.key.clone(), row)));
+        range.clone().select(newest.into_values()).collect()
+    }
+
     pub fn body(&self) -> Body {
         self.bodies[TIP as usize - 1].clone()
     }

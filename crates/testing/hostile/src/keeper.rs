@@ -109,7 +109,10 @@ impl World {
                     (Query::Scan { scan, .. }, Answer::Scan(proof)) => {
                         let shards = HISTORY.log.tip.table.shards();
                         let shard = |(range, _): &(KeyRange, _)| shards.of(&range.folder().hash());
-                        proof.check(table(proof.height()), scan).is_ok()
+                        // A reader that names a height is spared the rows that it had then.
+                        let kept = |(range, known): &(_, Option<_>)| HISTORY.rows_in(range, known.unwrap_or_default());
+                        let kept = Vec::from_iter(scan.ranges().iter().map(kept));
+                        proof.check_keeping(table(proof.height()), scan, |index| &kept[index]).is_ok()
                             || scan.ranges().iter().any(|range| shard(range) != shard(&scan.ranges()[0]))
                     }
                     (Query::History { key, .. }, Answer::History(proof)) => {

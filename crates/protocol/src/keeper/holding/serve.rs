@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use proofs::Height;
 use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::List;
 use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, ScanProof, View, Watched};
@@ -10,6 +9,7 @@ use proofs::row::Kept;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::BadRows;
+use proofs::{Height, Rule};
 
 use super::{Holding, Stage};
 use crate::keeper::context::Request;
@@ -139,7 +139,7 @@ impl Holding {
         };
         let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
         let recalled = self.reach(&request.query).map_or(Ok(()), |after| self.recall(after, context));
-        match recalled.map_err(Unanswered::from).and_then(|()| self.answer(&request.query, may_wait, context))
+        match recalled.map_err(Unanswered::from).and_then(|()| self.answer(&request, may_wait, context))
         {
             Ok((answer, height)) => context.answer(&request, answer, height),
             Err(Unanswered::NotYet) if may_wait => {
@@ -209,24 +209,31 @@ impl Holding {
     /// The answer, and the height of the header that it must be checked against.
     fn answer(
         &self,
-        query: &Query,
+        Request { id, query, .. }: &Request,
         may_wait: bool,
         context: &Context,
     ) -> Result<(Answer, Option<Height>), Unanswered> {
+        // Whoever can accept that height's header knows its protocol version.
+        let is_dense = |view: View| {
+            context.recent.get(view.entry.height).is_some_and(|header| header.protocol.has(Rule::DenseProofs))
+        };
         match query {
             Query::Read { keys, at, known } => self.prove(*at, context, |view| {
-                Ok(Answer::Read(ReadProof::prove_knowing(view, keys, *known)?.into()))
+                let proof = ReadProof::prove_knowing(view, keys, *known)?;
+                Ok(Answer::Read(Box::new(if is_dense(view) { proof.densely() } else { proof })))
             }),
             Query::List { folder, after, limit, at } => self.prove(*at, context, |view| {
                 Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
             }),
-            Query::Scan { scan, at, follows_deed: true } => self.prove(*at, context, |view| {
-                let scan = scan.following_deed_in(view)?.ok_or(Unanswered::NotHeld)?;
-                Ok(Answer::Scan(ScanProof::prove(view, &scan)?.into()))
+            Query::Scan { scan, at, follows_deed } => self.prove(*at, context, |view| {
+                let owned = follows_deed.then(|| scan.following_deed_in(view)).transpose()?;
+                let scan = owned.as_ref().map_or(Some(scan), Option::as_ref).ok_or(Unanswered::NotHeld)?;
+                Ok(Answer::Scan(Box::new(match is_dense(view) {
+                    // A member that forwards the answer checks it, and has none of its client's rows.
+                    true => ScanProof::prove_densely(view, scan, !id.is_forwarded())?,
+                    false => ScanProof::prove(view, scan)?,
+                })))
             }),
-            Query::Scan { scan, at, follows_deed: false } => {
-                self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
-            }
             Query::History { key, at } => {
                 self.prove(*at, context, |view| Ok(Answer::History(HistoryProof::prove(view, key)?.into())))
             }
