@@ -1,23 +1,28 @@
 //! A fold as it travels: compressed once by its keeper, and passed on by its carrier as it came.
 //!
-//! A fold's runs repeat folders' hashes and the starts of names, which LZ4 removes.
+//! A fold's runs repeat folders' hashes and the starts of names, which LZ4 removes. From protocol version 4 on it has a dense
+//! form instead, which also leaves out most of its branches.
 
 use std::io::{self, Read, Write};
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::codec::{decode, encode, invalid, take_room};
+use crate::codec::{decode, encode, encoded_len, invalid, take_room};
 use crate::fold::Fold;
+use crate::{Protocol, Rule};
 
 /// No fold expands by more than this, so a decoder allocates in proportion to the bytes that it was given.
 const RATIO_MAX: usize = 4;
+/// Stands in place of the plain length before a dense form. No fold is so long.
+const DENSE: u32 = u32::MAX;
 
 #[derive(Clone, Debug)]
 pub struct CompressedFold {
     fold: Fold,
     plain_len: u32,
-    /// An LZ4 block if it is shorter than `plain_len`, and otherwise the fold's encoding.
+    is_dense: bool,
+    /// Unless it is the dense form, an LZ4 block if it is shorter than `plain_len`, and otherwise the fold's encoding.
     bytes: Vec<u8>,
 }
 
@@ -26,6 +31,21 @@ fn may_compress(plain_len: usize, len: usize) -> bool {
 }
 
 impl CompressedFold {
+    /// The shortest form that a log which runs `protocol` has for `fold`.
+    pub fn under(protocol: Protocol, fold: Fold) -> Self {
+        let plain_len = encoded_len(&fold);
+        let dense = protocol.has(Rule::DenseFolds).then(|| fold.to_dense()).flatten();
+        match dense.filter(|bytes| may_compress(plain_len, bytes.len())) {
+            Some(bytes) => Self { fold, plain_len: plain_len as u32, is_dense: true, bytes },
+            None => fold.into(),
+        }
+    }
+
+    /// The oldest protocol version whose programs can decode it.
+    pub fn protocol(&self) -> Protocol {
+        if self.is_dense { Rule::DenseFolds.since() } else { Protocol::default() }
+    }
+
     /// The length of the fold's own encoding, which the work of checking it follows.
     pub fn plain_len(&self) -> usize {
         self.plain_len as usize
@@ -37,13 +57,14 @@ impl CompressedFold {
     }
 }
 
+/// The form that every protocol version has.
 impl From<Fold> for CompressedFold {
     fn from(fold: Fold) -> Self {
         let plain = encode(&fold);
         let (plain_len, mut compressed) = (plain.len(), lz4_flex::block::compress(&plain));
         compressed.shrink_to_fit();
         let bytes = if may_compress(plain_len, compressed.len()) { compressed } else { plain };
-        Self { fold, plain_len: plain_len as u32, bytes }
+        Self { fold, plain_len: plain_len as u32, is_dense: false, bytes }
     }
 }
 
@@ -57,16 +78,23 @@ impl Deref for CompressedFold {
 
 impl BorshSerialize for CompressedFold {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.plain_len, &self.bytes).serialize(writer)
+        (if self.is_dense { DENSE } else { self.plain_len }, &self.bytes).serialize(writer)
     }
 }
 
 impl BorshDeserialize for CompressedFold {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        const MISSHAPEN: &str = "a fold is padded, or expands too much";
         let (plain_len, bytes) = <(u32, Vec<u8>)>::deserialize_reader(reader)?;
+        if plain_len == DENSE {
+            let fold = Fold::from_dense(&bytes).ok_or_else(|| invalid("not a dense fold"))?;
+            let len = Some(encoded_len(&fold)).filter(|len| may_compress(*len, bytes.len()));
+            let len = len.ok_or_else(|| invalid(MISSHAPEN))?;
+            return take_room(len + bytes.len()).map(|()| Self { fold, plain_len: len as u32, is_dense: true, bytes });
+        }
         let (len, is_plain) = (plain_len as usize, plain_len as usize == bytes.len());
         if !is_plain && !may_compress(len, bytes.len()) {
-            return Err(invalid("a fold is padded, or expands too much"));
+            return Err(invalid(MISSHAPEN));
         }
         take_room(len + bytes.len())?;
         let fold = if is_plain {
@@ -79,7 +107,7 @@ impl BorshDeserialize for CompressedFold {
             }
             decode(&plain)
         };
-        Ok(Self { fold: fold.map_err(invalid)?, plain_len, bytes })
+        Ok(Self { fold: fold.map_err(invalid)?, plain_len, is_dense: false, bytes })
     }
 }
 

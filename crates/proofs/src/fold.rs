@@ -3,6 +3,8 @@
 //! A fold that passes says: these runs lead from one link to another, and turn one tree into another. That is
 //! true whoever sent it. The shard table then decides whether those are its link and its tree.
 
+mod dense;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::List;

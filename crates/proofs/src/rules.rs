@@ -115,6 +115,8 @@ rules! {
         PagedFilters,
         /// Keepers' answers to reads and scans leave out what the reader can work out.
         DenseProofs,
+        /// A fold may travel in a form that leaves out what its checker can work out.
+        DenseFolds,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
     }

@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harborline_proofs::claims::{Party, Position, RowName, Section};
 use harborline_proofs::codec::{decode, encode, encoded_len};
+use harborline_proofs::compressed_fold::CompressedFold;
 use harborline_proofs::read::{KeyRange, ProvenRange, ReadProof, Scan, ScanProof, Sieve};
 use harborline_proofs::row::Row;
-use harborline_proofs::{BadProof, Folder, Height, Key};
+use harborline_proofs::{BadProof, Folder, Height, Key, Protocol};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -166,4 +167,18 @@ fn a_dense_proof_can_leave_out_no_run() {
         ScanProof::prove_densely(keeper.view(), &asked, true).unwrap().check(world.root(), &asked).is_ok()
     };
     assert!(passes(&world) && !forgetting(&world, 5).into_iter().any(|liar| passes(&liar)));
+}
+
+/// Every other test's folds are sent in the dense form too, by [`World::block`].
+#[test]
+fn a_dense_fold_is_shorter_and_no_byte_of_it_makes_another_tree_of_the_same_runs() {
+    let mut claimed = folded(World::new(), 1);
+    (0..3).for_each(|block| claim(&mut claimed, [(block, 'h'), (7, 'o'), (200, 'h')], false));
+    for world in [world(), claimed] {
+        let [old, dense] = [Protocol::V3, Protocol::V4].map(|protocol| CompressedFold::under(protocol, world.fold()));
+        assert!(dense.protocol() == Protocol::V4 && encoded_len(&dense) < encoded_len(&old));
+        no_byte_changes_what_it_proves(dense, |fold| {
+            fold.check().and_then(|result| BadProof::unless(world.table.accepts(&result), "not ours").and(Ok(result)))
+        });
+    }
 }

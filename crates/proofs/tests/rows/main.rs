@@ -11,6 +11,8 @@ mod scans;
 
 use std::collections::BTreeMap;
 
+use harborline_proofs::codec::{decode, encode};
+use harborline_proofs::compressed_fold::CompressedFold;
 use harborline_proofs::fold::Fold;
 use harborline_proofs::read::View;
 use harborline_proofs::row::{Borrowed, Kept, Path, Row};
@@ -92,6 +94,8 @@ impl World {
         let mut folds = Vec::new();
         if fold && !self.entry.entry.cuts.is_empty() {
             folds.push(self.fold().check().unwrap());
+            let sent = encode(&CompressedFold::under(Protocol::NEWEST, self.fold()));
+            assert_eq!(decode::<CompressedFold>(&sent).unwrap().check(), Ok(folds[0]));
             assert!(self.table.accepts(&folds[0]));
             let (tree, changed) = self.tree.fold(&self.cut_runs(), &self.rows).unwrap();
             self.tree = tree;

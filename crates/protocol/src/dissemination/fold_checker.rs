@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use proofs::compressed_fold::CompressedFold;
-use proofs::fold::{Fold, FoldResult};
+use proofs::fold::FoldResult;
 use proofs::{Height, PeerKey, Round, Shard};
 
 use super::Host;
@@ -64,9 +64,10 @@ pub struct FoldChecker {
     looked_at: Option<Height>,
 }
 
-fn is_pending(tip: &State, fold: &Fold) -> bool {
+/// A carrier passes a fold on as it came, so the fold must have a form that every seat can decode.
+fn is_pending(tip: &State, fold: &CompressedFold) -> bool {
     let (from, last) = fold.span();
-    let entry = tip.table.entry(fold.shard);
+    let entry = tip.table.entry(fold.shard).filter(|_| fold.protocol() <= tip.header().protocol);
     entry.is_some_and(|entry| entry.folded == from && entry.cuts.iter().any(|cut| cut.link.height == last))
 }
 
@@ -153,6 +154,7 @@ impl FoldChecker {
 #[cfg(test)]
 mod tests {
     use fixtures::Log;
+    use proofs::fold::Fold;
 
     use super::*;
 
@@ -196,6 +198,19 @@ mod tests {
         checker.waiting.insert((PeerKey([1; 32]), Shard(0)), flood);
         checker.receive(&State::genesis(&Log::default().genesis), PeerKey([2; 32]), purpose, fold);
         assert_eq!(checker.waiting.len(), 2);
+    }
+
+    #[test]
+    fn a_dense_fold_is_not_carried_while_release_0_2_0_may_hold_seats() {
+        for protocol in [proofs::Protocol::V3, proofs::Protocol::V4] {
+            let mut log = Log::new(fixtures::found_on(protocol, &[(1, 1); 4], fixtures::settings()));
+            (0..7).for_each(|_| _ = log.add(&Vec::from_iter((0..9).map(|nth| log.sign(0, &format!("dock/{nth}=1"))))));
+            let tip = proofs::codec::decode::<crate::ledger::Snapshot>(&proofs::codec::encode(&log.tip.snapshot()));
+            let tip = tip.unwrap().verify(log.genesis.pool().federation(), &log.certified(7)).unwrap();
+            let [old, dense] = [proofs::Protocol::V3, proofs::Protocol::V4]
+                .map(|form| is_pending(&tip, &CompressedFold::under(form, log.fold("dock/1", 7))));
+            assert_eq!((old, dense), (true, protocol == proofs::Protocol::V4));
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::{self, BadRows, Changed, Tree};
 use proofs::trie::Span;
-use proofs::{Hash, Height, Shard};
+use proofs::{Hash, Height, Protocol, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
 use super::draft::Mended;
@@ -302,8 +302,8 @@ impl Job {
         disk: &Arc<dyn Disk>,
         spell: Spell,
         version: Version,
-        runs: Vec<Run>,
-        mut cuts: Vec<Height>,
+        (runs, mut cuts): (Vec<Run>, Vec<Height>),
+        protocol: Protocol,
     ) -> Self {
         let from = version.link;
         Self::on(disk, spell, version, move |tree, rows| {
@@ -311,7 +311,7 @@ impl Job {
                 let runs = &runs[..runs.partition_point(|run| Some(&run.height()) <= cuts.last())];
                 let fold = Fold::prove(spell.shard, from, runs, tree, rows)?;
                 if cuts.len() <= 1 || encoded_len(&fold) <= LONG_FOLD_BYTES_MAX {
-                    return Ok(Finding::Proved(Arc::new(fold.into())));
+                    return Ok(Finding::Proved(Arc::new(CompressedFold::under(protocol, fold))));
                 }
                 cuts.truncate(cuts.len() / 2);
             }

@@ -69,8 +69,8 @@ impl Holding {
             && let Some(version) = versions.of(entry)
         {
             let runs = self.chain.between(entry.folded.height, last_cut.height);
-            let cuts = cuts.map(|cut| cut.height).collect();
-            context.effects.push(Effect::Work(Job::prove(&context.disk, self.spell, version, runs, cuts)));
+            let (cuts, protocol) = (cuts.map(|cut| cut.height).collect(), context.recent.tip().protocol);
+            context.effects.push(Effect::Work(Job::prove(&context.disk, self.spell, version, (runs, cuts), protocol)));
             versions.proving = Some(entry.folded.height);
             turn.at = newest.height.plus(RESEND_BLOCKS);
         }
