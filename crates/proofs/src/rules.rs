@@ -117,6 +117,8 @@ rules! {
         DenseProofs,
         /// A fold may travel in a form that leaves out what its checker can work out.
         DenseFolds,
+        /// A batch may give a booking in a short form, which expands to its offer byte for byte.
+        ShortOffers,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
     }

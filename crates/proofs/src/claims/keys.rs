@@ -377,6 +377,13 @@ impl Resource {
         self.spelled().text(PLAN).page(page).key()
     }
 
+    /// Adds to `key` the key of the plan for every day, in the resource that has these parts.
+    pub(crate) fn spell_plan_key(key: &mut Vec<u8>, kind: Kind, label: &[u8], owner: BrokerId) {
+        let owner = Numbers::of("/", [owner.0.into()], false);
+        let parts = [b"~", kind.folder().as_bytes(), label, owner.bytes(), b"/", PLAN.as_bytes()];
+        parts.into_iter().for_each(|part| key.extend_from_slice(part));
+    }
+
     pub fn listing_key(&self, page: Option<Page>) -> Key {
         self.name.kind.listed(page).text(self.name.label.as_str()).text(LABEL_END).number(self.owner.0).key()
     }

@@ -103,6 +103,11 @@ impl Lanes {
         numbers(&self.chunks).map(Lane)
     }
 
+    /// Its encoding, without the length.
+    pub(crate) fn chunks(&self) -> &[u8] {
+        &self.chunks
+    }
+
     pub fn len(&self) -> usize {
         self.count.into()
     }

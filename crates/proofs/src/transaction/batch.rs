@@ -2,7 +2,8 @@
 //!
 //! Each signer's key is listed once. Each signature is listed once, with the tree of ids that it signs, in which a leaf
 //! is either an offer or the hash of something that is not in this batch. The offers themselves are compressed with
-//! LZ4, which removes the prefixes that keys share. Decoding gives back every transaction exactly as it was signed.
+//! LZ4, which removes the prefixes that keys share. From protocol version 4 on, bookings first take
+//! [their short form](super::short). Decoding gives back every transaction exactly as it was signed.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,12 +16,13 @@ use smallvec::SmallVec;
 
 use super::encoded::{push_id, tag};
 use super::path::{LEVELS_MAX, join};
+use super::short::Streams;
 use super::signed::climb;
 use super::{Admissible, BLOCK_TRANSACTIONS_MAX, CORE_TRANSACTIONS_MIN, Transaction, TransactionId};
 use crate::codec::{List, encode};
 use crate::identity::Signature;
 use crate::lanes::Digests;
-use crate::{FederationId, Hash, PeerKey, cores};
+use crate::{FederationId, Hash, PeerKey, Protocol, Rule, cores};
 
 /// A bound on a batch's offers once they are decompressed.
 pub const BATCH_OFFER_BYTES_MAX: usize = 8 << 20;
@@ -32,6 +34,8 @@ const OFFER: u8 = 0;
 const ABSENT: u8 = 1;
 const PAIR: u8 = 2;
 const OFFER_LEN_BYTES: usize = 3;
+/// Set in the offers' length if any has the short form. The lengths of their two streams then follow the front.
+const SHORTENED: u32 = 1 << 31;
 
 /// A claim that a key signed a digest.
 pub type Signed = (PeerKey, Hash, Signature);
@@ -44,6 +48,7 @@ pub struct Batch {
     bytes: Bytes,
     /// An empty batch has no bytes, and so names no federation.
     federation: Option<FederationId>,
+    is_shortened: bool,
     transactions: Vec<Identified>,
     signatures: Vec<Signed>,
 }
@@ -82,13 +87,11 @@ impl<'a> Node<'a> {
         children[usize::from(children[0].hash() != *own)].insert(lower, transaction);
     }
 
-    fn write(&self, shape: &mut Vec<u8>, offers: &mut Vec<u8>) {
+    fn write(&self, shape: &mut Vec<u8>, offers: &mut Vec<&'a Transaction>) {
         match self {
             Self::Offer(_, transaction) => {
-                let offer = transaction.offer_bytes();
                 shape.push(OFFER);
-                offers.extend_from_slice(&(offer.len() as u32).to_le_bytes()[..OFFER_LEN_BYTES]);
-                offers.extend_from_slice(offer);
+                offers.push(transaction);
             }
             Self::Absent(hash) => {
                 shape.push(ABSENT);
@@ -242,13 +245,35 @@ fn lz4_literals(bytes: &[u8]) -> Vec<u8> {
     block
 }
 
+/// The offers of `transactions`, if any of them has the short form.
+fn shortened(transactions: &[&Transaction]) -> Option<Streams<Vec<u8>>> {
+    transactions.iter().find(|each| each.claims().is_some())?;
+    let (mut streams, room) = (Streams::<Vec<u8>>::default(), &mut Vec::new());
+    let short = transactions.iter().filter(|each| streams.push(each, room)).count();
+    (short > 0).then_some(streams)
+}
+
+fn decompressed(compressed: &[u8], len: usize) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    (lz4_flex::block::decompress_into(compressed, &mut bytes).ok()? == len).then_some(bytes)
+}
+
 impl Batch {
     /// Encodes `transactions`, which must be within a block's limits. Those that share a signature come out together.
+    pub fn encode_under<'a>(
+        protocol: Protocol,
+        federation: FederationId,
+        transactions: impl IntoIterator<Item = &'a Admissible>,
+    ) -> Bytes {
+        Self::encode_with(protocol, federation, transactions, lz4_flex::block::compress)
+    }
+
+    /// The same in the form that every protocol version has.
     pub fn encode<'a>(
         federation: FederationId,
         transactions: impl IntoIterator<Item = &'a Admissible>,
     ) -> Bytes {
-        Self::encode_with(federation, transactions, lz4_flex::block::compress)
+        Self::encode_under(Protocol::default(), federation, transactions)
     }
 
     /// The same with no compression, for a batch whose bytes every seat must derive alike. LZ4 fixes only how to
@@ -257,10 +282,11 @@ impl Batch {
         federation: FederationId,
         transactions: impl IntoIterator<Item = &'a Admissible>,
     ) -> Bytes {
-        Self::encode_with(federation, transactions, lz4_literals)
+        Self::encode_with(Protocol::default(), federation, transactions, lz4_literals)
     }
 
     fn encode_with<'a>(
+        protocol: Protocol,
         federation: FederationId,
         transactions: impl IntoIterator<Item = &'a Admissible>,
         compress: fn(&[u8]) -> Vec<u8>,
@@ -291,15 +317,28 @@ impl Batch {
             shape.extend_from_slice(&signature.0);
             tree.write(&mut shape, &mut offers);
         }
-        assert!(offers.len() <= BATCH_OFFER_BYTES_MAX, "a batch is within a block's limits");
-        let compressed = compress(&offers);
+        let offers_len: usize = offers.iter().map(|each| OFFER_LEN_BYTES + each.offer_bytes().len()).sum();
+        assert!(offers_len <= BATCH_OFFER_BYTES_MAX, "a batch is within a block's limits");
+        let (flag, lens, compressed, random) = match protocol.has(Rule::ShortOffers).then(|| shortened(&offers)).flatten() {
+            Some(Streams { text, random, .. }) => {
+                (SHORTENED, encode(&[text.len(), random.len()].map(|len| len as u32)), compress(&text), random)
+            }
+            None => {
+                let mut long = Vec::with_capacity(offers_len);
+                for offer in offers.iter().map(|each| each.offer_bytes()) {
+                    long.extend_from_slice(&(offer.len() as u32).to_le_bytes()[..OFFER_LEN_BYTES]);
+                    long.extend_from_slice(offer);
+                }
+                (0, Vec::new(), compress(&long), Vec::new())
+            }
+        };
         let front = Front {
             federation,
             signers: List::new(signers).expect("a batch is within a block's limits"),
-            offers_len: offers.len() as u32,
+            offers_len: offers_len as u32 | flag,
             compressed_len: compressed.len() as u32,
         };
-        [encode(&front), compressed, shape].concat().into()
+        [encode(&front), lens, compressed, random, shape].concat().into()
     }
 
     /// Returns nothing unless all of `bytes` are one batch.
@@ -310,12 +349,22 @@ impl Batch {
         let mut shape = &bytes[..];
         let front = Front::deserialize(&mut shape).ok()?;
         let Front { federation, offers_len, compressed_len, .. } = front;
+        let is_shortened = offers_len & SHORTENED != 0;
+        let lens = is_shortened.then(|| <[u32; 2]>::deserialize(&mut shape)).transpose().ok()?;
         let compressed = shape.split_off(..compressed_len as usize)?;
+        let random = shape.split_off(..lens.map_or(0, |[_, random]| random as usize))?;
         // LZ4 shrinks nothing more than 255 times, so a short claim cannot have much memory set aside.
-        let offers_len = Some(offers_len as usize)
-            .filter(|len| *len <= BATCH_OFFER_BYTES_MAX.min(255 * compressed.len()))?;
-        let mut offers = vec![0; offers_len];
-        lz4_flex::block::decompress_into(compressed, &mut offers).ok().filter(|len| *len == offers_len)?;
+        let most = BATCH_OFFER_BYTES_MAX.min(255 * (compressed.len() + random.len()));
+        let offers_len = Some((offers_len & !SHORTENED) as usize).filter(|len| *len <= most)?;
+        let offers = match lens {
+            // An offer's length takes at most one byte more in the text than it does beside the expansion.
+            Some([text_len, _]) if text_len as usize > 2 * offers_len => return None,
+            Some([text_len, _]) => {
+                let text = &decompressed(compressed, text_len as usize)?[..];
+                Streams { text, random, ..Streams::default() }.expand::<OFFER_LEN_BYTES>(offers_len)?
+            }
+            None => decompressed(compressed, offers_len)?,
+        };
 
         let ((trees, offers), checks) = (outline(&front, shape, &offers)?, AtomicUsize::new(0));
         let expanded = cores::split(trees.len(), CORE_TRANSACTIONS_MIN, |some| {
@@ -325,9 +374,16 @@ impl Batch {
         Some(Self {
             bytes: bytes.clone(),
             federation: Some(federation),
+            is_shortened,
             transactions: cores::flatten(transactions),
             signatures: cores::flatten(signatures),
         })
+    }
+
+    /// The oldest protocol version whose blocks may carry it.
+    pub fn protocol(&self) -> Protocol {
+        let of_form = if self.is_shortened { Rule::ShortOffers.since() } else { Protocol::default() };
+        self.transactions().map(Transaction::protocol).fold(of_form, Protocol::max)
     }
 
     /// The encoding that this was decoded from.

@@ -7,6 +7,7 @@
 mod batch;
 mod encoded;
 mod path;
+mod short;
 mod signature_batch;
 mod signed;
 

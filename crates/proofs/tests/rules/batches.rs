@@ -1,6 +1,11 @@
 //! A batch gives back each transaction exactly as it was signed, and says nothing twice.
 
-use fixtures::{Log, secret};
+use fixtures::claims::{booking, take, wish};
+use fixtures::{Dice, Log, secret};
+use harborline_proofs::claims::{Claims, Hold, Party, Tag, Take};
+use harborline_proofs::codec::List;
+use harborline_proofs::transaction::{Basis, Offer};
+use harborline_proofs::{Height, Protocol, Time};
 use harborline_proofs::codec::encode;
 use harborline_proofs::identity::all_signed;
 use harborline_proofs::transaction::{Admissible, Batch, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned};
@@ -54,5 +59,71 @@ fn no_changed_byte_gives_a_transaction_that_was_not_signed() {
         let batch = Batch::decode(changed.into()).filter(|batch| all_signed(batch.signatures()));
         let accepted = batch.and_then(|batch| batch.admit(federation)).unwrap_or_default();
         assert!(sorted_encodings(accepted.iter()).iter().all(|each| signed.contains(each)));
+    }
+}
+
+/// A booking, and then others that each differ from that shape in one way. Only the first `SHORT` have the short form.
+fn bookings(log: &Log) -> Vec<SignedTransaction> {
+    let mut dice = Dice::new(1);
+    let mut book = |brokers, take: Take, sealed| {
+        let tag = Tag(std::array::from_fn(|_| dice.below(256) as u8));
+        booking(brokers, Take { tag, ..take }, sealed, || dice.below(256) as u8)
+    };
+    let (one, hold) = (take([wish(600..690, 0..40, 1)]), Some(Hold { lapse: Time(7), confirmer: Party::Owner }));
+    let plain = book(["b0", "b1"], one.clone(), 144);
+    let with = |change: &dyn Fn(&mut Claims)| {
+        let mut claims = Claims::clone(plain.claims.as_ref().unwrap());
+        change(&mut claims);
+        Offer { claims: Some(claims.into()), ..plain.clone() }
+    };
+    let writing = |writes| Offer { common: harborline_proofs::transaction::Part { writes, ..plain.common.clone() }, ..plain.clone() };
+    let record = plain.common.writes[0].clone();
+    let offers = [
+        Offer { read_height: Height(u64::MAX), ..book(["b1", "b1"], Take { hold, ..one.clone() }, 0) },
+        book(["b1", "b0"], take([wish(1400..1500, [7, 3, 900], 2), wish(30..60, [1], 1)]), 700),
+        with(&|claims| claims.deadline = None),
+        with(&|claims| claims.deadline = Some(Time(u64::MAX))),
+        // A move has its booking's tag, and a marker of its own.
+        with(&|claims| claims.takes = List::first_of([Take { tag: Tag([9; 10]), ..one.clone() }])),
+        with(&|claims| claims.takes = List::first_of([claims.takes[0].clone(), one.clone()])),
+        with(&|claims| claims.amendments = List::first_of([fixtures::claims::eviction(2)])),
+        writing(List::first_of([record.clone(), record.clone()])),
+        writing(List::first_of([harborline_proofs::transaction::Write { basis: Basis::Unread, ..record.clone() }])),
+        writing(List::default()),
+        log.draft(0, "dock/a=1").offer,
+    ];
+    [plain.clone()].into_iter().chain(offers).map(|offer| offer.sign(log.genesis.id(), &secret("b0.0")).unwrap()).collect()
+}
+
+const SHORT: usize = 5;
+
+#[test]
+fn the_short_form_gives_back_every_offer_byte_for_byte_and_needs_version_4() {
+    let log = Log::default();
+    let (federation, all) = (log.genesis.id(), bookings(&log));
+    let sets = (0..all.len()).map(|nth| (&all[nth..=nth], nth < SHORT)).chain([(&all[..], true)]);
+    for (some, is_short) in sets {
+        let some = some.iter().map(|each| &**each);
+        let [old, new] = [Protocol::V3, Protocol::V4].map(|it| Batch::encode_under(it, federation, some.clone()));
+        assert_eq!((old == Batch::encode(federation, some.clone()), new != old), (true, is_short));
+        let [old, new] = [old, new].map(|bytes| Batch::decode(bytes).unwrap());
+        assert!(old.protocol() <= Protocol::V3 && (new.protocol() == Protocol::V4) == is_short);
+        assert_eq!(sorted_encodings(new.admit(federation).unwrap().iter()), sorted_encodings(some));
+    }
+}
+
+#[test]
+fn no_byte_of_a_shortened_batch_makes_another_signed_transaction() {
+    let log = Log::default();
+    let (federation, all) = (log.genesis.id(), bookings(&log));
+    let all = [&all[0], &all[1], &all[all.len() - 1]].map(|each| &**each);
+    let bytes = Batch::encode_under(Protocol::V4, federation, all);
+    for (index, bit) in (0..bytes.len()).flat_map(|index| (0..8).map(move |bit| (index, bit))) {
+        let mut changed = bytes.to_vec();
+        changed[index] ^= 1 << bit;
+        let batch = Batch::decode(changed.into()).filter(|batch| all_signed(batch.signatures()));
+        if let Some(taken) = batch.and_then(|batch| batch.admit(federation)) {
+            assert_eq!(sorted_encodings(taken.iter()), sorted_encodings(all.into_iter()), "byte {index}");
+        }
     }
 }

@@ -13,13 +13,13 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use proofs::FederationId;
 use proofs::codec::{List, encode};
 use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::identity::all_signed;
 use proofs::seats::{ONE_HONEST, QUORUM, Seats};
 use proofs::transaction::{Admissible, Batch, TransactionId};
+use proofs::{FederationId, Protocol};
 
 use super::prepared::Prepared;
 use super::{BLOCK_WEIGHT_MAX, FoldCertificate, weight};
@@ -76,13 +76,23 @@ impl Payload {
         self.transactions.iter().map(Admissible::id)
     }
 
-    /// The bytes of a payload. An empty one has none.
+    /// The bytes of a payload in the form that every protocol version has.
     pub fn encode<'a>(
         federation: FederationId,
         transactions: impl IntoIterator<Item = &'a Admissible>,
         folds: Vec<FoldCertificate>,
     ) -> Vec<u8> {
-        let batch = Batch::encode(federation, transactions);
+        Self::encode_under(Protocol::default(), federation, transactions, folds)
+    }
+
+    /// The bytes of a payload for a pool that runs `protocol`. An empty one has none.
+    pub fn encode_under<'a>(
+        protocol: Protocol,
+        federation: FederationId,
+        transactions: impl IntoIterator<Item = &'a Admissible>,
+        folds: Vec<FoldCertificate>,
+    ) -> Vec<u8> {
+        let batch = Batch::encode_under(protocol, federation, transactions);
         if batch.is_empty() && folds.is_empty() {
             return Vec::new();
         }
@@ -103,7 +113,7 @@ impl Payload {
         if weights.iter().copied().map(u64::from).sum::<u64>() > BLOCK_WEIGHT_MAX as u64 {
             return None;
         }
-        if batch.transactions().any(|each| each.protocol() > pool.protocol()) {
+        if batch.protocol() > pool.protocol() {
             return None;
         }
         let ours = batch.signatures().iter().enumerate().filter(|(nth, _)| is_ours(*nth));
@@ -191,6 +201,21 @@ mod tests {
                 (1..QUORUM - 66).contains(&willing(&all)),
                 "with 66 liars, those seats would be a quorum"
             );
+        }
+    }
+
+    #[test]
+    fn a_payload_with_the_short_form_gets_past_no_seat_until_the_log_runs_version_4() {
+        use fixtures::claims::{booking, take, wish};
+        for protocol in [Protocol::V3, Protocol::V4] {
+            let genesis = fixtures::found_on(protocol, &[(1, 1); 4], fixtures::settings());
+            let offer = booking(["b0", "b1"], take([wish(0..60, [1], 1)]), 144, || 7);
+            let signed = offer.sign(genesis.id(), &fixtures::secret("b0.0")).unwrap();
+            let is_taken = |form| {
+                let bytes = Payload::encode_under(form, genesis.id(), [&*signed], Vec::new());
+                Payload::check(bytes.into(), &genesis.pool().committee(proofs::Round(1)), Seats::default()).is_some()
+            };
+            assert_eq!([Protocol::V3, Protocol::V4].map(is_taken), [true, protocol == Protocol::V4]);
         }
     }
 

@@ -392,7 +392,8 @@ impl Builder {
         let (committee, secret, voting) = (pool.committee(round), cx.me.secret.clone(), cx.me.voting.clone());
         cx.out.work(Urgency::Now, move || {
             let transactions = open.draft.into_transactions();
-            let bytes = Payload::encode(
+            let bytes = Payload::encode_under(
+                committee.pool().protocol(),
                 committee.pool().federation().id,
                 transactions.iter().map(|each| &**each),
                 folds,
