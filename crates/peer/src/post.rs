@@ -14,7 +14,7 @@ use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
 use protocol::runtime::{Origin, Tick};
 use protocol::wire::{Answer, Cannot, Message, Query, Rejection};
-use protocol::{keeper, node, wire};
+use protocol::{keeper, node};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -268,8 +268,7 @@ impl Post {
         let caller = (rank == Rank::Strangers || rank == Rank::Clients && is_enrolled).then_some(caller);
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
-                if let Message::Ask { query: Query::Keeper(wire::keeper::Query::Chunk { .. }), .. } = message
-                {
+                if matches!(&message, Message::Ask { query: Query::Keeper(query), .. } if query.is_for_chunk()) {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
                 match self.keepers[lane].offer_for(

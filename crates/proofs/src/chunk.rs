@@ -1,13 +1,15 @@
 //! A stretch of a shard's tree, for copying it from keepers who may lie.
 //!
 //! A chunk that passes holds every row of that tree from the place that was asked for up to its last row.
+//!
+//! A keeper that has an older copy is sent only the rows that are newer. It puts its own in between, and checks the whole.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::row::{Kept, Leaf, Past, Path, Row};
 use crate::tree::{BadRows, Rows, Tree};
 use crate::trie::{Builder, Hasher, PartialTree, Prefix, Span};
-use crate::{BadProof, Hash, Key};
+use crate::{BadProof, Hash, Height, Key};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Chunk {
@@ -44,6 +46,35 @@ impl Chunk {
         let ends = tree.prove(&[Span::only(first), Span::only(last)], rows, |_| ())?;
         let rows = taken.into_iter().map(|kept| kept.checked_past().map(|past| (kept.row, past)));
         Ok(Self { rows: rows.collect::<Option<_>>().ok_or(BadRows::Damaged)?, more, ends })
+    }
+
+    /// Leaves out the rows that were written up to `height`, but for the one that marks the stretch's end.
+    pub fn since(mut self, height: Height) -> Self {
+        let last = self.rows.pop_if(|_| self.more);
+        self.rows.retain(|(row, _)| row.position.height > height);
+        self.rows.extend(last);
+        self
+    }
+
+    /// Undoes [`Self::since`] with the `own` rows of an older copy, which are believed no more than the chunk is. There is
+    /// nothing if they cannot be read, or if the result is longer than a chunk of `bytes` can be.
+    pub fn filled(self, own: &dyn Rows, after: Option<&Key>, bytes: usize) -> Option<Self> {
+        let given = Vec::from_iter(self.rows.into_iter().map(|(row, past)| (Path::of(&row.key), (row, past))));
+        let (start, end) = (after.map(Path::after), given.last().filter(|_| self.more).map(|(path, _)| path.clone()));
+        let span = Span { first: start.as_deref().unwrap_or_default(), last: end.as_deref().unwrap_or(Span::ALL.last) };
+        let (mut given, mut rows, mut room) = (given.into_iter().peekable(), Vec::new(), Some(bytes));
+        let mut merge = |kept: Kept| {
+            rows.extend(std::iter::from_fn(|| given.next_if(|(path, _)| *path < kept.path)).map(|(_, row)| row));
+            if given.peek().is_none_or(|(path, _)| *path != kept.path) {
+                room = room.and_then(|room| room.checked_sub(kept.bytes()));
+                let past = kept.past();
+                rows.push((kept.row, past));
+            }
+            room.is_some()
+        };
+        own.scan(span, &mut merge).ok().and(room)?;
+        rows.extend(given.map(|(_, row)| row));
+        Some(Self { rows, more: self.more, ends: self.ends })
     }
 
     pub fn check(self, tree: Hash, after: Option<&Key>) -> Result<ProvenChunk, BadProof> {

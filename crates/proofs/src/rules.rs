@@ -119,6 +119,8 @@ rules! {
         DenseFolds,
         /// A batch may give a booking in a short form, which expands to its offer byte for byte.
         ShortOffers,
+        /// A keeper that was away may ask its fellows for only the rows that have been written since.
+        ChunksSince,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
     }

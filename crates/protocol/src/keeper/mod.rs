@@ -254,7 +254,7 @@ impl Keeper {
 
     fn receive(&mut self, request: Request) {
         let is_read =
-            !matches!(request.query, Query::Chunk { .. } | Query::Runs { .. } | Query::Draft { .. });
+            !request.query.is_for_chunk() && !matches!(request.query, Query::Runs { .. } | Query::Draft { .. });
         let is_behind = if self.context.feeds.is_resting {
             is_read
         } else {

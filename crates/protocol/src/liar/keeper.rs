@@ -44,7 +44,7 @@ impl Liar {
         let Input::Received(_, Message::Ask { query: wire::Query::Keeper(query), .. }) = &mut input else {
             return input;
         };
-        if matches!(query, Query::Chunk { after: Some(_), .. })
+        if matches!(query, Query::Chunk { after: Some(_), .. } | Query::ChunkSince { after: Some(_), .. })
             && self.choose(&[Lie::FirstChunkOnly]).is_some()
         {
             self.tally(Lie::FirstChunkOnly);

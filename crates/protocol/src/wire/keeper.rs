@@ -80,6 +80,13 @@ pub enum Query {
         tree: Hash,
         after: Option<Key>,
     },
+    /// A [`Self::Chunk`], less the rows that were written up to a height. Only protocol version 4 has it.
+    ChunkSince {
+        shard: Shard,
+        tree: Hash,
+        after: Option<Key>,
+        since: Height,
+    },
 }
 
 /// A stretch of a damaged copy, in order. Any row may be wrong or missing.
@@ -113,8 +120,13 @@ impl Query {
             | Self::List { at, .. }
             | Self::Scan { at, .. }
             | Self::History { at, .. } => Some(*at),
-            Self::Changes { .. } | Self::Chunk { .. } | Self::Runs { .. } | Self::Draft { .. } => None,
+            Self::Changes { .. } | Self::Chunk { .. } | Self::ChunkSince { .. } | Self::Runs { .. } | Self::Draft { .. } => None,
         }
+    }
+
+    /// Whether it asks for a stretch of a shard's tree.
+    pub fn is_for_chunk(&self) -> bool {
+        matches!(self, Self::Chunk { .. } | Self::ChunkSince { .. })
     }
 
     /// The shard that it is about, unless it names no key.
@@ -125,7 +137,7 @@ impl Query {
             Self::Scan { scan, .. } => scan.ranges().first()?.0.folder().hash(),
             Self::History { key, .. } => key.folder_hash(),
             Self::Changes { watched, .. } => watched.folder_hash(),
-            Self::Chunk { shard, .. } | Self::Runs { shard, .. } | Self::Draft { shard, .. } => {
+            Self::Chunk { shard, .. } | Self::ChunkSince { shard, .. } | Self::Runs { shard, .. } | Self::Draft { shard, .. } => {
                 return Some(*shard);
             }
         };

@@ -110,6 +110,42 @@ fn a_copy_that_outlasts_hundreds_of_runs_still_ends_right() {
     assert_eq!(world.counts.first_chunks, 2);
 }
 
+/// Machine 0 misses `blocks` that each write 100 new rows. Returns the world, and the bytes of those rows.
+fn after_an_absence(blocks: u64) -> (World, usize) {
+    let mut world = large(4);
+    world.traffic_until_serving(3);
+    world.traffic(150);
+    world.stop(0);
+    let away = world.tip();
+    for block in 0..blocks {
+        world.block((0..100).map(|n| (key(&format!("dock/{n}/new-{block}")), Some("x".repeat(100)))));
+    }
+    world.counts = Default::default();
+    let missed = world.model.values().flatten().filter(|row| row.position.height > away);
+    let missed = missed.map(proofs::row::Row::bytes).sum();
+    (world, missed)
+}
+
+#[test]
+fn a_keeper_that_was_away_fetches_at_most_three_times_what_it_missed() {
+    for blocks in [40, 150, 300] {
+        let (mut world, missed) = after_an_absence(blocks);
+        world.start(0);
+        world.traffic_until_serving(0);
+        println!("{blocks} blocks, {missed} bytes: {:?}", world.counts);
+        assert!(world.counts.answered_bytes <= 3 * missed && world.counts.rebuilds == 0);
+    }
+}
+
+#[test]
+fn a_stretch_that_was_damaged_meanwhile_is_fetched_whole_and_no_other_is() {
+    let (mut world, missed) = after_an_absence(150);
+    assert!(world.machines[0].disk.memory.damage(Shard(0), 50).is_some_and(|key| !key.name().contains("new")));
+    world.start(0);
+    world.traffic_until_serving(0);
+    assert!(world.counts.answered_bytes <= 3 * missed + (2 << 20), "{:?}", world.counts);
+}
+
 fn spoiling_answers() -> Lie {
     Box::new(|message| {
         let Message::Answer { answer: Answer::Keeper(_), .. } = message else { return Some(message) };

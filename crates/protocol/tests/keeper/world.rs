@@ -124,6 +124,8 @@ pub struct Counts {
     pub first_chunks: usize,
     pub later_chunks: usize,
     pub rebuilds: usize,
+    /// Of the answers that keepers have sent each other.
+    pub answered_bytes: usize,
 }
 
 pub struct World {
@@ -280,13 +282,16 @@ impl World {
             (_, message) => {
                 assert_eq!(Lane::of(&message, self.table().shards(), 1), Some(0));
                 if let Message::Ask { query: Query::Keeper(query), .. } = &message {
+                    use wire::keeper::Query::{Chunk, ChunkSince};
                     match query {
-                        wire::keeper::Query::Chunk { .. } if self.chunk_budget == 0 => return,
-                        wire::keeper::Query::Chunk { after: None, .. } => self.counts.first_chunks += 1,
-                        wire::keeper::Query::Chunk { .. } => self.counts.later_chunks += 1,
+                        Chunk { .. } | ChunkSince { .. } if self.chunk_budget == 0 => return,
+                        Chunk { after: None, .. } | ChunkSince { after: None, .. } => self.counts.first_chunks += 1,
+                        Chunk { .. } | ChunkSince { .. } => self.counts.later_chunks += 1,
                         _ => self.counts.runs += 1,
                     }
-                    self.chunk_budget -= usize::from(matches!(query, wire::keeper::Query::Chunk { .. }));
+                    self.chunk_budget -= usize::from(query.is_for_chunk());
+                } else {
+                    self.counts.answered_bytes += encode(&message).len();
                 }
                 self.inputs.push_back((to.0[0].into(), Input::Received(Origin::of(peer(from)), message)));
             }

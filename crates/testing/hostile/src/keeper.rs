@@ -124,6 +124,12 @@ impl World {
                     (Query::Chunk { tree, after, .. }, Answer::Chunk(chunk)) => {
                         chunk.check(*tree, after.as_ref()).is_ok()
                     }
+                    (Query::ChunkSince { tree, after, .. }, Answer::Chunk(chunk)) => {
+                        let own = protocol::keeper::Disk::rows(&self.disk, self.queries[&id].shard(HISTORY.log.tip.table.shards()).unwrap());
+                        // Its disk may be of a later tree, so only that nothing panics is sure.
+                        _ = chunk.filled(&*own.unwrap(), after.as_ref(), 1 << 20).map(|it| it.check(*tree, after.as_ref()));
+                        true
+                    }
                     (query, answer) => matches!((query, answer), (Query::Runs { .. }, Answer::Runs { .. })),
                 });
             }
@@ -229,6 +235,7 @@ pub fn queries() -> Vec<Query> {
         Query::History { key: key(), at },
         Query::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
         Query::Chunk { shard, tree: entry.tree, after: None },
+        Query::ChunkSince { shard, tree: entry.tree, after: None, since: Height(3) },
         Query::Runs { shard, after: entry.folded.height, last: entry.head },
         Query::Changes {
             watched: Watched::Copies {
@@ -255,6 +262,8 @@ pub fn answers() -> Vec<Answer> {
             Answer::Read(Box::new(ReadProof::prove(view, &[key()]).unwrap())),
             Answer::List(Box::new(ListProof::prove(view, &key().folder(), None, 9).unwrap())),
             Answer::Scan(Box::new(ScanProof::prove(view, &scan()).unwrap())),
+            Answer::Scan(Box::new(ScanProof::prove_densely(view, &scan(), false).unwrap())),
+            Answer::Read(Box::new(ReadProof::prove(view, &[key()]).unwrap().densely())),
             Answer::History(Box::new(HistoryProof::prove(view, &key()).unwrap())),
             Answer::Changes(Box::new(ChangesProof::prove(view, &Watched::Key(key()), Height(1)).unwrap())),
         ]

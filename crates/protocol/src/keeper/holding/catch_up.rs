@@ -1,6 +1,7 @@
 //! Getting what a shard lacks, by the cheapest way that works.
 //!
 //! First the missed feeds from the seats, then the missing runs from fellow keepers. If they no longer have them, a copy of the tree, chunk by chunk.
+//! A keeper that has an older copy is sent only the newer rows of each chunk, and supplies the rest itself.
 //! If no keeper answers at all, the archive's snapshot and the blocks since, or else a tree that is pieced together from damaged copies. A copy only overwrites rows with newer ones,
 //! so a liar who starts one and falls silent destroys nothing. Nor can fellows keep it from the archive by giving a little
 //! now and then: a meagre answer counts as a miss, and copies that never end count against them all.
@@ -10,10 +11,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::chunk::ProvenChunk;
+use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::encoded_len;
 use proofs::run::{Link, Run};
-use proofs::{Contact, Hash, Key, PeerKey};
+use proofs::{Contact, Hash, Height, Key, PeerKey, Rule};
 
 use super::restore::Restoring;
 use super::serve::{BULK_BYTES, is_ample};
@@ -39,6 +40,8 @@ const REST: Duration = Duration::from_secs(60);
 const CHUNKS_IN_A_ROW: usize = 8;
 const SILENT_FELLOWS_MAX: usize = 64;
 const OVERDUE_MAX: usize = 32;
+/// Once so many chunks running have failed with this keeper's own rows in them, those may be at fault, and the next is asked for whole.
+const MISFITS_MAX: usize = 2;
 
 #[derive(Default)]
 pub struct Search {
@@ -52,6 +55,7 @@ pub struct Search {
     chunks: usize,
     /// Since the last good answer.
     misses: usize,
+    misfits: usize,
     quiet_until: Tick,
     /// How many copies have been begun since the last rest, and how many rests there have been.
     copies: usize,
@@ -71,7 +75,7 @@ struct Asked {
 
 enum Sought {
     Runs { last: Link },
-    Chunk { folded: Link, tree: Hash, after: Option<Key> },
+    Chunk { folded: Link, tree: Hash, after: Option<Key>, since: Option<Height> },
 }
 
 impl Holding {
@@ -134,7 +138,8 @@ impl Holding {
             self.rest(context);
         }
 
-        let chunk = |after| Sought::Chunk { folded: entry.folded, tree: entry.tree, after };
+        let since = self.copy_since(context).filter(|_| self.mended(entry.tree).is_none());
+        let chunk = |after| Sought::Chunk { folded: entry.folded, tree: entry.tree, after, since };
         // Even a few blocks may be too old for anyone to have their pieces at hand.
         let is_far = gap > NEAR_BLOCKS || (gap > 0 && rounds > 2);
         let is_too_far = if gap > AHEAD_MAX as u64 { rounds % 3 != 2 } else { is_far && rounds % 3 == 2 };
@@ -150,6 +155,34 @@ impl Holding {
             }
         };
         self.ask(sought, context);
+    }
+
+    /// The height up to which the disk has every row, if a copy is to leave those out.
+    fn copy_since(&self, context: &Context) -> Option<Height> {
+        let is_usable = context.recent.tip().protocol.has(Rule::ChunksSince)
+            && !self.aside.is_in_place
+            && self.search.misfits < MISFITS_MAX;
+        self.mark.whole.map(|whole| whole.height).filter(|whole| is_usable && (*whole > Height(0) || !self.began_empty))
+    }
+
+    /// The rows of `chunk` that the disk lacks, if all of it is of `tree`. Those that were written up to `since` come from the disk.
+    fn check_chunk(
+        &mut self,
+        chunk: Chunk,
+        (tree, after, since): (Hash, Option<&Key>, Option<Height>),
+        context: &Context,
+    ) -> Option<ProvenChunk> {
+        let check = |chunk: Chunk| chunk.check(tree, after).ok().filter(is_ample);
+        if since.is_none() {
+            return check(chunk);
+        }
+        let own = context.disk.rows(self.spell.shard).ok();
+        let mut proven = own.and_then(|own| check(chunk.filled(&*own, after, BULK_BYTES)?));
+        match &mut proven {
+            Some(proven) => proven.rows.retain(|kept| Some(kept.row.position.height) > since),
+            None => self.search.misfits += 1,
+        }
+        proven
     }
 
     /// Counts every fellow as having failed, and asks none for a while, so that the archive and the blocks get their turn.
@@ -190,7 +223,7 @@ impl Holding {
             Sought::Runs { last } => {
                 (Query::Runs { shard, after: self.chain.through(), last: *last }, ms(1000))
             }
-            Sought::Chunk { folded, tree, after } => {
+            &Sought::Chunk { folded, tree, ref after, since } => {
                 let is_disk_behind = match &self.stage {
                     Stage::Filling { chunks } => chunks.len() >= UNWRITTEN_CHUNKS_MAX,
                     stage => matches!(stage, Stage::Loading),
@@ -201,7 +234,11 @@ impl Holding {
                 if is_disk_behind || must_replay || folded.height < self.mark.newest {
                     return;
                 }
-                (Query::Chunk { shard, tree: *tree, after: after.clone() }, ms(4000))
+                let query = match (after.clone(), since) {
+                    (after, Some(since)) => Query::ChunkSince { shard, tree, after, since },
+                    (after, None) => Query::Chunk { shard, tree, after },
+                };
+                (query, ms(4000))
             }
         };
         if matches!(sought, Sought::Chunk { tree, .. } if self.mended(tree).is_some()) {
@@ -291,8 +328,8 @@ impl Holding {
                     before.height <= through || is_full && last.height.since(through) <= AHEAD_MAX as u64;
                 self.chain.offer(before, &runs, last) && is_ample
             }
-            (Sought::Chunk { folded, tree, after }, Some(Answer::Chunk(chunk))) => {
-                let chunk = chunk.check(tree, after.as_ref()).ok().filter(is_ample);
+            (Sought::Chunk { folded, tree, after, since }, Some(Answer::Chunk(chunk))) => {
+                let chunk = self.check_chunk(chunk, (tree, after.as_ref(), since), context);
                 let is_taken = chunk.is_some_and(|chunk| self.copy(folded, after.is_none(), chunk, context));
                 if is_taken && after.is_none() {
                     self.search.copies += 1;
@@ -335,7 +372,7 @@ impl Holding {
         if is_first {
             self.start_at(start);
         }
-        self.search.chunks += 1;
+        (self.search.chunks, self.search.misfits) = (self.search.chunks + 1, 0);
         self.search.fellow += usize::from(self.search.chunks.is_multiple_of(CHUNKS_IN_A_ROW));
         true
     }

@@ -244,17 +244,21 @@ impl Holding {
                 let page = self.mending.as_ref().and_then(|it| it.draft(*tree)?.page(after.as_ref()).ok());
                 Ok((Answer::Draft(page.ok_or(Unanswered::NotHeld)?), None))
             }
-            Query::Chunk { tree, after, .. } => {
+            Query::Chunk { tree, after, .. } | Query::ChunkSince { tree, after, .. } => {
+                let answer = |chunk: Chunk| match query {
+                    Query::ChunkSince { since, .. } => (Answer::Chunk(chunk.since(*since)), None),
+                    _ => (Answer::Chunk(chunk), None),
+                };
                 if let Some(draft) = self.mended(*tree) {
                     let chunk = Chunk::prove(&draft.tree, &*draft.rows, after.as_ref(), BULK_BYTES);
-                    return Ok((Answer::Chunk(chunk.map_err(|_| Unanswered::NotHeld)?), None));
+                    return chunk.map(answer).map_err(|_| Unanswered::NotHeld);
                 }
                 let Stage::Serving(versions) = &self.stage else { return Err(Unanswered::NotHeld) };
                 let version =
                     versions.find(|version| version.tree.root() == *tree).ok_or(Unanswered::NotHeld)?;
                 let rows =
                     Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
-                Ok((Answer::Chunk(Chunk::prove(version.tree, &rows, after.as_ref(), BULK_BYTES)?), None))
+                Ok(answer(Chunk::prove(version.tree, &rows, after.as_ref(), BULK_BYTES)?))
             }
             Query::Runs { after, last, .. } => {
                 self.chain.up_to(*last).and_then(|runs| newest_runs(runs, *after)).ok_or(Unanswered::NotHeld)
