@@ -27,6 +27,7 @@ use crate::state::canvass::Canvass;
 use crate::state::coalesce::Coalesced;
 use crate::state::demand::Freshness;
 use crate::state::forward::Forwarding;
+use crate::state::gathering::Gathering;
 use crate::state::host::Host;
 use crate::state::keepers::Keepers;
 use crate::state::key_material::KeyMaterial;
@@ -96,6 +97,7 @@ pub struct Core {
     pub forwarding: Forwarding,
     pub bulk_reads: BulkReads,
     pub scans: ScanCache,
+    pub gathering: Gathering,
     pub shared_rows: Coalesced<Vec<Key>, Vec<ProvenRow>>,
     pub key_material: KeyMaterial,
     pub memberships: Memberships,

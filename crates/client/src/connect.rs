@@ -96,6 +96,7 @@ impl Client {
             forwarding: Forwarding::default(),
             bulk_reads: Default::default(),
             scans: ScanCache::default(),
+            gathering: Default::default(),
             shared_rows: Coalesced::default(),
             key_material: KeyMaterial::default(),
             memberships: Memberships::new(&config.genesis),

@@ -4,6 +4,7 @@
 pub mod admit;
 pub mod census;
 pub mod filter;
+pub mod gather;
 pub mod history;
 pub mod keepers;
 pub mod range;

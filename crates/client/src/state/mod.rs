@@ -7,6 +7,7 @@ pub mod canvass;
 pub mod coalesce;
 pub mod demand;
 pub mod forward;
+pub mod gathering;
 pub mod host;
 pub mod keepers;
 pub mod key_material;

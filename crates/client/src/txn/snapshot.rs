@@ -211,7 +211,24 @@ impl Snapshot {
         if let Some(all) = ranges.iter().map(recall).collect() {
             return Ok(all);
         }
-        scans.under_way.get((height, ranges.clone()), || self.scan_from_keeper(&ranges), |_| false).await
+        if let Some(all) = self.gathered(&ranges).await? {
+            return Ok(all);
+        }
+        Box::pin(scans.under_way.get((height, ranges.clone()), || self.scan_from_keeper(&ranges), |_| false)).await
+    }
+
+    /// What `ranges` held at the snapshot's height, if the client is busy and has had them proved with other callers'.
+    async fn gathered(&self, ranges: &[KeyRange]) -> Result<Option<Vec<Scanned>>, Error> {
+        let Reader::Within(tx) = &self.0 else { return Ok(None) };
+        let (core, deadline) = tx.reader();
+        let Some(height) = core.gathers_at(tx.at_or_later(), ranges.len()) else { return Ok(None) };
+        let folder = ranges[0].folder().hash();
+        let _permit = tx.admit_read(&folder).await?;
+        let Ok((header, later)) = core.gather_ranges((&folder, ranges), height, deadline).await else {
+            return Ok(None);
+        };
+        tx.fix(header);
+        Ok(ranges.iter().zip(&later).map(|(range, rows)| as_of(range, rows, height)).collect())
     }
 
     async fn scan_from_keeper(&self, ranges: &[KeyRange]) -> Result<Vec<Scanned>, Error> {

@@ -26,7 +26,7 @@ use crate::client::Core;
 use crate::rpc::allowances::{ReadKind, ReadPermit};
 use crate::state::lease::Clocks;
 use crate::txn::listings::Listings;
-use crate::{At, Attempt, Client, Error, Lease};
+use crate::{At, Attempt, Client, Error, Lease, Rows};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
 const FOLD_MARGIN_BLOCKS: u64 = 12;
@@ -332,7 +332,10 @@ impl Tx {
                     proofs.push((rows.iter().map(|row| row.key().clone()).collect(), proof));
                 }
             };
-            let read = self.0.core.read_showing(&keys, self.at_or_later(), self.0.deadline, show).await?;
+            let read = match self.gathered(&keys).await {
+                Some(read) => read,
+                None => Box::pin(self.0.core.read_showing(&keys, self.at_or_later(), self.0.deadline, show)).await?,
+            };
             if let At::Preferably(height) = self.at_or_later()
                 && height < read.header.height
             {
@@ -348,6 +351,15 @@ impl Tx {
                 draft.proofs.extend(proofs);
             });
         }
+    }
+
+    /// What `keys` hold, if the client is busy and has had them proved with other callers'. A held key needs a proof of its own.
+    async fn gathered(&self, keys: &[Key]) -> Option<Rows> {
+        let Shared { core, deadline, .. } = &*self.0;
+        let height = core.gathers_at(self.at_or_later(), keys.len())?;
+        keys.iter().all(|key| !self.is_held(key)).then_some(())?;
+        let (header, rows) = core.gather_keys(keys, height, *deadline)?.await.ok()?;
+        Some(Rows { header, rows })
     }
 
     /// The newest write to a key that has been fetched. The transaction now commits only if the key is unchanged.
@@ -547,7 +559,7 @@ impl Tx {
         }
     }
 
-    pub(crate) fn reader(&self) -> (&Core, Instant) {
+    pub(crate) fn reader(&self) -> (&Arc<Core>, Instant) {
         (&self.0.core, self.0.deadline)
     }
 
