@@ -67,9 +67,10 @@ pub fn refuse_unless_repeat<'a>(
 }
 
 pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
-    let cut_short = match Once::of(request.headers()) {
-        Ok(once) if once.key.is_some() => client::Error::unsettled("the body was cut short").into(),
-        _ => Refusal::bad("the body was cut short: send it again"),
+    let has_key = Once::of(request.headers()).is_ok_and(|once| once.key.is_some());
+    let cut_short = |_| match has_key {
+        true => client::Error::unsettled("the body was cut short").into(),
+        false => Refusal::bad("the body was cut short: send it again"),
     };
     // A sender can hold its body back for as long as it likes, so a token must still be good at the last byte.
     let revoked = request.extensions().get::<Grant>().map(|grant| grant.revoked.clone()).unwrap_or_default();
@@ -80,11 +81,11 @@ pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
     while len <= DISCARD_BYTES_MAX
         && let Some(chunk) = chunks.next().await
     {
-        let chunk = chunk.map_err(|_| cut_short.clone())?;
+        let chunk = chunk.map_err(cut_short)?;
         let is_whole = bytes.len() == len;
         len += chunk.len();
         if is_whole && len <= BODY_BYTES_MAX && fits(chunk.len()) {
-            bytes.extend(chunk);
+            bytes.extend_from_slice(&chunk);
         }
     }
     if revoked.is_cancelled() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use axum::body::{Body, to_bytes};
-use axum::extract::{MatchedPath, Query, Request, State};
+use axum::extract::{Query, Request};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
@@ -14,7 +14,7 @@ use proofs::Height;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::Shared;
+use super::Gateway;
 use super::refusal::Refusal;
 
 /// Every answer has this. Only one with a `height` has the date in its body too, since programs compare the others, such
@@ -81,16 +81,20 @@ fn append_block_time(json: &str, time: u64) -> Option<String> {
 }
 
 pub async fn prove_and_date(
-    State(gateway): Shared,
-    route: MatchedPath,
+    gateway: &Gateway,
+    route: &str,
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
     if !matches!(*request.method(), Method::GET | Method::HEAD)
-        || !READS.contains(&route.as_str().replace("{*", "{"))
+        || !READS.contains(&route.replace("{*", "{"))
     {
         return Ok(next.run(request).await);
     }
+    Box::pin(read(gateway, request, next)).await
+}
+
+async fn read(gateway: &Gateway, request: Request, next: Next) -> Result<Response, Refusal> {
     let Query(wanted) = Query::<Wanted>::try_from_uri(request.uri())
         .map_err(|why| Refusal::bad(format!("{}: see {}", why.body_text(), super::DOCUMENT)))?;
     if wanted.fresh && wanted.height.is_some() {

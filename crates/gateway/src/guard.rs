@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use axum::body::{Bytes, HttpBody, to_bytes};
-use axum::extract::{Extension, Query, Request, State};
+use axum::extract::{Query, Request};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
@@ -20,14 +20,14 @@ use super::refusal::Refusal;
 use super::shapes::Problem;
 use super::shares::Share;
 use super::tokens::sessions;
-use super::{DOCUMENT, Shared, console};
+use super::{DOCUMENT, Gateway, console};
 
 /// What an operator must be able to watch while the log is stalled.
 pub const WATCHED: [&str; 3] = ["/metrics", "/v1/health", "/v1/status"];
 
 pub async fn admit(
-    State(gateway): Shared,
-    Extension(caller): Extension<Caller>,
+    gateway: &Gateway,
+    caller: Caller,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
@@ -107,8 +107,8 @@ pub async fn admit(
     let (is_read, is_batch) = (request.method().is_safe(), is_batch(request.uri().path()));
     let (answer, share) = (next.run(request), || gateway.body_bytes.share(&grant.body_bytes));
     let response = match (is_read, is_batch) {
-        (true, _) => paid_while_made(answer, share()).await?,
-        (false, true) => grant.revoked.run_until_cancelled(answer).await.ok_or_else(cut_short)?,
+        (true, _) => Box::pin(paid_while_made(answer, share())).await?,
+        (false, true) => Box::pin(grant.revoked.run_until_cancelled(answer)).await.ok_or_else(cut_short)?,
         // Its one transaction may have been sent, so its caller should hear the end.
         (false, false) => answer.await,
     };
@@ -129,9 +129,10 @@ pub async fn admit(
 
 /// Whether a write to `path` goes on sending transactions, thousands of them, for as long as it is let run.
 fn is_batch(path: &str) -> bool {
+    let mut parts = path.split('/').skip(2);
     matches!(
-        Vec::from_iter(path.split('/').skip(2))[..],
-        ["appointment-batches"] | ["facilities", _, "evictions"]
+        [(); 4].map(|()| parts.next()),
+        [Some("appointment-batches"), None, ..] | [Some("facilities"), Some(_), Some("evictions"), None]
     )
 }
 

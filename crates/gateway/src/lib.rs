@@ -22,6 +22,7 @@ pub mod health;
 pub mod history;
 mod host;
 pub mod https;
+mod layers;
 mod memory;
 mod metrics;
 mod once;
@@ -175,16 +176,11 @@ impl Gateway {
         office: Option<(TcpListener, Certificate)>,
     ) {
         let gateway = Arc::new(self);
-        let router =
-            routes().0.route_layer(middleware::from_fn_with_state(gateway.clone(), dates::prove_and_date));
-        let router = (router.route_layer(middleware::from_fn_with_state(gateway.clone(), parameters::check)))
-            .route_layer(middleware::from_fn_with_state(gateway.clone(), metrics::measure));
+        let router = routes().0.route_layer(middleware::from_fn_with_state(gateway.clone(), layers::inner));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .route(sessions::PATH, post(sessions::sign_in).delete(sessions::sign_out))
             .route(sessions::CODES_PATH, post(sessions::make_code))
-            .layer(middleware::from_fn_with_state(gateway.clone(), unsettled::admit))
-            .layer(middleware::from_fn(streams::keep_resumable))
-            .layer(middleware::from_fn_with_state(workers.handle(), workers::answer))
+            .layer(middleware::from_fn_with_state((gateway.clone(), workers.handle()), layers::outer))
             .with_state(gateway.clone());
         workers.within(|| webhooks::resume(&gateway));
         let from_disk = [gateway.tokens.digests(), webhooks::digests(&gateway)].concat();

@@ -4,9 +4,8 @@ use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use axum::body::to_bytes;
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use client::Kind;
 use freight::RowResult;
@@ -18,7 +17,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 
-use super::Shared;
+use super::{Gateway, Shared};
 use super::governance::Upgrade;
 use super::shapes::{Ending, Status};
 
@@ -120,9 +119,12 @@ impl Default for Metrics {
 }
 
 /// Times a request that has matched a route, and notes how it has [`Ended`] if it is a write.
-pub async fn measure(State(gateway): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
+pub async fn measure<F>(gateway: &Gateway, route: &str, request: Request, next: impl FnOnce(Request) -> F) -> Response
+where
+    F: Future<Output = Response>,
+{
     let (began, method) = (Instant::now(), request.method().clone());
-    let mut response = next.run(request).await;
+    let mut response = next(request).await;
     // A caller can make up any number of methods.
     if response.status() == axum::http::StatusCode::METHOD_NOT_ALLOWED {
         return response;
@@ -136,7 +138,7 @@ pub async fn measure(State(gateway): Shared, route: MatchedPath, request: Reques
         head.extensions.insert(ended);
         response = (head, body).into_response();
     }
-    let labels = [("route", format!("{method} {}", route.as_str().replace("{*", "{"))), ("result", result)];
+    let labels = [("route", format!("{method} {}", route.replace("{*", "{"))), ("result", result)];
     gateway.metrics.latency.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
     response
 }

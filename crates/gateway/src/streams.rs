@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use axum::extract::{MatchedPath, Request};
 use axum::http::header::{ACCEPT, RETRY_AFTER};
 use axum::http::{HeaderValue, Method};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response, Sse};
 use futures::stream;
 
@@ -22,17 +21,20 @@ pub const PATHS: [&str; 4] = [
 
 /// An `EventSource` never reconnects after a status other than 200. So when one asks, a trouble that will pass is an
 /// `error` event, whether the handler met it or the check of the token did.
-pub async fn keep_resumable(route: Option<MatchedPath>, request: Request, next: Next) -> Response {
-    let is_stream = |route: MatchedPath| PATHS.contains(&route.as_str().replace("{*", "{").as_str());
-    if request.method() != Method::GET || !route.is_some_and(is_stream) {
-        return next.run(request).await;
+pub async fn keep_resumable<F>(request: Request, next: impl FnOnce(Request) -> F) -> Response
+where
+    F: Future<Output = Response>,
+{
+    let is_stream = |route: &MatchedPath| PATHS.contains(&route.as_str().replace("{*", "{").as_str());
+    if request.method() != Method::GET || !request.extensions().get().is_some_and(is_stream) {
+        return next(request).await;
     }
     let headers = request.headers();
     let [last_id, accepted] = ["last-event-id", ACCEPT.as_str()].map(|name| headers.get(name)?.to_str().ok());
     let last_id = last_id.filter(|id| cursor::parse("Last-Event-ID", id).is_ok()).map(str::to_owned);
     let reconnects = last_id.is_some() || accepted.is_some_and(|kinds| kinds.contains("text/event-stream"));
 
-    let mut response = next.run(request).await;
+    let mut response = Box::pin(next(request)).await;
     if reconnects
         && response.status().is_server_error()
         && let Some(refusal) = response.extensions_mut().remove::<Refusal>()

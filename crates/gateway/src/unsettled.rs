@@ -1,7 +1,9 @@
 //! When a call with a request key does not reach the client library, nothing is known of its request, and this says so.
 
+use std::sync::Arc;
+
 use axum::Json;
-use axum::extract::{Extension, Request};
+use axum::extract::Request;
 use axum::http::header::RETRY_AFTER;
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
@@ -14,14 +16,14 @@ use super::grant::Scope;
 use super::once::HEADER;
 use super::refusal::Refusal;
 use super::shapes::Answer;
-use super::{Shared, guard};
+use super::{Gateway, guard};
 
 /// Speaks of one refused call, and not of its request. Only the caller knows whether it has made others under that key.
 const SENT: &str = "harborline-sent";
 
 /// Stands around all else, so that no route can tell a request that has a key that nothing changed because of some
 /// trouble of this gateway's, or of the caller's token.
-pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request, next: Next) -> Response {
+pub async fn admit(gateway: Arc<Gateway>, caller: Caller, request: Request, next: Next) -> Response {
     // Tokens and webhooks are not in the log, and take no key.
     let (method, path) = (request.method(), request.uri().path());
     let writes_log = !method.is_safe()
@@ -37,7 +39,7 @@ pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request,
         StatusCode::OK
     };
     let work =
-        client::with_retry_after(client::with_replay(guard::admit(gateway.clone(), caller, request, next)));
+        client::with_retry_after(client::with_replay(guard::admit(&gateway, caller, request, next)));
     let (((admitted, _), retry_after), has_sent) = client::with_has_sent(work).await;
     let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
     let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));

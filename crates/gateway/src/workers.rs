@@ -5,8 +5,7 @@ use std::io;
 use std::panic::resume_unwind;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::{Request, State};
-use axum::middleware::Next;
+use axum::extract::Request;
 use axum::response::Response;
 use futures::{StreamExt, stream};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -49,11 +48,15 @@ async fn run<T: Send + 'static>(workers: Handle, work: impl Future<Output = T> +
 }
 
 /// Has the workers make an answer, and each event of a stream.
-pub(crate) async fn answer(State(workers): State<Handle>, request: Request, next: Next) -> Response {
-    if WATCHED.contains(&request.uri().path()) {
-        return next.run(request).await;
+pub(crate) async fn answer<F>(workers: Handle, request: Request, next: impl FnOnce(Request) -> F) -> Response
+where
+    F: Future<Output = Response> + Send + 'static,
+{
+    let (is_watched, work) = (WATCHED.contains(&request.uri().path()), Box::pin(next(request)));
+    if is_watched {
+        return work.await;
     }
-    let response = run(workers.clone(), next.run(request)).await;
+    let response = run(workers.clone(), work).await;
     if response.body().size_hint().exact().is_some() {
         return response;
     }
@@ -97,7 +100,7 @@ mod tests {
             released.lock().recv_timeout(Duration::from_secs(60)).map_or("held all up", |()| "released")
         };
         let (view, event) = (replay.clone(), move || Ok::<_, Infallible>(replay()));
-        let workers = Workers::start(1).unwrap();
+        let workers = Workers::start(1).unwrap().handle();
         let router = Router::new()
             .route("/view", get(move || async move { view() }))
             .route(
@@ -105,7 +108,9 @@ mod tests {
                 get(move || async move { Body::from_stream(stream::repeat_with(event).take(1)) }),
             )
             .route("/v1/health", get(async || "well"))
-            .layer(middleware::from_fn_with_state(workers.handle(), answer));
+            .layer(middleware::from_fn(move |request, next: middleware::Next| {
+                answer(workers.clone(), request, |request| next.run(request))
+            }));
         let service = &TowerToHyperService::new(router);
         let ask = |path| async move {
             let response = service.call(Request::get(path).body(Body::empty()).unwrap()).await.unwrap();

@@ -87,6 +87,10 @@ impl Snapshot {
     /// The row of each of `keys` that holds a value.
     #[boxed]
     pub async fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+        if let Reader::Within(tx) = &self.0 {
+            tx.fetch(keys.iter()).await?;
+            return Ok(keys.iter().map(|key| with_value(&tx.peek(key))).collect());
+        }
         Ok(self.get(keys).await?.iter().map(with_value).collect())
     }
 
@@ -120,7 +124,9 @@ impl Snapshot {
     /// The rows of each of `ranges` that hold a value, in order of key.
     #[boxed]
     pub async fn scan(&self, ranges: &[KeyRange]) -> Result<Vec<Scanned>, Error> {
-        let mut sorted = Vec::from_iter(ranges.iter().map(|range| (range.folder().hash(), range)).zip(0..));
+        let folders = ranges.chunk_by(|a, b| a.folder() == b.folder());
+        let hashes = folders.flat_map(|same| std::iter::repeat_n(same[0].folder().hash(), same.len()));
+        let mut sorted = Vec::from_iter(hashes.zip(ranges).zip(0..));
         sorted.sort_unstable();
         let (core, mut scans) = (self.core(), Vec::new());
         let fit = |((a, first), _): &((Hash, &KeyRange), usize),
@@ -135,7 +141,11 @@ impl Snapshot {
         // Rows that were cached or shared came in no answer, and the caller is about to parse them.
         let note =
             |all: &Vec<Scanned>| note_fetched(all.iter().map(|rows| rows.len() * PARSED_ROW_BYTES).sum());
-        let scanned = stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat().await.inspect(note)?;
+        let scanned = match &mut scans[..] {
+            [only] => only.await,
+            _ => Box::pin(stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat()).await,
+        };
+        let scanned = scanned.inspect(note)?;
         Ok(unsort(sorted.iter().map(|(_, place)| *place), scanned))
     }
 
