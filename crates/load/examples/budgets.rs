@@ -4,20 +4,20 @@
 //!
 //! The bookings are those of `harborline workload bookings` with 3,000 brokers, five blocks to a second. AGE is how many
 //! blocks before the tip each booking read. Links and disks are not counted, and each time is a median over blocks.
-//! With DOORS, each booking is instead an appointment at any of that many doors: a take, a guard, and a record with a
-//! load, signed alone. With CORES, a seat's work is split among that many threads, and times are wall times.
+//! With DOORS, each booking is instead an appointment at any of that many doors: a take and a record with a load, as
+//! freight sends them, signed alone by one of 21,000 gateways. With CORES, a seat's work is split among that many threads, and times are wall times.
 //! With PEERS, each broker signs with that many keys, and the caches are emptied before each step, as on a busy machine.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
-use fixtures::claims::{take, taking, wish};
+use fixtures::claims::{booking, take, wish};
 use fixtures::{Contents, Dice, Log, found, part, secret, voting};
 use harborline_load::trace::{Ask, Op};
 use harborline_load::workload::{self, Args, Name};
 use proofs::certificate::{Statement, VoteKind};
-use proofs::claims::{self, Against, Claims, Guard, Kind, Page, Resource, Tag, Take};
+use proofs::claims::{self, Kind, Resource, Tag, Take};
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::cores::{self, Cores, Task};
 use proofs::fold::{Fold, FoldResult};
@@ -29,7 +29,7 @@ use proofs::transaction::{
     Basis, Offer, Part, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned, WINDOW_BLOCKS, Write,
 };
 use proofs::tree::Tree;
-use proofs::{BrokerId, Folder, Height, SecretKey, Shard, Shards, Value};
+use proofs::{BrokerId, Folder, Height, Protocol, SecretKey, Shard, Shards};
 use protocol::ledger::{Block, Payload, Snapshot, StateDelta};
 
 #[global_allocator]
@@ -41,7 +41,10 @@ const BLOCK_MS: u64 = 200;
 const SIGNING_MS: u64 = 25;
 /// These follow the blocks that fill the window.
 const TIMED_BLOCKS: u64 = 32;
-const RECORD_BYTES: usize = 200;
+/// A load of the `appointments` workload, padded, and the tag that seals it.
+const SEALED_BYTES: usize = 128 + 16;
+/// With this many keys for each broker there are as many signers as 20,000 peers have gateways.
+const GATEWAYS_A_BROKER: u64 = 7;
 const KEYS: usize = 500_000_000;
 /// How many seats a carrier sends a fold's witness to, if they answer.
 const FOLD_SEATS: f64 = 80.0;
@@ -98,31 +101,17 @@ fn offer(op: &Op, read_height: Height) -> Option<Offer> {
 fn appointment(op: &Op, plain: Offer, doors: u16) -> Offer {
     let mut dice = Dice::new(proofs::Hash::of("appointment", &op.id).number());
     let facility = (dice.below(20_000).pow(3) / 20_000u64.pow(2)) as u32;
-    let name = claims::Name::new(Kind::Facility, &format!("ord-{facility}")).unwrap();
+    let name = claims::Name::new(Kind::Facility, &format!("s16599-6-f{facility}")).unwrap();
     let resource = Resource { name, owner: BrokerId(facility % BROKERS) };
-    let (start, own) = (30 * dice.below(30 * 48) as u32, op.broker);
+    let (start, minutes) = (1440 * dice.below(30) + 360 + 15 * dice.below(40), 60 + 15 * dice.below(5));
     let tag = Tag(std::array::from_fn(|_| dice.below(256) as u8));
-    let id = String::from_iter(tag.0.map(|byte| format!("{byte:02x}")));
-    let reads = format!(
-        "{} @b{own}/.keys/seal-to @b{}/.keys/seal-to @b{1}/.keys/seal-fresh",
-        resource.plan_key(None),
-        resource.owner
-    );
-    // A sealed load does not compress.
-    let value = Value::new(Vec::from_iter((0..RECORD_BYTES).map(|_| dice.below(256) as u8))).ok();
-    let record =
-        Write { key: format!("@b{own}/.freight/records/{id}").parse().unwrap(), value, basis: Basis::Read };
-    let (wish, against) =
-        (wish(start..start + 60, 0..doors, 1), Against::FreeingIfPassedOver { until: None });
-    let guards =
-        List::first_of([Guard { resource: resource.clone(), page: Page::of(wish.span().start()), against }]);
-    let claims = Claims { guards, ..taking([Take { resource, tag, ..take([wish]) }]) };
-    Offer::to_claim(
-        plain.nonce,
-        plain.read_height,
-        Part { writes: List::first_of([record]), ..part(&reads) },
-        claims,
-    )
+    // Three in ten name their door, and the others list those that they found free.
+    let named = (dice.below(10) < 3).then(|| dice.below(doors.into()) as u16);
+    let free = (0..doors).filter(|door| named.map_or(*door == 0 || dice.below(6) > 0, |named| named == *door));
+    let wish = wish(start as u32..(start + minutes) as u32, free, 1);
+    let [own, owner] = [op.broker, resource.owner.0].map(|broker| format!("b{broker}"));
+    let take = Take { resource, tag, ..take([wish]) };
+    Offer { read_height: plain.read_height, ..booking([&own, &owner], take, SEALED_BYTES, || dice.below(256) as u8) }
 }
 
 fn sign(
@@ -172,7 +161,12 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
 
     let bytes = log.payload(std::slice::from_ref(&bookings));
     samples.add("bytes", bytes.len() as f64);
+    let encode_under = |protocol| Payload::encode_under(protocol, log.genesis.id(), transactions.iter().map(|it| &**it), Vec::new());
+    let long = samples.time("encode long", || encode_under(Protocol::V3));
+    samples.add("long bytes", long.len() as f64);
+    samples.time("encode", || encode_under(Protocol::NEWEST));
     let check = |bytes: &[u8], seats| Payload::check(bytes.to_vec().into(), &committee, seats).unwrap();
+    samples.time("decode long", || check(&long, Seats::default()));
     samples.time("decode", || check(&bytes, Seats::default()));
     samples.time("decode and signatures", || check(&bytes, seat));
     let bytes = log.payload(std::slice::from_ref(&folds));
@@ -265,7 +259,7 @@ fn measure() {
     let (size, shards, age) = (argument(1, 8000), argument(2, 1024), argument(3, 3));
     let shards = Shards::new(shards as usize).expect("the shards are a power of two");
     let settings = Settings { shards, ..Settings::default() };
-    let peers = argument(6, 1) as u32;
+    let peers = argument(6, if argument(4, 0) > 0 { GATEWAYS_A_BROKER } else { 1 }) as u32;
     let genesis = found(&[(1, peers); BROKERS as usize], settings);
     let signers =
         Vec::from_iter((0..BROKERS * peers).map(|nth| secret(&format!("b{}.{}", nth / peers, nth % peers))));
@@ -298,9 +292,13 @@ fn measure() {
         "measured"
     );
     line("a booking on the wire, B", each("bytes"), "200");
+    line("    in the long form of protocol version 3", each("long bytes"), "");
+    line("    encoding at the leader, µs", each("encode"), "");
+    line("    the same in the long form", each("encode long"), "");
     line("    its weight", each("weight"), "");
     line("decoding and deciding, µs", each("decode") + beyond_fixed("decide"), "3");
     line("    decoding and ids", each("decode"), "");
+    line("    the same from the long form", each("decode long"), "");
     line("    order, window, rights, runs, outcomes, table and coding", beyond_fixed("decide"), "");
     line("signatures at the mean seat, µs", each("decode and signatures") - each("decode"), "3 with IFMA");
     line("a member off duty, µs", beyond_fixed("apply"), "");
