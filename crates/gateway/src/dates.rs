@@ -86,8 +86,7 @@ pub async fn prove_and_date(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    if !matches!(*request.method(), Method::GET | Method::HEAD)
-        || !READS.contains(&route.replace("{*", "{"))
+    if !matches!(*request.method(), Method::GET | Method::HEAD) || !READS.contains(&route.replace("{*", "{"))
     {
         return Ok(next.run(request).await);
     }

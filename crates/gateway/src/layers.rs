@@ -27,7 +27,8 @@ pub async fn outer(
 /// Around the routes of the OpenAPI document.
 pub async fn inner(State(gateway): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
     let (gateway, route) = (&*gateway, route.as_str());
-    let date = |request| async move { dates::prove_and_date(gateway, route, request, next).await.into_response() };
+    let date =
+        |request| async move { dates::prove_and_date(gateway, route, request, next).await.into_response() };
     let check = |request| async move {
         match parameters::check(gateway, route, request).await {
             Ok(request) => date(request).await,

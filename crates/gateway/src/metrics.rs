@@ -17,9 +17,9 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 
-use super::{Gateway, Shared};
 use super::governance::Upgrade;
 use super::shapes::{Ending, Status};
+use super::{Gateway, Shared};
 
 /// In seconds. A read takes milliseconds, a booking a block or two, and a write that is undecided half a minute.
 const BUCKETS: [f64; 12] = [0.005, 0.025, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 2.0, 5.0, 15.0, 60.0];
@@ -119,7 +119,12 @@ impl Default for Metrics {
 }
 
 /// Times a request that has matched a route, and notes how it has [`Ended`] if it is a write.
-pub async fn measure<F>(gateway: &Gateway, route: &str, request: Request, next: impl FnOnce(Request) -> F) -> Response
+pub async fn measure<F>(
+    gateway: &Gateway,
+    route: &str,
+    request: Request,
+    next: impl FnOnce(Request) -> F,
+) -> Response
 where
     F: Future<Output = Response>,
 {

@@ -24,7 +24,8 @@ static POSTED: LazyLock<HashSet<&str>> = LazyLock::new(|| {
 
 /// Gives back the request that is to be answered.
 pub async fn check(gateway: &Gateway, route: &str, request: Request) -> Result<Request, Response> {
-    let Query(given) = Query::<Vec<(String, String)>>::try_from_uri(request.uri()).map_err(IntoResponse::into_response)?;
+    let Query(given) =
+        Query::<Vec<(String, String)>>::try_from_uri(request.uri()).map_err(IntoResponse::into_response)?;
     let is_posted = request.method() == Method::POST && POSTED.contains(route);
     if given.is_empty() && (is_posted || request.body().is_end_stream()) {
         return Ok(request);
@@ -32,7 +33,12 @@ pub async fn check(gateway: &Gateway, route: &str, request: Request) -> Result<R
     Box::pin(compare(gateway, route, &given, request)).await.map_err(IntoResponse::into_response)
 }
 
-async fn compare(gateway: &Gateway, route: &str, given: &[(String, String)], request: Request) -> Result<Request, Refusal> {
+async fn compare(
+    gateway: &Gateway,
+    route: &str,
+    given: &[(String, String)],
+    request: Request,
+) -> Result<Request, Refusal> {
     let has_body = !request.body().is_end_stream();
     let method = request.method().as_str().to_lowercase().replace("head", "get");
     let described = &DOCUMENT["paths"][route.replace("{*", "{")][method];

@@ -38,8 +38,7 @@ pub async fn admit(gateway: Arc<Gateway>, caller: Caller, request: Request, next
     } else {
         StatusCode::OK
     };
-    let work =
-        client::with_retry_after(client::with_replay(guard::admit(&gateway, caller, request, next)));
+    let work = client::with_retry_after(client::with_replay(guard::admit(&gateway, caller, request, next)));
     let (((admitted, _), retry_after), has_sent) = client::with_has_sent(work).await;
     let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
     let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));

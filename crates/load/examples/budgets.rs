@@ -107,11 +107,15 @@ fn appointment(op: &Op, plain: Offer, doors: u16) -> Offer {
     let tag = Tag(std::array::from_fn(|_| dice.below(256) as u8));
     // Three in ten name their door, and the others list those that they found free.
     let named = (dice.below(10) < 3).then(|| dice.below(doors.into()) as u16);
-    let free = (0..doors).filter(|door| named.map_or(*door == 0 || dice.below(6) > 0, |named| named == *door));
+    let free =
+        (0..doors).filter(|door| named.map_or(*door == 0 || dice.below(6) > 0, |named| named == *door));
     let wish = wish(start as u32..(start + minutes) as u32, free, 1);
     let [own, owner] = [op.broker, resource.owner.0].map(|broker| format!("b{broker}"));
     let take = Take { resource, tag, ..take([wish]) };
-    Offer { read_height: plain.read_height, ..booking([&own, &owner], take, SEALED_BYTES, || dice.below(256) as u8) }
+    Offer {
+        read_height: plain.read_height,
+        ..booking([&own, &owner], take, SEALED_BYTES, || dice.below(256) as u8)
+    }
 }
 
 fn sign(
@@ -161,7 +165,9 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
 
     let bytes = log.payload(std::slice::from_ref(&bookings));
     samples.add("bytes", bytes.len() as f64);
-    let encode_under = |protocol| Payload::encode_under(protocol, log.genesis.id(), transactions.iter().map(|it| &**it), Vec::new());
+    let encode_under = |protocol| {
+        Payload::encode_under(protocol, log.genesis.id(), transactions.iter().map(|it| &**it), Vec::new())
+    };
     let long = samples.time("encode long", || encode_under(Protocol::V3));
     samples.add("long bytes", long.len() as f64);
     samples.time("encode", || encode_under(Protocol::NEWEST));

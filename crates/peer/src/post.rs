@@ -268,7 +268,8 @@ impl Post {
         let caller = (rank == Rank::Strangers || rank == Rank::Clients && is_enrolled).then_some(caller);
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
-                if matches!(&message, Message::Ask { query: Query::Keeper(query), .. } if query.is_for_chunk()) {
+                if matches!(&message, Message::Ask { query: Query::Keeper(query), .. } if query.is_for_chunk())
+                {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
                 match self.keepers[lane].offer_for(

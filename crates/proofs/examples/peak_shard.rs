@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Instant;
 
-use harborline_proofs::claims::{self, Area, Entry, Fact, Kind, Lane, Minute, Name, Page, Resource, Span, Tag};
+use harborline_proofs::claims::{
+    self, Area, Entry, Fact, Kind, Lane, Minute, Name, Page, Resource, Span, Tag,
+};
 use harborline_proofs::codec::{decode, encode};
 use harborline_proofs::compressed_fold::CompressedFold;
 use harborline_proofs::fold::{Fold, FoldResult};
@@ -16,7 +18,9 @@ use harborline_proofs::row::{Kept, Past, Path, Row};
 use harborline_proofs::run::{Link, Run};
 use harborline_proofs::table::{Cadence, Table};
 use harborline_proofs::tree::Tree;
-use harborline_proofs::{BrokerId, Hash, Height, Key, PeerId, Position, Protocol, Rule, Shard, Time, Value, Writer};
+use harborline_proofs::{
+    BrokerId, Hash, Height, Key, PeerId, Position, Protocol, Rule, Shard, Time, Value, Writer,
+};
 
 type Fallible<T = ()> = Result<T, Box<dyn Error>>;
 
@@ -62,7 +66,11 @@ fn appointment(height: u64, nth: u64, at: Option<(u64, u64)>) -> [Row; 3] {
     let start = Minute(page(day).span().start().0 + 360 + 15 * draw("start", 40) as u32);
     let span = Span::new(start, 60 + 15 * draw("length", 5) as u32).expect("a span");
     let area = Area { span, lanes: Lane::new(draw("door", 32) as u16).into_iter().collect() };
-    let fact = Fact::Claim { tag: Tag(*Hash::of("tag", &(height, nth)).0.first_chunk().expect("a tag")), hold: None, area };
+    let fact = Fact::Claim {
+        tag: Tag(*Hash::of("tag", &(height, nth)).0.first_chunk().expect("a tag")),
+        hold: None,
+        area,
+    };
     let (holder, time) = (BrokerId(draw("broker", 3000) as u32), Time(1_800_000_000_000 + 200 * height));
     let (value, index) = (encode(&(time, &fact, Protocol::NEWEST)), draw("index", 8000) as u32);
     let position = claims::Position { height: Height(height), index, ..claims::Position::default() };
@@ -104,11 +112,18 @@ fn timed<T>(items: u64, work: impl Fn() -> T) -> f64 {
 }
 
 fn runs(protocol: Protocol, count: u64, block: fn(u64) -> Vec<Row>) -> Vec<Run> {
-    (PAST_BLOCKS + 1..=PAST_BLOCKS + count).map(|height| Run::under(protocol, SHARD, Height(height), block(height))).collect()
+    (PAST_BLOCKS + 1..=PAST_BLOCKS + count)
+        .map(|height| Run::under(protocol, SHARD, Height(height), block(height)))
+        .collect()
 }
 
 /// Prints the mean cost of a booking's two proofs, for each of the first `facilities` and its page of `day`.
-fn read(protocol: Protocol, (tree, rows): (&Tree, &BTreeMap<Path, Kept>), runs: &[Run], (facilities, day): (u64, u64)) -> Fallible {
+fn read(
+    protocol: Protocol,
+    (tree, rows): (&Tree, &BTreeMap<Path, Kept>),
+    runs: &[Run],
+    (facilities, day): (u64, u64),
+) -> Fallible {
     // The tree has every past block, as if one run of that height had been folded.
     let mut chain = Vec::new();
     let past = Run::new(SHARD, Height(PAST_BLOCKS), vec![row("past/a", Vec::new(), PAST_BLOCKS)]);
@@ -117,7 +132,8 @@ fn read(protocol: Protocol, (tree, rows): (&Tree, &BTreeMap<Path, Kept>), runs: 
     let mut table = Table::new([tree_root]).advance(past.height(), Cadence::every(1), &[past.summary()], &[]);
     for run in runs {
         chain.push((table.entry(SHARD).ok_or("no entry")?.head, run.clone()));
-        table = table.advance(run.height(), Cadence::every(64), &[run.summary()], &std::mem::take(&mut folds));
+        table =
+            table.advance(run.height(), Cadence::every(64), &[run.summary()], &std::mem::take(&mut folds));
     }
     let view = View { entry: &table.prove(SHARD).ok_or("no entry")?, runs: &chain, tree, rows };
     let (is_dense, mut sums) = (protocol.has(Rule::DenseProofs), [[0.0; 3]; 2]);
@@ -132,23 +148,39 @@ fn read(protocol: Protocol, (tree, rows): (&Tree, &BTreeMap<Path, Kept>), runs: 
             Ok(if is_dense { proof.densely() } else { proof }.send(&mut sent).map(|()| sent)?)
         };
         let sent = prove()?;
-        let check = || ReadProof::receive(&mut &sent[..]).map(|it| it.check(table.root(), key).expect("it is true"));
+        let check =
+            || ReadProof::receive(&mut &sent[..]).map(|it| it.check(table.root(), key).expect("it is true"));
         add(0, &sent, timed(facilities, prove), timed(facilities, check));
 
         let (resource, page) = (facility(number), page(day));
-        let ranges = [resource.pages(page..=page).into(), resource.lane_names().into(), KeyRange::only(&resource.plan_key(None))];
+        let ranges = [
+            resource.pages(page..=page).into(),
+            resource.lane_names().into(),
+            KeyRange::only(&resource.plan_key(None)),
+        ];
         let scan = &Scan::new(ranges.map(|range| (range, None)).into()).ok_or("no scan")?;
         let scan = &scan.following_deed_in(view)?.ok_or("no deed")?;
         let prove = || -> Fallible<Vec<u8>> {
-            let proof = if is_dense { ScanProof::prove_densely(view, scan, false) } else { ScanProof::prove(view, scan) }?;
+            let proof = if is_dense {
+                ScanProof::prove_densely(view, scan, false)
+            } else {
+                ScanProof::prove(view, scan)
+            }?;
             let mut sent = Vec::new();
             Ok(proof.send(&mut sent).map(|()| sent)?)
         };
         let sent = prove()?;
-        let check = || ScanProof::receive(&mut &sent[..]).map(|it| it.check(table.root(), scan).expect("it is true"));
+        let check =
+            || ScanProof::receive(&mut &sent[..]).map(|it| it.check(table.root(), scan).expect("it is true"));
         add(1, &sent, timed(facilities, prove), timed(facilities, check));
     }
-    println!("{:4} | {protocol} | {:.0?} | {:.0?} | {:.0}", runs.len(), sums[0], sums[1], sums[0][0] + sums[1][0]);
+    println!(
+        "{:4} | {protocol} | {:.0?} | {:.0?} | {:.0}",
+        runs.len(),
+        sums[0],
+        sums[1],
+        sums[0][0] + sums[1][0]
+    );
     Ok(())
 }
 
@@ -169,12 +201,15 @@ fn main() -> Fallible {
     let rows = &BTreeMap::from_iter(kept.map(|kept| (kept.path.clone(), kept)));
     let (tree, protocols) = (&Tree::over(rows)?, [Protocol::V3, Protocol::V4]);
 
-    println!("blocks in a fold | version | for an appointment: its bytes | µs to prove it, check it, decode the runs, apply them");
+    println!(
+        "blocks in a fold | version | for an appointment: its bytes | µs to prove it, check it, decode the runs, apply them"
+    );
     for (blocks, protocol) in [32, 64, 128].into_iter().flat_map(|blocks| protocols.map(|it| (blocks, it))) {
         let runs = &runs(protocol, blocks, block);
         let (count, sent) = (blocks * APPOINTMENTS, encode(runs));
         let from = Link { height: Height(PAST_BLOCKS), ..Link::default() };
-        let prove = || Fold::prove(SHARD, from, runs, tree, rows).map(|it| CompressedFold::under(protocol, it));
+        let prove =
+            || Fold::prove(SHARD, from, runs, tree, rows).map(|it| CompressedFold::under(protocol, it));
         let fold = encode(&prove()?);
         let times = [
             timed(count, || prove().map(|fold| encode(&fold))),
@@ -185,10 +220,14 @@ fn main() -> Fallible {
         println!("{blocks:4} | {protocol} | {} | {times:.1?}", fold.len() as u64 / count);
     }
 
-    println!("unfolded runs | version | bytes, and µs to prove and to check: that a record is absent | a deed, plan and page | both");
+    println!(
+        "unfolded runs | version | bytes, and µs to prove and to check: that a record is absent | a deed, plan and page | both"
+    );
     for (count, protocol) in [12, 44, 76].into_iter().flat_map(|count| protocols.map(|it| (count, it))) {
         read(protocol, (tree, rows), &runs(protocol, count, block), (FACILITIES, DAY))?;
     }
     println!("the same for the mean request of the benchmark, at 12,000 a second");
-    protocols.into_iter().try_for_each(|it| read(it, (tree, rows), &runs(it, 76, benchmark_block), (1, NEW_DAY)))
+    protocols
+        .into_iter()
+        .try_for_each(|it| read(it, (tree, rows), &runs(it, 76, benchmark_block), (1, NEW_DAY)))
 }

@@ -165,7 +165,10 @@ impl Body {
         let claimed = claimed.iter().flat_map(|packed| unpacked(packed));
         let mut rows = Vec::with_capacity(USUAL_ROWS * indexed.len());
         Self::borrowed_rows(indexed.into_iter(), height).chain(claimed).for_each(|row| rows.push(row));
-        Run::all(self.stamp.protocol, shards, height, &rows).into_iter().map(|run| (run.shard(), run)).collect()
+        Run::all(self.stamp.protocol, shards, height, &rows)
+            .into_iter()
+            .map(|run| (run.shard(), run))
+            .collect()
     }
 
     pub fn outcomes(&self, federation: FederationId) -> Outcomes {

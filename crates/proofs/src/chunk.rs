@@ -59,12 +59,19 @@ impl Chunk {
     /// Undoes [`Self::since`] with the `own` rows of an older copy, which are believed no more than the chunk is. There is
     /// nothing if they cannot be read, or if the result is longer than a chunk of `bytes` can be.
     pub fn filled(self, own: &dyn Rows, after: Option<&Key>, bytes: usize) -> Option<Self> {
-        let given = Vec::from_iter(self.rows.into_iter().map(|(row, past)| (Path::of(&row.key), (row, past))));
-        let (start, end) = (after.map(Path::after), given.last().filter(|_| self.more).map(|(path, _)| path.clone()));
-        let span = Span { first: start.as_deref().unwrap_or_default(), last: end.as_deref().unwrap_or(Span::ALL.last) };
+        let given =
+            Vec::from_iter(self.rows.into_iter().map(|(row, past)| (Path::of(&row.key), (row, past))));
+        let (start, end) =
+            (after.map(Path::after), given.last().filter(|_| self.more).map(|(path, _)| path.clone()));
+        let span = Span {
+            first: start.as_deref().unwrap_or_default(),
+            last: end.as_deref().unwrap_or(Span::ALL.last),
+        };
         let (mut given, mut rows, mut room) = (given.into_iter().peekable(), Vec::new(), Some(bytes));
         let mut merge = |kept: Kept| {
-            rows.extend(std::iter::from_fn(|| given.next_if(|(path, _)| *path < kept.path)).map(|(_, row)| row));
+            rows.extend(
+                std::iter::from_fn(|| given.next_if(|(path, _)| *path < kept.path)).map(|(_, row)| row),
+            );
             if given.peek().is_none_or(|(path, _)| *path != kept.path) {
                 room = room.and_then(|room| room.checked_sub(kept.bytes()));
                 let past = kept.past();

@@ -90,7 +90,12 @@ impl BorshDeserialize for CompressedFold {
             let fold = Fold::from_dense(&bytes).ok_or_else(|| invalid("not a dense fold"))?;
             let len = Some(encoded_len(&fold)).filter(|len| may_compress(*len, bytes.len()));
             let len = len.ok_or_else(|| invalid(MISSHAPEN))?;
-            return take_room(len + bytes.len()).map(|()| Self { fold, plain_len: len as u32, is_dense: true, bytes });
+            return take_room(len + bytes.len()).map(|()| Self {
+                fold,
+                plain_len: len as u32,
+                is_dense: true,
+                bytes,
+            });
         }
         let (len, is_plain) = (plain_len as usize, plain_len as usize == bytes.len());
         if !is_plain && !may_compress(len, bytes.len()) {

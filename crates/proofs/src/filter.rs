@@ -191,7 +191,8 @@ mod tests {
     fn it_admits_all_of_its_paths_and_few_others_unless_it_is_too_large() {
         let paths: Vec<_> = (0..10_000u32).map(u32::to_be_bytes).collect();
         for (count, others) in [(20, 100..600), (BYTES_MAX, 100..400), (BYTES_MAX + 1, 9000..10_000)] {
-            let filter = Filter::of(&Vec::from_iter(paths[..count].iter().map(|path| Probe::of(path).whole)), false);
+            let filter =
+                Filter::of(&Vec::from_iter(paths[..count].iter().map(|path| Probe::of(path).whole)), false);
             let admitted =
                 |paths: &[[u8; 4]]| paths.iter().filter(|path| filter.admits(Probe::of(*path))).count();
             assert_eq!(admitted(&paths[..count]), count);

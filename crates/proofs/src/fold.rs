@@ -76,8 +76,11 @@ impl Fold {
             })?;
             roots.push(run.root(hasher, trie));
         }
-        let to =
-            self.runs.iter().zip(roots).fold(self.from, |to, (run, root)| to.then(run.height, hasher.get(root)));
+        let to = self
+            .runs
+            .iter()
+            .zip(roots)
+            .fold(self.from, |to, (run, root)| to.then(run.height, hasher.get(root)));
         hasher.clear();
 
         let mut writes: Vec<_> = writes.iter().map(|write| (&paths[write.0.clone()], write)).collect();

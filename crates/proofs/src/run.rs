@@ -95,7 +95,12 @@ struct Inner {
 }
 
 impl Inner {
-    fn new(summary: RunSummary, rows: Arc<Encoded>, is_paged: bool, index: Option<(Filter, Sorted)>) -> Arc<Self> {
+    fn new(
+        summary: RunSummary,
+        rows: Arc<Encoded>,
+        is_paged: bool,
+        index: Option<(Filter, Sorted)>,
+    ) -> Arc<Self> {
         let index = index.map(Box::new).map_or_else(OnceLock::new, OnceLock::from);
         Arc::new(Self { summary, rows, is_paged, index, paths: OnceLock::new() })
     }
@@ -241,7 +246,12 @@ impl Run {
             at + order[at..].partition_point(|(start, _)| Some(shards.of_start(*start)) == shard)
         };
         cores::flatten(cores::split(order.len(), CORE_ROWS_MIN, |some| {
-            Self::hashed((protocol, shards), height, (rows, folders), &order[run_start(some.start)..run_start(some.end)])
+            Self::hashed(
+                (protocol, shards),
+                height,
+                (rows, folders),
+                &order[run_start(some.start)..run_start(some.end)],
+            )
         }))
     }
 

@@ -48,11 +48,17 @@ impl Core {
     /// The height that a read of `count` keys or ranges is to be held for, if any.
     pub fn gathers_at(&self, at: At, count: usize) -> Option<Height> {
         let At::Preferably(height) = at else { return None };
-        (count <= WANTED_MAX && !is_bulk() && self.gathering.note_read(self.settings().shards)).then_some(height)
+        (count <= WANTED_MAX && !is_bulk() && self.gathering.note_read(self.settings().shards))
+            .then_some(height)
     }
 
     /// What `keys` hold at `height`, or later if their keeper lacks that height. There is nothing unless they lie in one shard.
-    pub fn gather_keys(self: &Arc<Self>, keys: &[Key], height: Height, deadline: Instant) -> Option<Shared<ProvenRow>> {
+    pub fn gather_keys(
+        self: &Arc<Self>,
+        keys: &[Key],
+        height: Height,
+        deadline: Instant,
+    ) -> Option<Shared<ProvenRow>> {
         let mut shards = keys.iter().map(|key| self.shard(&key.folder_hash()));
         let shard = shards.next().filter(|first| shards.all(|shard| shard == *first))?;
         let ask = |core: Arc<Self>, at, callers: Vec<_>| async move {
@@ -83,7 +89,12 @@ impl Core {
             share(callers, &ranges, core.scan(&ranges, at, deadline).await.ok()?);
             Some(())
         };
-        self.hold(|core| &core.gathering.ranges, (self.shard(folder), height), (ranges.to_vec(), deadline), ask)
+        self.hold(
+            |core| &core.gathering.ranges,
+            (self.shard(folder), height),
+            (ranges.to_vec(), deadline),
+            ask,
+        )
     }
 
     /// The first caller to be held starts the task that will `ask` for all.

@@ -140,7 +140,8 @@ impl Client {
         let (core, scan) =
             (&self.core, &Scan::new(vec![(range.keys(), None)]).expect("one range is in order"));
         let page = |at, deadline| async move {
-            let ((header, (proven, _)), mut ranges) = (core.scan_once((scan, &[]), at, deadline).await?, Vec::new());
+            let ((header, (proven, _)), mut ranges) =
+                (core.scan_once((scan, &[]), at, deadline).await?, Vec::new());
             let (rest, rows) = (proven.add_to(&mut ranges), ranges.remove(0).rows);
             Ok(Listing { header, next: rest.and(rows.last()).map(|row| row.key.clone()), rows })
         };

@@ -175,8 +175,10 @@ impl Snapshot {
     pub async fn prove(&self, scan: &Scan) -> Result<Vec<ScanProof>, Error> {
         let prove = |at, deadline| async move {
             let mut proofs = Vec::new();
-            let (header, _) =
-                self.core().scan_showing((scan.clone(), &[]), at, deadline, |proof| proofs.push(*proof)).await?;
+            let (header, _) = self
+                .core()
+                .scan_showing((scan.clone(), &[]), at, deadline, |proof| proofs.push(*proof))
+                .await?;
             Ok((header, proofs))
         };
         self.insist_on_height();
@@ -224,7 +226,8 @@ impl Snapshot {
         if let Some(all) = self.gathered(&ranges).await? {
             return Ok(all);
         }
-        Box::pin(scans.under_way.get((height, ranges.clone()), || self.scan_from_keeper(&ranges), |_| false)).await
+        Box::pin(scans.under_way.get((height, ranges.clone()), || self.scan_from_keeper(&ranges), |_| false))
+            .await
     }
 
     /// What `ranges` held at the snapshot's height, if the client is busy and has had them proved with other callers'.

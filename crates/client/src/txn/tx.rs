@@ -334,7 +334,10 @@ impl Tx {
             };
             let read = match self.gathered(&keys).await {
                 Some(read) => read,
-                None => Box::pin(self.0.core.read_showing(&keys, self.at_or_later(), self.0.deadline, show)).await?,
+                None => {
+                    Box::pin(self.0.core.read_showing(&keys, self.at_or_later(), self.0.deadline, show))
+                        .await?
+                }
             };
             if let At::Preferably(height) = self.at_or_later()
                 && height < read.header.height

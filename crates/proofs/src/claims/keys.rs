@@ -151,7 +151,8 @@ impl Numbers {
         room[..len].copy_from_slice(start.as_bytes());
         for number in numbers {
             let digits = (u64::BITS - number.leading_zeros()).div_ceil(4) as u8;
-            let (length, number) = if is_reversed { (b'Z' - digits, !number) } else { (b'A' + digits, number) };
+            let (length, number) =
+                if is_reversed { (b'Z' - digits, !number) } else { (b'A' + digits, number) };
             room[len] = length;
             len += 1 + usize::from(digits);
             for nth in 0..usize::from(digits) {
@@ -162,7 +163,11 @@ impl Numbers {
     }
 
     #[inline(always)]
-    fn of_position(start: &str, Position { generation, height, index, row }: Position, is_reversed: bool) -> Self {
+    fn of_position(
+        start: &str,
+        Position { generation, height, index, row }: Position,
+        is_reversed: bool,
+    ) -> Self {
         Self::of(start, [generation.into(), height.0, index.into(), row.into()], is_reversed)
     }
 

@@ -54,7 +54,8 @@ fn take_path(bytes: &mut &[u8], path: &mut Vec<u8>, height: Height) -> Option<()
     if kind & IS_HEX == 0 {
         path.extend_from_slice(bytes.split_off(..kind >> 2)?);
     } else {
-        let digits = bytes.split_off(..(kind >> 2).div_ceil(2))?.iter().flat_map(|pair| [pair >> 4, pair & 15]);
+        let digits =
+            bytes.split_off(..(kind >> 2).div_ceil(2))?.iter().flat_map(|pair| [pair >> 4, pair & 15]);
         path.extend(digits.take(kind >> 2).map(|digit| DIGITS[usize::from(digit)]));
     }
     if kind & IS_OWN != 0 {
@@ -216,7 +217,8 @@ impl Fold {
             }
             Some(RunProof { height, filter, trie: prover.finish() })
         };
-        let runs = List::<_, UNFOLDED_RUNS_MAX>::new(runs.into_iter().map(build).collect::<Option<_>>()?).ok()?;
+        let runs =
+            List::<_, UNFOLDED_RUNS_MAX>::new(runs.into_iter().map(build).collect::<Option<_>>()?).ok()?;
         Some(Self { shard, from, runs, witness: take_witness(bytes, &paths, from.height)? })
     }
 }

@@ -121,7 +121,8 @@ pub(super) fn put_rows(bytes: &mut Vec<u8>, rows: &[Row], mut height: Height) {
     for row in rows {
         let (key, value) = (row.key.as_str().as_bytes(), row.value.as_ref().map(Value::as_bytes));
         let Row { writer, position: Position { height: written, index }, .. } = *row;
-        let own = RowName::split_own(key).filter(|(_, at)| (at.height, at.index, at.row) == (written, index, 0));
+        let own =
+            RowName::split_own(key).filter(|(_, at)| (at.height, at.index, at.row) == (written, index, 0));
         let is_patch = value.is_some_and(|it| it.len() == last_value.len() && it.len() <= PATCH_BYTES_MAX);
         let flags = [
             (value.is_some(), HAS_VALUE),
@@ -146,7 +147,9 @@ pub(super) fn put_rows(bytes: &mut Vec<u8>, rows: &[Row], mut height: Height) {
                 for (new, old) in value.chunks(8).zip(last_value.chunks(8)) {
                     let mask = bytes.len();
                     bytes.push(0);
-                    for (nth, (new, _)) in new.iter().zip(old).enumerate().filter(|(_, (new, old))| new != old) {
+                    for (nth, (new, _)) in
+                        new.iter().zip(old).enumerate().filter(|(_, (new, old))| new != old)
+                    {
                         bytes[mask] |= 1 << nth;
                         bytes.push(*new);
                     }
@@ -162,7 +165,8 @@ pub(super) fn put_rows(bytes: &mut Vec<u8>, rows: &[Row], mut height: Height) {
 pub(super) fn take_rows<const MAX: usize>(bytes: &mut &[u8], mut height: Height) -> Option<List<Row, MAX>> {
     let count = take(bytes).filter(|count| *count <= MAX.min(bytes.len()))?;
     take_room(count * size_of::<Row>()).ok()?;
-    let (mut rows, mut key, mut writer) = (Vec::<Row>::with_capacity(count), Vec::with_capacity(128), Writer::default());
+    let (mut rows, mut key, mut writer) =
+        (Vec::<Row>::with_capacity(count), Vec::with_capacity(128), Writer::default());
     for _ in 0..count {
         let flags = *bytes.split_off_first()?;
         if flags & HAS_SAME_WRITER == 0 {
@@ -192,7 +196,8 @@ pub(super) fn take_rows<const MAX: usize>(bytes: &mut &[u8], mut height: Height)
             None
         };
         take_room(key.len()).ok()?;
-        let (key, value) = (Key::new(str::from_utf8(&key).ok()?).ok()?, value.map(Value::new).transpose().ok()?);
+        let (key, value) =
+            (Key::new(str::from_utf8(&key).ok()?).ok()?, value.map(Value::new).transpose().ok()?);
         rows.push(Row { key, value, writer, position: Position { height, index } });
     }
     List::new(rows).ok()

@@ -80,9 +80,10 @@ impl Scan {
     /// There is none unless the ranges are in order of their folders' hashes and their starts, apart, and not too many.
     pub fn new(ranges: Vec<(KeyRange, Option<Height>)>) -> Option<Self> {
         let scan = Self(List::new(ranges).ok().filter(|ranges| !ranges.is_empty())?);
-        let edges = scan.0.iter().zip(scan.folders()).flat_map(|((range, _), folder)| {
-            [(folder, (&range.from).min(&range.to)), (folder, &range.to)]
-        });
+        let edges =
+            scan.0.iter().zip(scan.folders()).flat_map(|((range, _), folder)| {
+                [(folder, (&range.from).min(&range.to)), (folder, &range.to)]
+            });
         edges.is_sorted().then_some(scan)
     }
 
@@ -136,7 +137,10 @@ impl Scan {
                 let Some(row) = first_in(&left)? else { break };
                 left.follows = !left.range.pass(&row.key);
                 if !left.follows {
-                    show(&std::mem::replace(&mut start, left.range.from.clone()), &Bound::after(row.key.name()));
+                    show(
+                        &std::mem::replace(&mut start, left.range.from.clone()),
+                        &Bound::after(row.key.name()),
+                    );
                 }
                 (count, bytes) = (count + 1, bytes + row.bytes());
                 is_full = count == ScanProof::ROWS_MAX || bytes > ScanProof::ROW_BYTES;
@@ -287,12 +291,16 @@ impl ScanProof {
         let (found, Chain { entry, base, runs }, mut tree) = Self::find(view, scan, &folders)?;
         let rows = found.with_paths(&folders, room);
         let is_newest = |path: &[u8], height: Height| {
-            rows.binary_search_by_key(&path, |(path, _)| path).is_ok_and(|at| rows[at].1.position.height == height)
+            rows.binary_search_by_key(&path, |(path, _)| path)
+                .is_ok_and(|at| rows[at].1.position.height == height)
         };
         let mut runs = runs.into_vec();
-        runs.iter_mut().for_each(|RunProof { height, trie, .. }| trie.abridge(|path, _| is_newest(path, *height)));
+        runs.iter_mut()
+            .for_each(|RunProof { height, trie, .. }| trie.abridge(|path, _| is_newest(path, *height)));
         if let Some(tree) = &mut tree {
-            tree.abridge(|path, leaf| leaf == Leaf::of_first(leaf.row, leaf.height) && is_newest(path, leaf.height));
+            tree.abridge(|path, leaf| {
+                leaf == Leaf::of_first(leaf.row, leaf.height) && is_newest(path, leaf.height)
+            });
         }
         let rows = List::first_of(found.ranges.into_iter().enumerate().flat_map(|(index, range)| {
             let kept = scan.outdated(index, view.entry).filter(|_| spares_kept);
@@ -365,17 +373,19 @@ impl ScanProof {
         BadProof::unless(folders.iter().all(is_here), "it is about another shard")?;
 
         let (mut claimed, mut old) = (self.rows.iter().peekable(), &[][..]);
-        let (proven, shown) = scan.walk::<BadProof>((entry, &folders), |Left { index, range, follows, .. }| {
-            if !follows {
-                old = scan.outdated(*index, entry).map_or(&[], |_| kept(*index));
-                old = &old[old.partition_point(|row| *row.key.name().as_bytes() < *range.from)..];
-            }
-            let older = old.first().filter(|row| range.holds(&row.key));
-            let is_next = |row: &&Row| range.holds(&row.key) && older.is_none_or(|older| row.key <= older.key);
-            let next = claimed.next_if(is_next).or(older);
-            old = &old[usize::from(older.zip(next).is_some_and(|(older, next)| older.key == next.key))..];
-            Ok(next.cloned())
-        })?;
+        let (proven, shown) =
+            scan.walk::<BadProof>((entry, &folders), |Left { index, range, follows, .. }| {
+                if !follows {
+                    old = scan.outdated(*index, entry).map_or(&[], |_| kept(*index));
+                    old = &old[old.partition_point(|row| *row.key.name().as_bytes() < *range.from)..];
+                }
+                let older = old.first().filter(|row| range.holds(&row.key));
+                let is_next =
+                    |row: &&Row| range.holds(&row.key) && older.is_none_or(|older| row.key <= older.key);
+                let next = claimed.next_if(is_next).or(older);
+                old = &old[usize::from(older.zip(next).is_some_and(|(older, next)| older.key == next.key))..];
+                Ok(next.cloned())
+            })?;
         BadProof::unless(claimed.next().is_none(), WRONG)?;
         let room = &mut Vec::new();
         let rows = proven.with_paths(&folders, room);
@@ -399,7 +409,8 @@ impl ScanProof {
             used = start + heights[start..].partition_point(|height| *height == run);
             &in_runs[start..used]
         })?;
-        let tree = |tree: &PartialTree<Leaf>| self.chain.tree(tree.filled(&in_tree)?.as_ref().unwrap_or(tree));
+        let tree =
+            |tree: &PartialTree<Leaf>| self.chain.tree(tree.filled(&in_tree)?.as_ref().unwrap_or(tree));
         let tree = self.tree.as_ref().map(tree).transpose()?;
         let mut newest = Vec::with_capacity(leaves.len());
         for shown in &shown {

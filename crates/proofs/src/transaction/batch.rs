@@ -319,19 +319,23 @@ impl Batch {
         }
         let offers_len: usize = offers.iter().map(|each| OFFER_LEN_BYTES + each.offer_bytes().len()).sum();
         assert!(offers_len <= BATCH_OFFER_BYTES_MAX, "a batch is within a block's limits");
-        let (flag, lens, compressed, random) = match protocol.has(Rule::ShortOffers).then(|| shortened(&offers)).flatten() {
-            Some(Streams { text, random, .. }) => {
-                (SHORTENED, encode(&[text.len(), random.len()].map(|len| len as u32)), compress(&text), random)
-            }
-            None => {
-                let mut long = Vec::with_capacity(offers_len);
-                for offer in offers.iter().map(|each| each.offer_bytes()) {
-                    long.extend_from_slice(&(offer.len() as u32).to_le_bytes()[..OFFER_LEN_BYTES]);
-                    long.extend_from_slice(offer);
+        let (flag, lens, compressed, random) =
+            match protocol.has(Rule::ShortOffers).then(|| shortened(&offers)).flatten() {
+                Some(Streams { text, random, .. }) => (
+                    SHORTENED,
+                    encode(&[text.len(), random.len()].map(|len| len as u32)),
+                    compress(&text),
+                    random,
+                ),
+                None => {
+                    let mut long = Vec::with_capacity(offers_len);
+                    for offer in offers.iter().map(|each| each.offer_bytes()) {
+                        long.extend_from_slice(&(offer.len() as u32).to_le_bytes()[..OFFER_LEN_BYTES]);
+                        long.extend_from_slice(offer);
+                    }
+                    (0, Vec::new(), compress(&long), Vec::new())
                 }
-                (0, Vec::new(), compress(&long), Vec::new())
-            }
-        };
+            };
         let front = Front {
             federation,
             signers: List::new(signers).expect("a batch is within a block's limits"),

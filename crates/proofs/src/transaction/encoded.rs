@@ -69,7 +69,13 @@ impl Rare {
             let start = end - rest.len();
             let (keys, proof) = Holders::deserialize(rest).ok()?;
             let (is_whole, range) = (matches!(proof, HolderProof::Whole(_)), start..end - rest.len());
-            Some(BorrowedHolders { key_count: keys.len(), is_whole, as_of: proof.as_of(), protocol: proof.protocol(), range })
+            Some(BorrowedHolders {
+                key_count: keys.len(),
+                is_whole,
+                as_of: proof.as_of(),
+                protocol: proof.protocol(),
+                range,
+            })
         };
         let holders = (0..count).map(take).collect::<Option<_>>()?;
         let (action, claims) = super::take_ending(rest).ok()?;

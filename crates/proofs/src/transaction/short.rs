@@ -50,7 +50,10 @@ fn join(offer: &mut Vec<u8>, parts: &[&[u8]]) {
 }
 
 /// Adds what `write` does, after its length in `LEN` bytes.
-fn sized<const LEN: usize>(offer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Option<()> {
+fn sized<const LEN: usize>(
+    offer: &mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>) -> Option<()>,
+) -> Option<()> {
     offer.extend_from_slice(&[0; LEN]);
     let start = offer.len();
     write(offer)?;
@@ -102,7 +105,11 @@ fn shorten(transaction: &Transaction, to: &mut Streams<Vec<u8>>) -> Option<()> {
     }
     text.push(claims.deadline.is_some().into());
     claims.deadline.into_iter().for_each(|deadline| put_near(text, u64::from(start) * MINUTE_MS, deadline.0));
-    put_near(text, std::mem::replace(&mut to.read_height, transaction.read_height().0), transaction.read_height().0);
+    put_near(
+        text,
+        std::mem::replace(&mut to.read_height, transaction.read_height().0),
+        transaction.read_height().0,
+    );
     put_near(text, std::mem::replace(&mut to.start, start.into()), start.into());
     put_bytes(text, own);
     put_bytes(text, label.as_bytes());
@@ -136,7 +143,8 @@ fn lengthen(from: &mut Streams<&[u8]>, offer: &mut Vec<u8>) -> Option<()> {
     *read_height = take_near(text, *read_height)?;
     *start = take_near::<u32>(text, *start)?.into();
     let short = |name: &&[u8]| name.len() <= Key::BYTES_MAX;
-    let (own, label, owner) = (take_bytes(text).filter(short)?, take_bytes(text).filter(short)?, take::<u32>(text)?);
+    let (own, label, owner) =
+        (take_bytes(text).filter(short)?, take_bytes(text).filter(short)?, take::<u32>(text)?);
     let (nonce, tag) = (random.split_off(..NONCE_BYTES)?, random.split_off(..TAG_BYTES)?);
     let name = |offer: &mut Vec<u8>| join(offer, &[&[kind as u8, label.len() as u8], label]);
     let page = |bytes: &mut &[u8]| take_near(bytes, *start / u64::from(PAGE_MINUTES)).map(u32::to_le_bytes);
@@ -159,7 +167,8 @@ fn lengthen(from: &mut Streams<&[u8]>, offer: &mut Vec<u8>) -> Option<()> {
     (0..wishes).try_for_each(|_| {
         (0..3).try_for_each(|_| take::<u64>(text).map(drop)).and_then(|()| take_bytes(text)).map(drop)
     })?;
-    let (digest, sealed, envelope) = (random.split_off(..DIGEST_BYTES)?, random.split_off(..take::<usize>(text)?)?, take_bytes(text)?);
+    let (digest, sealed, envelope) =
+        (random.split_off(..DIGEST_BYTES)?, random.split_off(..take::<usize>(text)?)?, take_bytes(text)?);
 
     offer.extend_from_slice(&1_u16.to_le_bytes());
     let mut id = [0; 2 * TAG_BYTES];
@@ -188,7 +197,10 @@ fn lengthen(from: &mut Streams<&[u8]>, offer: &mut Vec<u8>) -> Option<()> {
         let (minutes, from): (u16, u32) = (take(&mut wished)?, take_near(&mut wished, *start)?);
         let (count, lanes): (u16, _) = (take(&mut wished)?, take_bytes(&mut wished)?);
         let len = u16::try_from(lanes.len()).ok()?;
-        join(offer, &[&from.to_le_bytes(), &minutes.to_le_bytes(), &len.to_le_bytes(), lanes, &count.to_le_bytes()]);
+        join(
+            offer,
+            &[&from.to_le_bytes(), &minutes.to_le_bytes(), &len.to_le_bytes(), lanes, &count.to_le_bytes()],
+        );
     }
     // No amendments.
     offer.extend_from_slice(&[0, 0, guards]);
@@ -208,10 +220,16 @@ fn lengthen(from: &mut Streams<&[u8]>, offer: &mut Vec<u8>) -> Option<()> {
 impl Streams<Vec<u8>> {
     /// Adds the offer of `transaction`, and says whether that is in the short form. `room` is for checking the form.
     pub fn push(&mut self, transaction: &Transaction, room: &mut Vec<u8>) -> bool {
-        let (text, random, read_height, start) = (self.text.len(), self.random.len(), self.read_height, self.start);
+        let (text, random, read_height, start) =
+            (self.text.len(), self.random.len(), self.read_height, self.start);
         room.clear();
         let is_short = shorten(transaction, self).is_some() && {
-            let added = &mut Streams { text: &self.text[text + 1..], random: &self.random[random..], read_height, start };
+            let added = &mut Streams {
+                text: &self.text[text + 1..],
+                random: &self.random[random..],
+                read_height,
+                start,
+            };
             lengthen(added, room).is_some()
                 && *room == transaction.offer_bytes()
                 && added.text.is_empty()

@@ -30,7 +30,8 @@ impl Prover {
                 self.leaf(known, path, leaf);
                 continue;
             };
-            let bits = Some(Prefix::whole(first).shared_bits(Prefix::whole(last))).filter(|it| *it >= known)?;
+            let bits =
+                Some(Prefix::whole(first).shared_bits(Prefix::whole(last))).filter(|it| *it >= known)?;
             let is_left = |path: &[u8]| path.get(bits / 8).is_none_or(|byte| byte >> (7 - bits % 8) & 1 == 0);
             let (left, right) = leaves.split_at(leaves.partition_point(|(path, _)| is_left(path)));
             if left.is_empty() || right.is_empty() {
@@ -132,7 +133,10 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
                 return Some(());
             }
             leaves = &leaves[leaves.partition_point(|(path, _)| way.compare(path).is_gt())..];
-            prover.subtree(known, leaves.split_off(..leaves.partition_point(|(path, _)| way.compare(path).is_eq()))?)
+            prover.subtree(
+                known,
+                leaves.split_off(..leaves.partition_point(|(path, _)| way.compare(path).is_eq()))?,
+            )
         })?;
         Ok(Some(prover.finish()))
     }

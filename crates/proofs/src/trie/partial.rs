@@ -253,10 +253,14 @@ impl<Leaf: Copy> Checked<Leaf> {
     }
 
     /// Every leaf in `span`, in order. Fails if any could be hidden.
-    pub(crate) fn leaves(&self, span: Span) -> Result<impl Iterator<Item = (&[u8], Leaf)> + use<'_, Leaf>, BadProof> {
+    pub(crate) fn leaves(
+        &self,
+        span: Span,
+    ) -> Result<impl Iterator<Item = (&[u8], Leaf)> + use<'_, Leaf>, BadProof> {
         const HIDES: BadProof = BadProof("it hides part of what was asked for");
         let ends = self.ends.as_deref().ok_or(HIDES)?;
-        let ends = &ends[ends.partition_point(|end| self.prefix(end).compare(span.first) == Ordering::Less)..];
+        let ends =
+            &ends[ends.partition_point(|end| self.prefix(end).compare(span.first) == Ordering::Less)..];
         let reach = ends.iter().take_while(|end| self.prefix(end).compare(span.last) != Ordering::Greater);
         let ends = &ends[..reach.count()];
         let shown = |end: &End<Leaf>| Some((self.prefix(end).used_bytes(), end.leaf?));

@@ -14,10 +14,14 @@ use crate::lies::{forgetting, no_byte_changes_what_it_proves, world};
 use crate::{World, key};
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct SentScan(#[borsh(serialize_with = "ScanProof::send", deserialize_with = "ScanProof::receive")] Box<ScanProof>);
+struct SentScan(
+    #[borsh(serialize_with = "ScanProof::send", deserialize_with = "ScanProof::receive")] Box<ScanProof>,
+);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct SentRead(#[borsh(serialize_with = "ReadProof::send", deserialize_with = "ReadProof::receive")] Box<ReadProof>);
+struct SentRead(
+    #[borsh(serialize_with = "ReadProof::send", deserialize_with = "ReadProof::receive")] Box<ReadProof>,
+);
 
 fn folder() -> Folder {
     "~facility/ord-17/B1/".parse().unwrap()
@@ -33,20 +37,26 @@ fn claim(world: &mut World, rows: impl IntoIterator<Item = (u8, char)>, fold: bo
     let row = |((holder, kind), index): ((u8, char), u32)| {
         let party = if kind == 'h' { Party::Holder } else { Party::Owner };
         let section = if kind == 'e' { Section::Evictions } else { Section::Signed(party) };
-        let (group, position) = (&format!("E5152C{holder:02x}"), Position { height, index, ..Position::default() });
-        let value = format!("{:08}{:016x}the same", height.0, harborline_proofs::Hash::of("tag", &position).number());
+        let (group, position) =
+            (&format!("E5152C{holder:02x}"), Position { height, index, ..Position::default() });
+        let value =
+            format!("{:08}{:016x}the same", height.0, harborline_proofs::Hash::of("tag", &position).number());
         (key(&format!("{}{}", folder(), RowName { group, section, position })), Some(value))
     };
     world.block(rows.into_iter().zip(0..).map(row), fold);
 }
 
 /// What a reader makes of an honest keeper's dense answers, and their bytes. It has `kept` each range as of some height.
-fn scan(world: &World, kept: &[(KeyRange, Option<Height>, &[Row])]) -> Result<(Vec<ProvenRange>, usize), BadProof> {
+fn scan(
+    world: &World,
+    kept: &[(KeyRange, Option<Height>, &[Row])],
+) -> Result<(Vec<ProvenRange>, usize), BadProof> {
     let mut rest = Scan::new(kept.iter().map(|(range, known, _)| (range.clone(), *known)).collect());
     let (mut ranges, mut bytes) = (Vec::new(), 0);
     while let Some(scan) = rest {
         let sent = encode(&SentScan(ScanProof::prove_densely(world.view(), &scan, true).unwrap().into()));
-        let (received, kept) = (decode::<SentScan>(&sent).unwrap(), &kept[kept.len() - scan.ranges().len()..]);
+        let (received, kept) =
+            (decode::<SentScan>(&sent).unwrap(), &kept[kept.len() - scan.ranges().len()..]);
         assert_eq!(encode(&received), sent);
         rest = received.0.check_keeping(world.root(), &scan, |index| kept[index].2)?.add_to(&mut ranges);
         bytes += sent.len();
@@ -65,7 +75,9 @@ fn plainly(world: &World, range: &KeyRange, known: Option<Height>) -> ProvenRang
 
 /// Has `range` read by one who kept it after each earlier block, or has nothing.
 fn assert_any_reader_agrees(world: &World, range: &KeyRange, earlier: &mut Vec<(Height, Vec<Row>)>) {
-    for (known, rows) in earlier.iter().map(|(height, rows)| (Some(*height), &rows[..])).chain([(None, &[][..])]) {
+    for (known, rows) in
+        earlier.iter().map(|(height, rows)| (Some(*height), &rows[..])).chain([(None, &[][..])])
+    {
         assert_eq!(scan(world, &[(range.clone(), known, rows)]).unwrap().0, [plainly(world, range, known)]);
     }
     earlier.push((world.table.height(), plainly(world, range, None).rows));
@@ -112,7 +124,8 @@ fn folded(mut world: World, blocks: usize) -> World {
 #[test]
 fn a_claim_takes_under_a_third_of_its_plain_bytes() {
     let (world, asked) = (folded(World::new(), 10), Scan::new(vec![(page(), None)]).unwrap());
-    let (plain, dense) = (encoded_len(&ScanProof::prove(world.view(), &asked).unwrap()), scan(&world, &[(page(), None, &[])]));
+    let (plain, dense) =
+        (encoded_len(&ScanProof::prove(world.view(), &asked).unwrap()), scan(&world, &[(page(), None, &[])]));
     assert!(dense.as_ref().is_ok_and(|(_, dense)| 3 * dense < plain), "{plain}, {:?}", dense.map(|it| it.1));
 }
 
@@ -136,7 +149,8 @@ fn rows_that_are_left_out_or_kept_wrongly_prove_nothing() {
     // The keeper pretends that the reader has a block that it lacks.
     assert!(!passes(old.table.height().next(), &kept));
     let changed = [&kept[..7], &[Row { value: None, ..kept[7].clone() }], &kept[8..]].concat();
-    let made_up = [&kept[..], &[Row { key: key(&format!("{}E5152Cff", folder())), ..kept[0].clone() }]].concat();
+    let made_up =
+        [&kept[..], &[Row { key: key(&format!("{}E5152Cff", folder())), ..kept[0].clone() }]].concat();
     for kept in [&kept[1..], &kept[..99], &changed, &made_up] {
         assert!(!passes(old.table.height(), kept));
     }
@@ -152,7 +166,9 @@ fn no_byte_changes_what_a_dense_proof_says() {
     let asked = Scan::new(vec![(page(), Some(Height(1)))]).unwrap();
     let proof = SentScan(ScanProof::prove_densely(claimed.view(), &asked, true).unwrap().into());
     assert!(proof.0.check(claimed.root(), &asked).is_err());
-    no_byte_changes_what_it_proves(proof, |proof| proof.0.check_keeping(claimed.root(), &asked, |_| &earlier[0]));
+    no_byte_changes_what_it_proves(proof, |proof| {
+        proof.0.check_keeping(claimed.root(), &asked, |_| &earlier[0])
+    });
 
     let (world, keys): (_, [Key; 3]) = (world(), ["dock/0800", "dock/0900", "dock/1200"].map(key));
     let proof = SentRead(ReadProof::prove(world.view(), &keys).unwrap().densely().into());
@@ -162,7 +178,8 @@ fn no_byte_changes_what_a_dense_proof_says() {
 
 #[test]
 fn a_dense_proof_can_leave_out_no_run() {
-    let (world, asked) = (world(), Scan::new(vec![(KeyRange::prefix("dock/".parse().unwrap(), ""), None)]).unwrap());
+    let (world, asked) =
+        (world(), Scan::new(vec![(KeyRange::prefix("dock/".parse().unwrap(), ""), None)]).unwrap());
     let passes = |keeper: &World| {
         ScanProof::prove_densely(keeper.view(), &asked, true).unwrap().check(world.root(), &asked).is_ok()
     };
@@ -175,10 +192,12 @@ fn a_dense_fold_is_shorter_and_no_byte_of_it_makes_another_tree_of_the_same_runs
     let mut claimed = folded(World::new(), 1);
     (0..3).for_each(|block| claim(&mut claimed, [(block, 'h'), (7, 'o'), (200, 'h')], false));
     for world in [world(), claimed] {
-        let [old, dense] = [Protocol::V3, Protocol::V4].map(|protocol| CompressedFold::under(protocol, world.fold()));
+        let [old, dense] =
+            [Protocol::V3, Protocol::V4].map(|protocol| CompressedFold::under(protocol, world.fold()));
         assert!(dense.protocol() == Protocol::V4 && encoded_len(&dense) < encoded_len(&old));
         no_byte_changes_what_it_proves(dense, |fold| {
-            fold.check().and_then(|result| BadProof::unless(world.table.accepts(&result), "not ours").and(Ok(result)))
+            fold.check()
+                .and_then(|result| BadProof::unless(world.table.accepts(&result), "not ours").and(Ok(result)))
         });
     }
 }

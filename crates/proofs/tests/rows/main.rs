@@ -103,7 +103,8 @@ impl World {
                 changed.rows.iter().filter_map(Borrowed::to_kept).map(|kept| (kept.path.clone(), kept)),
             );
         }
-        let run = (!rows.is_empty()).then(|| Run::under(self.protocol, SHARD, height, rows.into_iter().rev().collect()));
+        let run = (!rows.is_empty())
+            .then(|| Run::under(self.protocol, SHARD, height, rows.into_iter().rev().collect()));
         self.table = self.table.advance(
             height,
             Cadence::every(FOLD_PERIOD),

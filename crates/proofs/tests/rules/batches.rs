@@ -4,11 +4,11 @@ use fixtures::claims::{booking, take, wish};
 use fixtures::{Dice, Log, secret};
 use harborline_proofs::claims::{Claims, Hold, Party, Tag, Take};
 use harborline_proofs::codec::List;
-use harborline_proofs::transaction::{Basis, Offer};
-use harborline_proofs::{Height, Protocol, Time};
 use harborline_proofs::codec::encode;
 use harborline_proofs::identity::all_signed;
 use harborline_proofs::transaction::{Admissible, Batch, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned};
+use harborline_proofs::transaction::{Basis, Offer};
+use harborline_proofs::{Height, Protocol, Time};
 
 fn signature_batch(log: &Log, count: usize) -> Vec<SignedTransaction> {
     let signer = secret("b0.0");
@@ -69,14 +69,18 @@ fn bookings(log: &Log) -> Vec<SignedTransaction> {
         let tag = Tag(std::array::from_fn(|_| dice.below(256) as u8));
         booking(brokers, Take { tag, ..take }, sealed, || dice.below(256) as u8)
     };
-    let (one, hold) = (take([wish(600..690, 0..40, 1)]), Some(Hold { lapse: Time(7), confirmer: Party::Owner }));
+    let (one, hold) =
+        (take([wish(600..690, 0..40, 1)]), Some(Hold { lapse: Time(7), confirmer: Party::Owner }));
     let plain = book(["b0", "b1"], one.clone(), 144);
     let with = |change: &dyn Fn(&mut Claims)| {
         let mut claims = Claims::clone(plain.claims.as_ref().unwrap());
         change(&mut claims);
         Offer { claims: Some(claims.into()), ..plain.clone() }
     };
-    let writing = |writes| Offer { common: harborline_proofs::transaction::Part { writes, ..plain.common.clone() }, ..plain.clone() };
+    let writing = |writes| Offer {
+        common: harborline_proofs::transaction::Part { writes, ..plain.common.clone() },
+        ..plain.clone()
+    };
     let record = plain.common.writes[0].clone();
     let offers = [
         Offer { read_height: Height(u64::MAX), ..book(["b1", "b1"], Take { hold, ..one.clone() }, 0) },
@@ -88,11 +92,18 @@ fn bookings(log: &Log) -> Vec<SignedTransaction> {
         with(&|claims| claims.takes = List::first_of([claims.takes[0].clone(), one.clone()])),
         with(&|claims| claims.amendments = List::first_of([fixtures::claims::eviction(2)])),
         writing(List::first_of([record.clone(), record.clone()])),
-        writing(List::first_of([harborline_proofs::transaction::Write { basis: Basis::Unread, ..record.clone() }])),
+        writing(List::first_of([harborline_proofs::transaction::Write {
+            basis: Basis::Unread,
+            ..record.clone()
+        }])),
         writing(List::default()),
         log.draft(0, "dock/a=1").offer,
     ];
-    [plain.clone()].into_iter().chain(offers).map(|offer| offer.sign(log.genesis.id(), &secret("b0.0")).unwrap()).collect()
+    [plain.clone()]
+        .into_iter()
+        .chain(offers)
+        .map(|offer| offer.sign(log.genesis.id(), &secret("b0.0")).unwrap())
+        .collect()
 }
 
 const SHORT: usize = 5;
@@ -104,7 +115,8 @@ fn the_short_form_gives_back_every_offer_byte_for_byte_and_needs_version_4() {
     let sets = (0..all.len()).map(|nth| (&all[nth..=nth], nth < SHORT)).chain([(&all[..], true)]);
     for (some, is_short) in sets {
         let some = some.iter().map(|each| &**each);
-        let [old, new] = [Protocol::V3, Protocol::V4].map(|it| Batch::encode_under(it, federation, some.clone()));
+        let [old, new] =
+            [Protocol::V3, Protocol::V4].map(|it| Batch::encode_under(it, federation, some.clone()));
         assert_eq!((old == Batch::encode(federation, some.clone()), new != old), (true, is_short));
         let [old, new] = [old, new].map(|bytes| Batch::decode(bytes).unwrap());
         assert!(old.protocol() <= Protocol::V3 && (new.protocol() == Protocol::V4) == is_short);

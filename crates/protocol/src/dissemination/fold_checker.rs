@@ -204,8 +204,11 @@ mod tests {
     fn a_dense_fold_is_not_carried_while_release_0_2_0_may_hold_seats() {
         for protocol in [proofs::Protocol::V3, proofs::Protocol::V4] {
             let mut log = Log::new(fixtures::found_on(protocol, &[(1, 1); 4], fixtures::settings()));
-            (0..7).for_each(|_| _ = log.add(&Vec::from_iter((0..9).map(|nth| log.sign(0, &format!("dock/{nth}=1"))))));
-            let tip = proofs::codec::decode::<crate::ledger::Snapshot>(&proofs::codec::encode(&log.tip.snapshot()));
+            (0..7).for_each(|_| {
+                _ = log.add(&Vec::from_iter((0..9).map(|nth| log.sign(0, &format!("dock/{nth}=1")))))
+            });
+            let tip =
+                proofs::codec::decode::<crate::ledger::Snapshot>(&proofs::codec::encode(&log.tip.snapshot()));
             let tip = tip.unwrap().verify(log.genesis.pool().federation(), &log.certified(7)).unwrap();
             let [old, dense] = [proofs::Protocol::V3, proofs::Protocol::V4]
                 .map(|form| is_pending(&tip, &CompressedFold::under(form, log.fold("dock/1", 7))));

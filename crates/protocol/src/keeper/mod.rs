@@ -253,8 +253,8 @@ impl Keeper {
     }
 
     fn receive(&mut self, request: Request) {
-        let is_read =
-            !request.query.is_for_chunk() && !matches!(request.query, Query::Runs { .. } | Query::Draft { .. });
+        let is_read = !request.query.is_for_chunk()
+            && !matches!(request.query, Query::Runs { .. } | Query::Draft { .. });
         let is_behind = if self.context.feeds.is_resting {
             is_read
         } else {

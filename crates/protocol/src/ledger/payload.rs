@@ -213,7 +213,8 @@ mod tests {
             let signed = offer.sign(genesis.id(), &fixtures::secret("b0.0")).unwrap();
             let is_taken = |form| {
                 let bytes = Payload::encode_under(form, genesis.id(), [&*signed], Vec::new());
-                Payload::check(bytes.into(), &genesis.pool().committee(proofs::Round(1)), Seats::default()).is_some()
+                Payload::check(bytes.into(), &genesis.pool().committee(proofs::Round(1)), Seats::default())
+                    .is_some()
             };
             assert_eq!([Protocol::V3, Protocol::V4].map(is_taken), [true, protocol == Protocol::V4]);
         }

@@ -24,6 +24,10 @@ pub fn is_forwardable(query: &Query) -> bool {
         Query::Read { .. } | Query::Scan { .. } | Query::List { .. } | Query::History { .. } => {
             encoded_len(query) <= QUERY_BYTES_MAX
         }
-        Query::Changes { .. } | Query::Chunk { .. } | Query::ChunkSince { .. } | Query::Runs { .. } | Query::Draft { .. } => false,
+        Query::Changes { .. }
+        | Query::Chunk { .. }
+        | Query::ChunkSince { .. }
+        | Query::Runs { .. }
+        | Query::Draft { .. } => false,
     }
 }

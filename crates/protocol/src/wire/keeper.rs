@@ -98,7 +98,9 @@ pub struct UnprovedRows {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
-    Read(#[borsh(serialize_with = "ReadProof::send", deserialize_with = "ReadProof::receive")] Box<ReadProof>),
+    Read(
+        #[borsh(serialize_with = "ReadProof::send", deserialize_with = "ReadProof::receive")] Box<ReadProof>,
+    ),
     List(Box<ListProof>),
     History(Box<HistoryProof>),
     Changes(Box<ChangesProof>),
@@ -108,7 +110,9 @@ pub enum Answer {
         before: Link,
         runs: List<Run, 255>,
     },
-    Scan(#[borsh(serialize_with = "ScanProof::send", deserialize_with = "ScanProof::receive")] Box<ScanProof>),
+    Scan(
+        #[borsh(serialize_with = "ScanProof::send", deserialize_with = "ScanProof::receive")] Box<ScanProof>,
+    ),
     Draft(UnprovedRows),
 }
 
@@ -120,7 +124,11 @@ impl Query {
             | Self::List { at, .. }
             | Self::Scan { at, .. }
             | Self::History { at, .. } => Some(*at),
-            Self::Changes { .. } | Self::Chunk { .. } | Self::ChunkSince { .. } | Self::Runs { .. } | Self::Draft { .. } => None,
+            Self::Changes { .. }
+            | Self::Chunk { .. }
+            | Self::ChunkSince { .. }
+            | Self::Runs { .. }
+            | Self::Draft { .. } => None,
         }
     }
 
@@ -137,7 +145,10 @@ impl Query {
             Self::Scan { scan, .. } => scan.ranges().first()?.0.folder().hash(),
             Self::History { key, .. } => key.folder_hash(),
             Self::Changes { watched, .. } => watched.folder_hash(),
-            Self::Chunk { shard, .. } | Self::ChunkSince { shard, .. } | Self::Runs { shard, .. } | Self::Draft { shard, .. } => {
+            Self::Chunk { shard, .. }
+            | Self::ChunkSince { shard, .. }
+            | Self::Runs { shard, .. }
+            | Self::Draft { shard, .. } => {
                 return Some(*shard);
             }
         };

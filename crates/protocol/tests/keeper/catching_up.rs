@@ -140,7 +140,9 @@ fn a_keeper_that_was_away_fetches_at_most_three_times_what_it_missed() {
 #[test]
 fn a_stretch_that_was_damaged_meanwhile_is_fetched_whole_and_no_other_is() {
     let (mut world, missed) = after_an_absence(150);
-    assert!(world.machines[0].disk.memory.damage(Shard(0), 50).is_some_and(|key| !key.name().contains("new")));
+    assert!(
+        world.machines[0].disk.memory.damage(Shard(0), 50).is_some_and(|key| !key.name().contains("new"))
+    );
     world.start(0);
     world.traffic_until_serving(0);
     assert!(world.counts.answered_bytes <= 3 * missed + (2 << 20), "{:?}", world.counts);

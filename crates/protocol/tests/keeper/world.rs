@@ -285,7 +285,9 @@ impl World {
                     use wire::keeper::Query::{Chunk, ChunkSince};
                     match query {
                         Chunk { .. } | ChunkSince { .. } if self.chunk_budget == 0 => return,
-                        Chunk { after: None, .. } | ChunkSince { after: None, .. } => self.counts.first_chunks += 1,
+                        Chunk { after: None, .. } | ChunkSince { after: None, .. } => {
+                            self.counts.first_chunks += 1
+                        }
                         Chunk { .. } | ChunkSince { .. } => self.counts.later_chunks += 1,
                         _ => self.counts.runs += 1,
                     }

@@ -110,7 +110,9 @@ impl World {
                         let shards = HISTORY.log.tip.table.shards();
                         let shard = |(range, _): &(KeyRange, _)| shards.of(&range.folder().hash());
                         // A reader that names a height is spared the rows that it had then.
-                        let kept = |(range, known): &(_, Option<_>)| HISTORY.rows_in(range, known.unwrap_or_default());
+                        let kept = |(range, known): &(_, Option<_>)| {
+                            HISTORY.rows_in(range, known.unwrap_or_default())
+                        };
                         let kept = Vec::from_iter(scan.ranges().iter().map(kept));
                         proof.check_keeping(table(proof.height()), scan, |index| &kept[index]).is_ok()
                             || scan.ranges().iter().any(|range| shard(range) != shard(&scan.ranges()[0]))
@@ -125,9 +127,14 @@ impl World {
                         chunk.check(*tree, after.as_ref()).is_ok()
                     }
                     (Query::ChunkSince { tree, after, .. }, Answer::Chunk(chunk)) => {
-                        let own = protocol::keeper::Disk::rows(&self.disk, self.queries[&id].shard(HISTORY.log.tip.table.shards()).unwrap());
+                        let own = protocol::keeper::Disk::rows(
+                            &self.disk,
+                            self.queries[&id].shard(HISTORY.log.tip.table.shards()).unwrap(),
+                        );
                         // Its disk may be of a later tree, so only that nothing panics is sure.
-                        _ = chunk.filled(&*own.unwrap(), after.as_ref(), 1 << 20).map(|it| it.check(*tree, after.as_ref()));
+                        _ = chunk
+                            .filled(&*own.unwrap(), after.as_ref(), 1 << 20)
+                            .map(|it| it.check(*tree, after.as_ref()));
                         true
                     }
                     (query, answer) => matches!((query, answer), (Query::Runs { .. }, Answer::Runs { .. })),

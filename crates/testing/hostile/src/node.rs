@@ -312,7 +312,10 @@ pub fn samples() -> Vec<Message> {
     let certificate = Box::new(log.certify_fold(log.fold(KEY, TIP).check().unwrap()));
     let seat = [
         SeatMessage::Fold(Arc::new(log.fold(KEY, TIP).into())),
-        SeatMessage::Fold(Arc::new(proofs::compressed_fold::CompressedFold::under(proofs::Protocol::NEWEST, log.fold(KEY, TIP)))),
+        SeatMessage::Fold(Arc::new(proofs::compressed_fold::CompressedFold::under(
+            proofs::Protocol::NEWEST,
+            log.fold(KEY, TIP),
+        ))),
         SeatMessage::Witness { epoch, round, fold: Arc::new(log.fold(KEY, TIP).into()) },
         SeatMessage::Attestation {
             epoch,

@@ -37,7 +37,11 @@ impl Cabal {
                 query,
                 Query::Feed { .. }
                     | Query::Segments { .. }
-                    | Query::Keeper(keeper::Query::Runs { .. } | keeper::Query::Chunk { .. } | keeper::Query::ChunkSince { .. })
+                    | Query::Keeper(
+                        keeper::Query::Runs { .. }
+                            | keeper::Query::Chunk { .. }
+                            | keeper::Query::ChunkSince { .. }
+                    )
             ),
             (Scheme::StarveKeepers, Message::Seat(SeatMessage::Fold(_))) => true,
             (Scheme::Frame, Message::Submit { transactions, .. }) => {

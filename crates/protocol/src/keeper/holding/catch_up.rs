@@ -162,7 +162,10 @@ impl Holding {
         let is_usable = context.recent.tip().protocol.has(Rule::ChunksSince)
             && !self.aside.is_in_place
             && self.search.misfits < MISFITS_MAX;
-        self.mark.whole.map(|whole| whole.height).filter(|whole| is_usable && (*whole > Height(0) || !self.began_empty))
+        self.mark
+            .whole
+            .map(|whole| whole.height)
+            .filter(|whole| is_usable && (*whole > Height(0) || !self.began_empty))
     }
 
     /// The rows of `chunk` that the disk lacks, if all of it is of `tree`. Those that were written up to `since` come from the disk.

@@ -70,7 +70,13 @@ impl Holding {
         {
             let runs = self.chain.between(entry.folded.height, last_cut.height);
             let (cuts, protocol) = (cuts.map(|cut| cut.height).collect(), context.recent.tip().protocol);
-            context.effects.push(Effect::Work(Job::prove(&context.disk, self.spell, version, (runs, cuts), protocol)));
+            context.effects.push(Effect::Work(Job::prove(
+                &context.disk,
+                self.spell,
+                version,
+                (runs, cuts),
+                protocol,
+            )));
             versions.proving = Some(entry.folded.height);
             turn.at = newest.height.plus(RESEND_BLOCKS);
         }

@@ -139,8 +139,7 @@ impl Holding {
         };
         let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
         let recalled = self.reach(&request.query).map_or(Ok(()), |after| self.recall(after, context));
-        match recalled.map_err(Unanswered::from).and_then(|()| self.answer(&request, may_wait, context))
-        {
+        match recalled.map_err(Unanswered::from).and_then(|()| self.answer(&request, may_wait, context)) {
             Ok((answer, height)) => context.answer(&request, answer, height),
             Err(Unanswered::NotYet) if may_wait => {
                 if let Query::Read { at, .. } | Query::List { at, .. } | Query::Scan { at, .. } =
