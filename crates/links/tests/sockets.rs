@@ -432,6 +432,31 @@ async fn closed_links_say_when_their_port_is_free() {
 }
 
 #[tokio::test]
+async fn the_spare_lane_waits_for_echoes_and_holds_up_no_other_lane() {
+    let mut peer = End::start(listening(1));
+    let sender = End::start(config(2)).knowing(&peer);
+    sender.reach(&peer).await;
+    // The handler then waits for room, so nothing more is read or echoed.
+    let mut fillers = 0;
+    while fillers <= peer.events.max_capacity() as u64 {
+        let heard = peer.links.counters().received_messages;
+        sender.send(&peer, "filler");
+        until(|| peer.links.counters().received_messages > heard || peer.events.capacity() == 0).await;
+        fillers += 1;
+    }
+    (0..1000).for_each(|_| sender.links.send(&peer.key, Lane::Spare, vec![7; 10_000].into()));
+    until(|| sender.links.counters().sent_bytes > 10_000).await;
+    sender.send(&peer, "vote");
+    let mut lengths = Vec::new();
+    for _ in 0..fillers + 1001 {
+        lengths.push(peer.receive(sender.key).await.len());
+    }
+    let before =
+        lengths.iter().take_while(|length| **length != "vote".len()).filter(|it| **it == 10_000).count();
+    assert!(before < 10, "the vote came after {before} spare messages");
+}
+
+#[tokio::test]
 async fn a_limit_is_shared_by_all_connections() {
     let mut peers = [1, 2].map(|seed| End::start(listening(seed)));
     let limited = Config { limit: 1_000_000.try_into().ok().map(Limit::new), ..config(3) };
