@@ -245,6 +245,12 @@ fn lz4_literals(bytes: &[u8]) -> Vec<u8> {
     block
 }
 
+/// The most that so many bytes of a batch may expand to. LZ4 shrinks nothing more than 255 times, so a short claim cannot have much
+/// memory set aside.
+fn expansion_max(bytes: usize) -> usize {
+    BATCH_OFFER_BYTES_MAX.min(255 * bytes)
+}
+
 /// The offers of `transactions`, if any of them has the short form.
 fn shortened(transactions: &[&Transaction]) -> Option<Streams<Vec<u8>>> {
     transactions.iter().find(|each| each.claims().is_some())?;
@@ -319,23 +325,26 @@ impl Batch {
         }
         let offers_len: usize = offers.iter().map(|each| OFFER_LEN_BYTES + each.offer_bytes().len()).sum();
         assert!(offers_len <= BATCH_OFFER_BYTES_MAX, "a batch is within a block's limits");
-        let (flag, lens, compressed, random) =
-            match protocol.has(Rule::ShortOffers).then(|| shortened(&offers)).flatten() {
-                Some(Streams { text, random, .. }) => (
+        let short =
+            protocol.has(Rule::ShortOffers).then(|| shortened(&offers)).flatten().and_then(|streams| {
+                let lens = encode(&[&streams.text, &streams.random].map(|stream| stream.len() as u32));
+                let compressed = compress(&streams.text);
+                // Offers can be made to shrink further than a decoder allows.
+                (offers_len <= expansion_max(compressed.len() + streams.random.len())).then_some((
                     SHORTENED,
-                    encode(&[text.len(), random.len()].map(|len| len as u32)),
-                    compress(&text),
-                    random,
-                ),
-                None => {
-                    let mut long = Vec::with_capacity(offers_len);
-                    for offer in offers.iter().map(|each| each.offer_bytes()) {
-                        long.extend_from_slice(&(offer.len() as u32).to_le_bytes()[..OFFER_LEN_BYTES]);
-                        long.extend_from_slice(offer);
-                    }
-                    (0, Vec::new(), compress(&long), Vec::new())
-                }
-            };
+                    lens,
+                    compressed,
+                    streams.random,
+                ))
+            });
+        let (flag, lens, compressed, random) = short.unwrap_or_else(|| {
+            let mut long = Vec::with_capacity(offers_len);
+            for offer in offers.iter().map(|each| each.offer_bytes()) {
+                long.extend_from_slice(&(offer.len() as u32).to_le_bytes()[..OFFER_LEN_BYTES]);
+                long.extend_from_slice(offer);
+            }
+            (0, Vec::new(), compress(&long), Vec::new())
+        });
         let front = Front {
             federation,
             signers: List::new(signers).expect("a batch is within a block's limits"),
@@ -357,8 +366,7 @@ impl Batch {
         let lens = is_shortened.then(|| <[u32; 2]>::deserialize(&mut shape)).transpose().ok()?;
         let compressed = shape.split_off(..compressed_len as usize)?;
         let random = shape.split_off(..lens.map_or(0, |[_, random]| random as usize))?;
-        // LZ4 shrinks nothing more than 255 times, so a short claim cannot have much memory set aside.
-        let most = BATCH_OFFER_BYTES_MAX.min(255 * (compressed.len() + random.len()));
+        let most = expansion_max(compressed.len() + random.len());
         let offers_len = Some((offers_len & !SHORTENED) as usize).filter(|len| *len <= most)?;
         let offers = match lens {
             // An offer's length takes at most one byte more in the text than it does beside the expansion.

@@ -139,3 +139,21 @@ fn no_byte_of_a_shortened_batch_makes_another_signed_transaction() {
         }
     }
 }
+
+/// Otherwise a broker could spoil an honest leader's payload.
+#[test]
+fn offers_that_would_shrink_further_than_a_decoder_allows_keep_the_long_form() {
+    let (federation, mut one) =
+        (Log::default().genesis.id(), take([wish(0..60, [1], 1), wish(60..120, [1], 1)]));
+    one.resource.name.label = harborline_proofs::claims::Label::new(&"x".repeat(48)).unwrap();
+    let swollen = |nth: u8| {
+        let mut offer = booking(["b0", "b1"], one.clone(), 0, || nth);
+        let mut claims = Claims::clone(offer.claims.as_ref().unwrap());
+        claims.guards = List::first_of(vec![claims.guards[0].clone(); 255]);
+        offer.common.reads = List::first_of(vec![offer.common.reads[2].clone(); 255]);
+        Offer { claims: Some(claims.into()), ..offer }.sign(federation, &secret("b0.0")).unwrap()
+    };
+    let all = Vec::from_iter((0..20).map(swollen));
+    let batch = Batch::decode(Batch::encode_under(Protocol::V4, federation, all.iter().map(|each| &**each)));
+    assert_eq!(batch.map(|batch| batch.transactions().len()), Some(20));
+}
