@@ -111,10 +111,11 @@ fn appointment(op: &Op, plain: Offer, doors: u16) -> Offer {
         (0..doors).filter(|door| named.map_or(*door == 0 || dice.below(6) > 0, |named| named == *door));
     let wish = wish(start as u32..(start + minutes) as u32, free, 1);
     let [own, owner] = [op.broker, resource.owner.0].map(|broker| format!("b{broker}"));
+    let mut lots = (0u32..).flat_map(|nth| proofs::Hash::of("sealed", &(op.id, nth)).0);
     let take = Take { resource, tag, ..take([wish]) };
     Offer {
         read_height: plain.read_height,
-        ..booking([&own, &owner], take, SEALED_BYTES, || dice.below(256) as u8)
+        ..booking([&own, &owner], take, SEALED_BYTES, || lots.next().unwrap())
     }
 }
 
