@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::At;
 use crate::client::Core;
 use crate::state::bulk::is_bulk;
-use crate::state::gathering::{Groups, HOLD, Held};
+use crate::state::gathering::{Groups, HOLD_MAX, Held, LULL};
 use crate::state::scans::Scanned;
 
 /// A caller that wants more has a query of its own.
@@ -115,7 +115,10 @@ impl Core {
         if is_first {
             let mut taker = Taker { core: Some(self.clone()), groups };
             tokio::spawn(async move {
-                sleep(HOLD).await;
+                let (until, mut count) = (Instant::now() + HOLD_MAX, 0);
+                while std::mem::replace(&mut count, taker.count()) < count && Instant::now() < until {
+                    sleep(LULL).await;
+                }
                 let Some((all, core)) = taker.take() else { return };
                 for ((_, height), mut callers) in all {
                     while !callers.is_empty() {
@@ -136,6 +139,10 @@ struct Taker<Wanted, Found> {
 }
 
 impl<Wanted, Found> Taker<Wanted, Found> {
+    fn count(&self) -> usize {
+        self.core.as_ref().map_or(0, |core| (self.groups)(core).lock().values().map(Vec::len).sum())
+    }
+
     fn take(&mut self) -> Option<(Groups<Wanted, Found>, Arc<Core>)> {
         let core = self.core.take()?;
         let all = std::mem::take(&mut *(self.groups)(&core).lock());

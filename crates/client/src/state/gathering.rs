@@ -15,7 +15,9 @@ use tokio::time::Instant;
 use crate::state::scans::Scanned;
 
 /// About how long a busy gateway takes to begin the bookings of one proof of freshness.
-pub const HOLD: Duration = Duration::from_millis(8);
+pub const HOLD_MAX: Duration = Duration::from_millis(8);
+/// Reads are sent sooner once no other has come for this long.
+pub const LULL: Duration = Duration::from_millis(1);
 /// A client is busy if it makes this many reads a second of each shard, and at least [`READS_MIN`] in all. Fewer seldom meet.
 const SHARD_READS_MIN: usize = 16;
 const READS_MIN: usize = 1000;

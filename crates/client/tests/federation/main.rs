@@ -29,6 +29,7 @@ mod request_keys;
 mod requests;
 mod rubbish;
 mod second_doors;
+mod shared_proofs;
 mod spares;
 mod staleness;
 mod tickets;
