@@ -310,8 +310,11 @@ impl Post {
                 _ if message.is_bulk() || is_dear => Lane::Bulk,
                 _ => Lane::Urgent,
             };
-            if let (true, [client]) = (is_dear, to) {
-                let time = Duration::from_micros(bytes.len() as u64);
+            if let (Message::Answer { answer: Answer::Keeper(answer), .. }, [client]) = (&message, to)
+                && let cost = answer.cost(bytes.len())
+                && cost > CHEAP_ANSWER_BYTES_MAX
+            {
+                let time = Duration::from_micros(cost as u64);
                 self.keepers.iter().for_each(|keeper| keeper.hold_back(*client, time));
             }
             if let Message::Ask { id, .. } = message {

@@ -18,8 +18,9 @@ use crate::state::scans::Scanned;
 
 /// A caller that wants more has a query of its own.
 const WANTED_MAX: usize = 8;
-/// So many callers share a query at most, and wait for each other's rows.
-const CALLERS_MAX: usize = Scan::RANGES_MAX / WANTED_MAX;
+/// So many callers share a query at most, and wait for each other's rows. A keeper would charge for a longer answer.
+const CALLERS_MAX: usize = 8;
+const _: () = assert!(CALLERS_MAX * WANTED_MAX <= Scan::RANGES_MAX);
 
 /// Resolves to nothing if the caller must ask for itself after all.
 pub type Shared<Found> = oneshot::Receiver<(CertifiedHeader, Vec<Found>)>;

@@ -41,6 +41,15 @@ pub struct ScanProof {
     pub(super) rows: List<Row, { ScanProof::ROWS_MAX }>,
     #[borsh(skip)]
     dense: Dense,
+    #[borsh(skip)]
+    spared: Spared,
+}
+
+/// How many rows a proof leaves out that its keeper has read and hashed all the same, and their bytes. Only that keeper knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Spared {
+    rows: usize,
+    bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -282,7 +291,7 @@ impl ScanProof {
     pub fn prove(view: View, scan: &Scan) -> Result<Self, BadRows> {
         let (found, chain, tree) = Self::find(view, scan, &scan.folders())?;
         let rows = List::first_of(found.ranges.into_iter().flat_map(|range| range.rows));
-        Ok(Self { chain, tree, rows, dense: Dense::default() })
+        Ok(Self { chain, tree, rows, dense: Dense::default(), spared: Spared::default() })
     }
 
     /// A proof that [`Self::send`] gives in the dense form. If it `spares_kept` rows, only [`Self::check_keeping`] passes it.
@@ -294,6 +303,7 @@ impl ScanProof {
             rows.binary_search_by_key(&path, |(path, _)| path)
                 .is_ok_and(|at| rows[at].1.position.height == height)
         };
+        let (count, bytes) = (rows.len(), rows.iter().map(|(_, row)| row.bytes()).sum::<usize>());
         let mut runs = runs.into_vec();
         runs.iter_mut()
             .for_each(|RunProof { height, trie, .. }| trie.abridge(|path, _| is_newest(path, *height)));
@@ -311,7 +321,16 @@ impl ScanProof {
             put_rows(bytes, &rows, view.entry.height);
             tree.serialize(bytes)
         });
-        Ok(Self { chain, tree, rows, dense })
+        let spared =
+            Spared { rows: count - rows.len(), bytes: bytes - rows.iter().map(Row::bytes).sum::<usize>() };
+        Ok(Self { chain, tree, rows, dense, spared })
+    }
+
+    /// About how long its rows and their leaves would be in a plain proof. The work of making and checking it follows that.
+    pub fn plain_row_bytes(&self) -> usize {
+        const LEAF_BYTES: usize = 48;
+        let bytes = self.spared.bytes + self.rows.iter().map(Row::bytes).sum::<usize>();
+        bytes + LEAF_BYTES * (self.spared.rows + self.rows.len())
     }
 
     /// Encodes it as a keeper's answer.
@@ -322,7 +341,7 @@ impl ScanProof {
     pub fn receive(reader: &mut impl io::Read) -> io::Result<Box<Self>> {
         let rest = |chain: Chain, bytes: &mut &[u8]| {
             let (rows, tree) = (take_rows(bytes, chain.entry.height)?, Option::deserialize(bytes).ok()?);
-            Some(Self { chain, tree, rows, dense: Dense::default() })
+            Some(Self { chain, tree, rows, dense: Dense::default(), spared: Spared::default() })
         };
         Dense::receive(reader, rest, |proof| &mut proof.dense)
     }

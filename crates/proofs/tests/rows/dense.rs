@@ -201,3 +201,13 @@ fn a_dense_fold_is_shorter_and_no_byte_of_it_makes_another_tree_of_the_same_runs
         });
     }
 }
+
+/// Otherwise a rival could keep a keeper busy for nothing, by saying that it has the rows.
+#[test]
+fn rows_that_are_spared_still_count_as_work() {
+    let world = folded(World::new(), 10);
+    let asked = Scan::new(vec![(page(), Some(world.entry.entry.folded.height.previous()))]).unwrap();
+    let proof = SentScan(ScanProof::prove_densely(world.view(), &asked, true).unwrap().into());
+    let plain = encoded_len(&ScanProof::prove(world.view(), &asked).unwrap());
+    assert!(encoded_len(&proof) < plain / 20 && (plain * 3 / 4..=plain).contains(&proof.0.plain_row_bytes()));
+}

@@ -175,7 +175,8 @@ impl Forwarder {
         let read = self.pending.get_mut(&id)?;
         let (bytes, broker) = (encoded_len(&(&advance, &answer)), read.client.caller.broker());
         let is_too_large = bytes > ANSWER_BYTES_MAX || matches!(answer, Answer::Cannot(Cannot::TooLarge));
-        let is_paid = self.budget.spend(now, broker, if is_too_large { TOO_LARGE_BYTES } else { bytes });
+        let cost = if let Answer::Keeper(proof) = &answer { proof.cost(bytes) } else { bytes };
+        let is_paid = self.budget.spend(now, broker, if is_too_large { TOO_LARGE_BYTES } else { cost });
         let mut is_checked = false;
         let table_at = |height| table_at(height).inspect(|_| is_checked = true);
         match &answer {

@@ -169,6 +169,11 @@ impl Answer {
         }
     }
 
+    /// What its asker is charged for it, given that it was `sent` in so many bytes. A dense proof is no less work for being short.
+    pub fn cost(&self, sent: usize) -> usize {
+        if let Self::Scan(proof) = self { sent.max(proof.plain_row_bytes()) } else { sent }
+    }
+
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Chunk(_) | Self::Runs { .. } | Self::Draft(_))
     }
