@@ -56,6 +56,11 @@ impl Chunk {
         self
     }
 
+    /// The keys that it claims to have rows for.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.rows.iter().map(|(row, _)| &row.key)
+    }
+
     /// Undoes [`Self::since`] with the `own` rows of an older copy, which are believed no more than the chunk is. There is
     /// nothing if they cannot be read, or if the result is longer than a chunk of `bytes` can be.
     pub fn filled(self, own: &dyn Rows, after: Option<&Key>, bytes: usize) -> Option<Self> {

@@ -16,6 +16,8 @@ use crate::trie::{Node, PATH_BYTES_MAX, PartialTree, Prefix, Prover};
 use crate::{Hash, Height};
 
 const FOLDER_BYTES: usize = size_of::<Hash>();
+/// The written paths may take so many times the bytes of the dense form. They usually take a quarter.
+const PATHS_RATIO_MAX: usize = 2;
 const DIGITS: &[u8; 16] = b"0123456789abcdef";
 // What goes with the length of the rest of a name.
 const IS_HEX: usize = 1;
@@ -160,7 +162,7 @@ fn take_witness(mut bytes: &[u8], paths: &[&[u8]], tip: Height) -> Option<Partia
 }
 
 impl Fold {
-    /// There is none unless the fold has the shape that [`Self::prove`] gives.
+    /// There is none unless the fold has the shape that [`Self::prove`] gives, and its paths are not too long.
     pub(crate) fn to_dense(&self) -> Option<Vec<u8>> {
         let (mut bytes, mut room, mut writes) = (Vec::new(), Vec::new(), Vec::new());
         (self.shard, self.from, self.runs.len() as u8).serialize(&mut bytes).ok()?;
@@ -188,12 +190,13 @@ impl Fold {
             put_path(&mut bytes, paths.last().copied().unwrap_or_default(), &room[path.clone()], height)?;
             paths.push(&room[path]);
         }
-        put_witness(&mut bytes, &self.witness, &paths, self.from.height).and(Some(bytes))
+        put_witness(&mut bytes, &self.witness, &paths, self.from.height)?;
+        (room.len() <= PATHS_RATIO_MAX * bytes.len()).then_some(bytes)
     }
 
-    /// A write takes 35 of `bytes`, and a path has at most [`PATH_BYTES_MAX`], which bounds the memory and the work.
+    /// A write takes 35 of `bytes`, which with [`PATHS_RATIO_MAX`] bounds the memory and the work.
     pub(crate) fn from_dense(mut bytes: &[u8]) -> Option<Self> {
-        let bytes = &mut bytes;
+        let (room_max, bytes) = (PATHS_RATIO_MAX * bytes.len(), &mut bytes);
         let (shard, from, count): (_, crate::run::Link, u8) = BorshDeserialize::deserialize(bytes).ok()?;
         let (mut runs, mut height) = (Vec::with_capacity(count.into()), from.height);
         for _ in 0..count {
@@ -205,6 +208,7 @@ impl Fold {
         for _ in 0..take(bytes).filter(|count| *count <= Self::WRITES_MAX)? {
             let (nth, row) = <(u8, Hash)>::deserialize(bytes).ok()?;
             take_path(bytes, &mut path, runs.get(usize::from(nth))?.0)?;
+            (room.len() + path.len() <= room_max).then_some(())?;
             writes.push((room.len()..room.len() + path.len(), usize::from(nth), row));
             room.extend_from_slice(&path);
         }

@@ -2,7 +2,7 @@
 //!
 //! A booking's offer names its facility four times and its id three times. The short form says each thing once, and [`lengthen`]
 //! gives back the offer byte for byte. Only that function is a rule of the log: ids, weights and verdicts come from what it gives.
-//! A leader tries [`shorten`] on each offer, and sends the long form unless the result expands to the very same bytes.
+//! A leader tries [`shorten`] on each offer, and sends the long form unless the result is no longer, and expands to the very same bytes.
 //!
 //! The form fits an offer that reads some keys, writes one record, and makes one take with guards at the same resource.
 
@@ -234,6 +234,7 @@ impl Streams<Vec<u8>> {
                 && *room == transaction.offer_bytes()
                 && added.text.is_empty()
                 && added.random.is_empty()
+                && self.text.len() - text + self.random.len() - random <= room.len()
         };
         if !is_short {
             self.text.truncate(text);

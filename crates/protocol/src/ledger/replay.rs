@@ -21,7 +21,7 @@ impl State {
         let is_drawn = self.header().epoch == pool.epoch() || self.header().next_pool == Some(pool.digest());
         BadProof::unless(is_drawn, "its pool is not the one that was drawn")?;
         let payload = Batch::decode(body.batch.clone())
-            .filter(|batch| batch.transactions().all(|each| each.protocol() <= pool.protocol()))
+            .filter(|batch| batch.protocol() <= pool.protocol())
             .and_then(|batch| Payload::unchecked(pool.federation().id, batch, body.folds.to_vec()))
             .ok_or(BadProof("it has a transaction that no seat may accept"))?;
         let &Header { round, time, lot, nonces, .. } = header.header();

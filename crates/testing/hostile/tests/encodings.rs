@@ -36,13 +36,39 @@ fn version_3_is_frozen() {
 #[test]
 fn what_is_sent_signed_or_stored_keeps_its_encoding() {
     let messages = TARGETS.iter().find(|target| target.name == "messages").unwrap();
-    let digests =
-        digests([stored(Protocol::NEWEST), vec![("messages", (messages.seeds)().concat())]].concat());
+    let digests = digests(
+        [
+            stored(Protocol::NEWEST),
+            claimed(Protocol::NEWEST),
+            dense(),
+            vec![("messages", (messages.seeds)().concat())],
+        ]
+        .concat(),
+    );
     if std::env::var_os("HARBORLINE_REPIN").is_some() {
         std::fs::write(PINNED, &digests).unwrap();
     }
     let pinned = std::fs::read_to_string(PINNED).unwrap();
     assert!(digests == pinned, "read the top of this file, for they are now:\n{digests}");
+}
+
+/// The forms that began with version 4.
+fn dense() -> Vec<(&'static str, Vec<u8>)> {
+    let mut log = Log::default();
+    let offer = fixtures::claims::booking(
+        ["b1", "b0"],
+        take([wish(0..90, 0..4, 1), wish(90..180, [2], 1)]),
+        144,
+        || 7,
+    );
+    let signed = offer.sign(log.genesis.id(), &fixtures::secret("b1.0")).unwrap();
+    let batch = proofs::transaction::Batch::encode_under(Protocol::NEWEST, log.genesis.id(), [&*signed]);
+    assert!(log.submit(signed).is_some_and(|verdict| verdict.choice().is_some()));
+    let (scan, mut sent) =
+        (Scan::new(vec![(KeyRange::prefix(dock().folder(), ""), None)]).unwrap(), Vec::new());
+    let shard = log.tip.table.shards().of(&dock().folder().hash());
+    log.view_of(shard, |view| ScanProof::prove_densely(view, &scan, false).unwrap().send(&mut sent).unwrap());
+    vec![("short batch", batch.to_vec()), ("dense scan", sent)]
 }
 
 fn digests(encodings: Vec<(&str, Vec<u8>)>) -> String {

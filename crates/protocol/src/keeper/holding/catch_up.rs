@@ -8,6 +8,7 @@
 //!
 //! An answer counts however late it is, until another has helped. So no link is too slow.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,7 +169,7 @@ impl Holding {
             .filter(|whole| is_usable && (*whole > Height(0) || !self.began_empty))
     }
 
-    /// The rows of `chunk` that the disk lacks, if all of it is of `tree`. Those that were written up to `since` come from the disk.
+    /// The rows of `chunk` that were sent, if all of it is of `tree`. Those that were written up to `since` come from the disk.
     fn check_chunk(
         &mut self,
         chunk: Chunk,
@@ -179,10 +180,11 @@ impl Holding {
         if since.is_none() {
             return check(chunk);
         }
-        let own = context.disk.rows(self.spell.shard).ok();
+        let (own, given) =
+            (context.disk.rows(self.spell.shard).ok(), BTreeSet::from_iter(chunk.keys().cloned()));
         let mut proven = own.and_then(|own| check(chunk.filled(&*own, after, BULK_BYTES)?));
         match &mut proven {
-            Some(proven) => proven.rows.retain(|kept| Some(kept.row.position.height) > since),
+            Some(proven) => proven.rows.retain(|kept| given.contains(&kept.row.key)),
             None => self.search.misfits += 1,
         }
         proven
