@@ -113,6 +113,16 @@ rules! {
         RowChecksums,
         /// On disk, each file of blocks has a state of the ledger.
         StatesWithBlocks,
+        /// A run's filter knows a claim by its page as well as by its resource.
+        PagedFilters,
+        /// Keepers' answers to reads and scans leave out what the reader can work out.
+        DenseProofs,
+        /// A fold may travel in a form that leaves out what its checker can work out.
+        DenseFolds,
+        /// A batch may give a booking in a short form, which expands to its offer byte for byte.
+        ShortOffers,
+        /// A keeper that was away may ask its fellows for only the rows that have been written since.
+        ChunksSince,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
     }

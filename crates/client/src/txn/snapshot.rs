@@ -87,6 +87,10 @@ impl Snapshot {
     /// The row of each of `keys` that holds a value.
     #[boxed]
     pub async fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+        if let Reader::Within(tx) = &self.0 {
+            tx.fetch(keys.iter()).await?;
+            return Ok(keys.iter().map(|key| with_value(&tx.peek(key))).collect());
+        }
         Ok(self.get(keys).await?.iter().map(with_value).collect())
     }
 
@@ -120,7 +124,9 @@ impl Snapshot {
     /// The rows of each of `ranges` that hold a value, in order of key.
     #[boxed]
     pub async fn scan(&self, ranges: &[KeyRange]) -> Result<Vec<Scanned>, Error> {
-        let mut sorted = Vec::from_iter(ranges.iter().map(|range| (range.folder().hash(), range)).zip(0..));
+        let folders = ranges.chunk_by(|a, b| a.folder() == b.folder());
+        let hashes = folders.flat_map(|same| std::iter::repeat_n(same[0].folder().hash(), same.len()));
+        let mut sorted = Vec::from_iter(hashes.zip(ranges).zip(0..));
         sorted.sort_unstable();
         let (core, mut scans) = (self.core(), Vec::new());
         let fit = |((a, first), _): &((Hash, &KeyRange), usize),
@@ -135,7 +141,11 @@ impl Snapshot {
         // Rows that were cached or shared came in no answer, and the caller is about to parse them.
         let note =
             |all: &Vec<Scanned>| note_fetched(all.iter().map(|rows| rows.len() * PARSED_ROW_BYTES).sum());
-        let scanned = stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat().await.inspect(note)?;
+        let scanned = match &mut scans[..] {
+            [only] => only.await,
+            _ => Box::pin(stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat()).await,
+        };
+        let scanned = scanned.inspect(note)?;
         Ok(unsort(sorted.iter().map(|(_, place)| *place), scanned))
     }
 
@@ -165,8 +175,10 @@ impl Snapshot {
     pub async fn prove(&self, scan: &Scan) -> Result<Vec<ScanProof>, Error> {
         let prove = |at, deadline| async move {
             let mut proofs = Vec::new();
-            let (header, _) =
-                self.core().scan_showing(scan.clone(), at, deadline, |proof| proofs.push(*proof)).await?;
+            let (header, _) = self
+                .core()
+                .scan_showing((scan.clone(), &[]), at, deadline, |proof| proofs.push(*proof))
+                .await?;
             Ok((header, proofs))
         };
         self.insist_on_height();
@@ -211,7 +223,25 @@ impl Snapshot {
         if let Some(all) = ranges.iter().map(recall).collect() {
             return Ok(all);
         }
-        scans.under_way.get((height, ranges.clone()), || self.scan_from_keeper(&ranges), |_| false).await
+        if let Some(all) = self.gathered(&ranges).await? {
+            return Ok(all);
+        }
+        Box::pin(scans.under_way.get((height, ranges.clone()), || self.scan_from_keeper(&ranges), |_| false))
+            .await
+    }
+
+    /// What `ranges` held at the snapshot's height, if the client is busy and has had them proved with other callers'.
+    async fn gathered(&self, ranges: &[KeyRange]) -> Result<Option<Vec<Scanned>>, Error> {
+        let Reader::Within(tx) = &self.0 else { return Ok(None) };
+        let (core, deadline) = tx.reader();
+        let Some(height) = core.gathers_at(tx.at_or_later(), ranges.len()) else { return Ok(None) };
+        let folder = ranges[0].folder().hash();
+        let _permit = tx.admit_read(&folder).await?;
+        let Ok((header, later)) = core.gather_ranges((&folder, ranges), height, deadline).await else {
+            return Ok(None);
+        };
+        tx.fix(header);
+        Ok(ranges.iter().zip(&later).map(|(range, rows)| as_of(range, rows, height)).collect())
     }
 
     async fn scan_from_keeper(&self, ranges: &[KeyRange]) -> Result<Vec<Scanned>, Error> {

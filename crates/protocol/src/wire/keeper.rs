@@ -80,6 +80,13 @@ pub enum Query {
         tree: Hash,
         after: Option<Key>,
     },
+    /// A [`Self::Chunk`], less the rows that were written up to a height. Only protocol version 4 has it.
+    ChunkSince {
+        shard: Shard,
+        tree: Hash,
+        after: Option<Key>,
+        since: Height,
+    },
 }
 
 /// A stretch of a damaged copy, in order. Any row may be wrong or missing.
@@ -91,7 +98,9 @@ pub struct UnprovedRows {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
-    Read(Box<ReadProof>),
+    Read(
+        #[borsh(serialize_with = "ReadProof::send", deserialize_with = "ReadProof::receive")] Box<ReadProof>,
+    ),
     List(Box<ListProof>),
     History(Box<HistoryProof>),
     Changes(Box<ChangesProof>),
@@ -101,7 +110,9 @@ pub enum Answer {
         before: Link,
         runs: List<Run, 255>,
     },
-    Scan(Box<ScanProof>),
+    Scan(
+        #[borsh(serialize_with = "ScanProof::send", deserialize_with = "ScanProof::receive")] Box<ScanProof>,
+    ),
     Draft(UnprovedRows),
 }
 
@@ -113,8 +124,17 @@ impl Query {
             | Self::List { at, .. }
             | Self::Scan { at, .. }
             | Self::History { at, .. } => Some(*at),
-            Self::Changes { .. } | Self::Chunk { .. } | Self::Runs { .. } | Self::Draft { .. } => None,
+            Self::Changes { .. }
+            | Self::Chunk { .. }
+            | Self::ChunkSince { .. }
+            | Self::Runs { .. }
+            | Self::Draft { .. } => None,
         }
+    }
+
+    /// Whether it asks for a stretch of a shard's tree.
+    pub fn is_for_chunk(&self) -> bool {
+        matches!(self, Self::Chunk { .. } | Self::ChunkSince { .. })
     }
 
     /// The shard that it is about, unless it names no key.
@@ -125,7 +145,10 @@ impl Query {
             Self::Scan { scan, .. } => scan.ranges().first()?.0.folder().hash(),
             Self::History { key, .. } => key.folder_hash(),
             Self::Changes { watched, .. } => watched.folder_hash(),
-            Self::Chunk { shard, .. } | Self::Runs { shard, .. } | Self::Draft { shard, .. } => {
+            Self::Chunk { shard, .. }
+            | Self::ChunkSince { shard, .. }
+            | Self::Runs { shard, .. }
+            | Self::Draft { shard, .. } => {
                 return Some(*shard);
             }
         };
@@ -144,6 +167,11 @@ impl Answer {
             Self::History(proof) => Some(proof.height()),
             Self::Chunk(_) | Self::Runs { .. } | Self::Draft(_) => None,
         }
+    }
+
+    /// What its asker is charged for it, given that it was `sent` in so many bytes. A dense proof is no less work for being short.
+    pub fn cost(&self, sent: usize) -> usize {
+        if let Self::Scan(proof) = self { sent.max(proof.plain_row_bytes()) } else { sent }
     }
 
     pub fn is_bulk(&self) -> bool {

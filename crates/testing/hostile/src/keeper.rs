@@ -109,7 +109,12 @@ impl World {
                     (Query::Scan { scan, .. }, Answer::Scan(proof)) => {
                         let shards = HISTORY.log.tip.table.shards();
                         let shard = |(range, _): &(KeyRange, _)| shards.of(&range.folder().hash());
-                        proof.check(table(proof.height()), scan).is_ok()
+                        // A reader that names a height is spared the rows that it had then.
+                        let kept = |(range, known): &(_, Option<_>)| {
+                            HISTORY.rows_in(range, known.unwrap_or_default())
+                        };
+                        let kept = Vec::from_iter(scan.ranges().iter().map(kept));
+                        proof.check_keeping(table(proof.height()), scan, |index| &kept[index]).is_ok()
                             || scan.ranges().iter().any(|range| shard(range) != shard(&scan.ranges()[0]))
                     }
                     (Query::History { key, .. }, Answer::History(proof)) => {
@@ -120,6 +125,17 @@ impl World {
                     }
                     (Query::Chunk { tree, after, .. }, Answer::Chunk(chunk)) => {
                         chunk.check(*tree, after.as_ref()).is_ok()
+                    }
+                    (Query::ChunkSince { tree, after, .. }, Answer::Chunk(chunk)) => {
+                        let own = protocol::keeper::Disk::rows(
+                            &self.disk,
+                            self.queries[&id].shard(HISTORY.log.tip.table.shards()).unwrap(),
+                        );
+                        // Its disk may be of a later tree, so only that nothing panics is sure.
+                        _ = chunk
+                            .filled(&*own.unwrap(), after.as_ref(), 1 << 20)
+                            .map(|it| it.check(*tree, after.as_ref()));
+                        true
                     }
                     (query, answer) => matches!((query, answer), (Query::Runs { .. }, Answer::Runs { .. })),
                 });
@@ -226,6 +242,7 @@ pub fn queries() -> Vec<Query> {
         Query::History { key: key(), at },
         Query::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
         Query::Chunk { shard, tree: entry.tree, after: None },
+        Query::ChunkSince { shard, tree: entry.tree, after: None, since: Height(3) },
         Query::Runs { shard, after: entry.folded.height, last: entry.head },
         Query::Changes {
             watched: Watched::Copies {
@@ -252,6 +269,8 @@ pub fn answers() -> Vec<Answer> {
             Answer::Read(Box::new(ReadProof::prove(view, &[key()]).unwrap())),
             Answer::List(Box::new(ListProof::prove(view, &key().folder(), None, 9).unwrap())),
             Answer::Scan(Box::new(ScanProof::prove(view, &scan()).unwrap())),
+            Answer::Scan(Box::new(ScanProof::prove_densely(view, &scan(), false).unwrap())),
+            Answer::Read(Box::new(ReadProof::prove(view, &[key()]).unwrap().densely())),
             Answer::History(Box::new(HistoryProof::prove(view, &key()).unwrap())),
             Answer::Changes(Box::new(ChangesProof::prove(view, &Watched::Key(key()), Height(1)).unwrap())),
         ]
