@@ -125,6 +125,7 @@ impl Client {
         tasks.spawn(core.clone().keep_keepers());
         tasks.spawn(core.clone().keep_proving());
         tasks.spawn(core.clone().keep_renewing());
+        tasks.spawn(core.clone().keep_near());
         tasks.spawn(core.clone().keep_enrolment());
         Ok(Self { core, _tasks: Arc::new(tasks) })
     }

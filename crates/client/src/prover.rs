@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
 use proofs::transaction::Offer;
-use proofs::{Hash, Height, PeerKey, Rule, SecretKey};
+use proofs::{Hash, Height, Rule, SecretKey};
 use tokio::time::sleep;
 
 use crate::client::Core;
@@ -18,24 +18,23 @@ impl Core {
     /// The proofs are made here and not by those who wait, so that a caller who gives up strands no other.
     #[boxed]
     pub async fn keep_proving(self: Arc<Self>) {
-        let mut member = None;
         loop {
             self.freshness.change_from(None).await;
-            if let Err(error) = self.meet_demand(&mut member).await {
+            if let Err(error) = self.meet_demand().await {
                 self.freshness.publish(self.freshness.number_next(), Err(error));
                 sleep(RESPITE).await;
             }
         }
     }
 
-    async fn meet_demand(&self, member: &mut Option<PeerKey>) -> Result<(), Error> {
+    async fn meet_demand(&self) -> Result<(), Error> {
         let is_shared = || self.tip().protocol.has(Rule::SharedFreshness);
         // A question about the tip finds a live member much sooner than a nonce would.
-        if !is_shared() || member.is_none() || self.age(&self.tip()) > AWAY {
+        if !is_shared() || self.freshness.member.lock().is_none() || self.age(&self.tip()) > AWAY {
             self.recent(self.deadline()).await?;
         }
         if is_shared() {
-            return Sender::run(self, member).await;
+            return Sender::run(self).await;
         }
         let number = self.freshness.number_next();
         self.freshness.publish(number, Ok(self.prove_by_transaction().await?));

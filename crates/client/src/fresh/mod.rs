@@ -4,6 +4,7 @@
 //! [path](proofs::fresh) from a random nonce to something that a quorum signed after the nonce was drawn: a certified header,
 //! or a [read index](proofs::read_index), which is quicker. It rests on no clock and on no one peer.
 
+mod nearest;
 pub mod nonces;
 pub mod renewal;
 
@@ -37,6 +38,11 @@ impl Freshness {
         if took > PROMPT {
             *self.late_at.lock() = Some(Instant::now());
         }
+    }
+
+    /// Whether the last nonce was proved, and the last urgent one took no longer than a member is first waited for.
+    fn is_prompt(&self) -> bool {
+        self.has_proof() && *self.round_trip.lock() <= nonces::PATIENCE_FIRST
     }
 
     fn are_proofs_late(&self) -> bool {

@@ -31,8 +31,10 @@ use crate::{Error, Trouble};
 const NONCES_A_TRIP: u32 = 3;
 /// The shortest time from one nonce to the next.
 const NONCE_GAP: Duration = Duration::from_millis(50);
-/// How long the first member gets to answer: the wait for a proposal, one round, and one more if that was skipped.
-const PATIENCE_MIN: Duration = Duration::from_millis(700);
+/// The most that the first member gets to answer: the wait for a proposal, one round, and one more if that was skipped.
+pub(super) const PATIENCE_FIRST: Duration = Duration::from_millis(700);
+/// It gets twice the last proof's time if that is less, but long enough for a block to stand in for an index.
+const PATIENCE_MIN: Duration = Duration::from_millis(400);
 const PATIENCE_MAX: Duration = Duration::from_secs(3);
 /// An answer is waited for this long, which bounds the nonces that are on their way.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
@@ -46,8 +48,8 @@ struct Sent {
 
 pub struct Sender<'a> {
     core: &'a Core,
-    /// The member that gets the nonces. It is kept from one spell of demand to the next.
-    member: &'a mut Option<PeerKey>,
+    /// The member that got the last nonce, unless it has failed since.
+    member: Option<PeerKey>,
     /// The nonces that `member` owes an answer for: each one's number, and when it is overdue.
     owed: VecDeque<(u64, Instant)>,
     send_at: Instant,
@@ -55,6 +57,8 @@ pub struct Sender<'a> {
     /// Since the last proof: who has failed in this turn round the members, and how many have been late.
     failed: Vec<PeerKey>,
     timeouts: i32,
+    /// The last that was late, unless it has failed in another way too.
+    late: Option<PeerKey>,
     /// The client's height when this turn began.
     height: Height,
 }
@@ -62,10 +66,10 @@ pub struct Sender<'a> {
 impl<'a> Sender<'a> {
     /// Returns once no one is waiting.
     #[boxed]
-    pub async fn run(core: &'a Core, member: &'a mut Option<PeerKey>) -> Result<(), Error> {
-        let (owed, answers, failed, timeouts) = Default::default();
+    pub async fn run(core: &'a Core) -> Result<(), Error> {
+        let (member, owed, answers, failed, timeouts, late) = Default::default();
         let (send_at, height) = (Instant::now(), core.height());
-        let mut sender = Self { core, member, owed, send_at, answers, failed, timeouts, height };
+        let mut sender = Self { core, member, owed, send_at, answers, failed, timeouts, late, height };
         while let Some(demand) = core.freshness.demand() {
             core.unhalted()?;
             if sender.overdue_at().is_some_and(|at| at <= Instant::now()) {
@@ -93,14 +97,21 @@ impl<'a> Sender<'a> {
         (round_trip / NONCES_A_TRIP).max(NONCE_GAP * (1 << self.timeouts.min(6)))
     }
 
+    fn first_patience(&self) -> Duration {
+        match *self.core.freshness.round_trip.lock() {
+            Duration::ZERO => PATIENCE_FIRST,
+            last => (2 * last).clamp(PATIENCE_MIN, PATIENCE_FIRST),
+        }
+    }
+
     fn overdue_at(&self) -> Option<Instant> {
         self.owed.iter().map(|(_, at)| *at).min()
     }
 
     /// The present member, or else the best that has not failed. Cold links are tried only if the log is seen to move.
     fn choose_member(&self) -> Option<Arc<Remote>> {
-        let members = self.core.members();
-        let present = members.all().iter().find(|each| Some(each.key) == *self.member).cloned();
+        let (members, present) = (self.core.members(), *self.core.freshness.member.lock());
+        let present = members.all().iter().find(|each| Some(each.key) == present).cloned();
         present.or_else(|| {
             let may_be_stalled = self.core.height() == self.height && self.core.age(&self.core.tip()) > FRESH;
             let cold = members.all().iter().skip(PROXIES).filter(|_| may_be_stalled);
@@ -111,11 +122,12 @@ impl<'a> Sender<'a> {
     fn handle_timeout(&mut self) {
         let late = self.member.and_then(|key| self.core.remotes.get(&key));
         late.map(|late| late.standing.blame(Blame::SLOW, Instant::now()));
-        self.timeouts += 1;
+        (self.timeouts, self.late) = (self.timeouts + 1, self.member);
         self.leave_member();
     }
 
     fn leave_member(&mut self) {
+        self.core.freshness.member.lock().take_if(|present| Some(*present) == self.member);
         self.failed.extend(self.member.take());
         self.owed.clear();
         // The pool may have changed without us.
@@ -131,11 +143,17 @@ impl<'a> Sender<'a> {
         };
         let patience = match urgency {
             _ if core.proxies.are_overloaded() => PATIENCE_MAX,
-            Urgency::Urgent => PATIENCE_MIN.mul_f64(1.25f64.powi(self.timeouts.min(8))).min(PATIENCE_MAX),
+            Urgency::Urgent => {
+                self.first_patience().mul_f64(1.25f64.powi(self.timeouts.min(8))).min(PATIENCE_MAX)
+            }
             Urgency::Background => PATIENCE_MAX,
         };
         let sent = Sent { number: core.freshness.number_next(), to, at: now, urgency };
-        *self.member = Some(sent.to.key);
+        *core.freshness.member.lock() = Some(sent.to.key);
+        // One member's lateness is not held against a nearer one that has taken its place.
+        if self.member.replace(sent.to.key) != Some(sent.to.key) {
+            self.owed.clear();
+        }
         self.send_at = now + self.gap();
         self.owed.push_back((sent.number, now + patience));
         let answer = async move {
@@ -151,6 +169,10 @@ impl<'a> Sender<'a> {
                 if urgency == Urgency::Urgent {
                     self.core.freshness.note_round_trip(at.elapsed());
                 }
+                // A member that was left for being late, and still answers first, was waiting for the log as all were.
+                if self.late.take() == Some(to.key) {
+                    *self.core.freshness.member.lock() = Some(to.key);
+                }
                 self.core.freshness.publish(number, Ok(fresh.header().height));
                 self.owed.retain(|(owed, _)| *owed > number);
                 self.failed.clear();
@@ -160,6 +182,7 @@ impl<'a> Sender<'a> {
             Err(trouble) => {
                 tracing::debug!(peer = self.core.name(&to), %trouble, "no proof of freshness");
                 to.standing.blame(Blame::of(&trouble), at);
+                self.late.take_if(|late| *late == to.key);
                 if self.owed.iter().any(|(owed, _)| *owed == number) {
                     self.leave_member();
                 }
@@ -169,7 +192,11 @@ impl<'a> Sender<'a> {
 }
 
 impl Core {
-    async fn prove_by_nonce(&self, member: &Remote, urgency: Urgency) -> Result<FreshHeader, Trouble> {
+    pub(super) async fn prove_by_nonce(
+        &self,
+        member: &Remote,
+        urgency: Urgency,
+    ) -> Result<FreshHeader, Trouble> {
         let (drawn, known, nonce) = (self.clocks(), self.height(), Hash::of("nonce", &self.nonce()));
         let reply = self.ask(member, Query::Fresh { nonce, is_urgent: urgency == Urgency::Urgent }).await?;
         let (advance, path, index) = match (reply.advance, reply.answer) {

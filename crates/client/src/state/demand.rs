@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
 use parking_lot::Mutex;
-use proofs::Height;
+use proofs::{Height, PeerKey};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -25,6 +25,8 @@ pub struct Freshness {
     numbers: Mutex<Numbers>,
     asked: Notify,
     pub ended: Notify,
+    /// The member that gets the nonces. It is kept from one spell of demand to the next.
+    pub member: Mutex<Option<PeerKey>>,
     /// How long the last urgent nonce to be proved took.
     pub round_trip: Mutex<Duration>,
     /// When an urgent nonce was last proved late.
@@ -73,6 +75,10 @@ impl Freshness {
     #[boxed]
     pub async fn change_from(&self, seen: Option<Demand>) {
         until(&self.asked, || (self.demand() != seen).then_some(())).await
+    }
+
+    pub fn has_proof(&self) -> bool {
+        matches!(self.numbers.lock().last, Some((_, Ok(_))))
     }
 
     /// The number of a nonce that the caller has yet to draw.

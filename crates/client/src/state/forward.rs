@@ -63,6 +63,11 @@ impl Forwarding {
         self.winner.lock().take()
     }
 
+    /// Has `member` asked first, until another answers in its place.
+    pub fn prefer(&self, member: PeerKey) {
+        *self.preferred.lock() = Some(member);
+    }
+
     /// Counts a read of `shard`, and says whether there are enough to pay for a link. A bulk read is soon over, and would
     /// use most links once.
     pub fn is_busy(&self, shard: Shard) -> bool {

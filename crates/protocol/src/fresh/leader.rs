@@ -88,7 +88,7 @@ impl Gathered {
     }
 
     /// Leaves the roots that came before `cut` out of any index, unless they come again.
-    pub(super) fn forgo_index(&mut self, round: Round, cut: Tick) {
+    pub fn forgo_index(&mut self, round: Round, cut: Tick) {
         let roots = self.0.get_mut(&round).into_iter().flat_map(|open| open.roots.values_mut().flatten());
         let early = roots.filter(|(_, index)| matches!(index, Index::WantedSince(since) if *since < cut));
         early.for_each(|(_, index)| *index = Index::Unwanted);

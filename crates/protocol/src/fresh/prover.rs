@@ -15,8 +15,9 @@ use proofs::read_index::ReadIndex;
 use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Rule};
 
 use super::batch::{Batch, Forwarded, Request};
+use super::route::Route;
 use crate::consensus::{BLOCK_GAP, Schedule};
-use crate::mempool::{BEHIND_BLOCKS_MAX, Host, Mempool, draw_batcher};
+use crate::mempool::{BEHIND_BLOCKS_MAX, Host, Mempool};
 use crate::runtime::{Context, Tick, ms};
 use crate::wire::{
     Advance, Answer, AskId, Cannot, Message, NONCE_ROOTS_MAX, NonceRoots, Query, RootsTaken, SeatMessage,
@@ -42,8 +43,8 @@ pub struct Prover {
     batches: Vec<Batch>,
     /// Whom we have lately sent roots to, as a batcher.
     leaders: BTreeMap<(Epoch, Round), MemberId>,
-    /// Whom we hand roots to otherwise, until it fails us.
-    batcher: Option<(Epoch, PeerKey)>,
+    /// Whom we hand roots to otherwise.
+    pub route: Route,
     queries: u32,
     /// The batches have been compared with the headers up to this height.
     settled: Height,
@@ -51,9 +52,9 @@ pub struct Prover {
 
 impl Default for Prover {
     fn default() -> Self {
-        let (is_urgent, sealed_at, batches, leaders, batcher, queries, settled) = Default::default();
+        let (is_urgent, sealed_at, batches, leaders, route, queries, settled) = Default::default();
         let queue = fair::Queue::new(QUEUED_MAX);
-        Self { queue, is_urgent, sealed_at, batches, leaders, batcher, queries, settled }
+        Self { queue, is_urgent, sealed_at, batches, leaders, route, queries, settled }
     }
 }
 
@@ -135,7 +136,7 @@ impl Prover {
     fn give_up(&mut self, cx: &mut Context<impl Host>, has_failed: impl Fn(&Forwarded) -> bool) {
         for batch in self.batches.extract_if(.., |batch| batch.forwarded.as_ref().is_some_and(&has_failed)) {
             batch.refuse(cx);
-            self.batcher.take_if(|(_, key)| batch.forwarded.is_some_and(|each| each.to == *key));
+            batch.forwarded.into_iter().for_each(|each| self.route.leave(each.to));
         }
     }
 
@@ -169,14 +170,17 @@ impl Prover {
         }
         let mut refuted = Vec::new();
         self.batches.retain(|batch| {
-            let Some(Forwarded { id, answer: Some((sealed, proof)), .. }) = &batch.forwarded else {
+            let Some(Forwarded { to, id, answer: Some((sealed, proof)), .. }) = &batch.forwarded else {
                 return true;
             };
             if sealed.leaf.header.height > tip {
                 return true;
             }
             let answered = cx.chain.check(sealed).and_then(|header| batch.answer(cx, &header, proof));
-            refuted.extend(answered.is_none().then_some(*id));
+            match answered {
+                Some(()) => self.route.note_proof(*to),
+                None => refuted.push(*id),
+            }
             answered.is_none()
         });
         self.give_up(cx, |each| refuted.contains(&each.id) || tip.since(each.since) >= ANSWER_BLOCKS);
@@ -220,8 +224,7 @@ impl Prover {
     fn forward(&mut self, cx: &mut Context<impl Host>) {
         for batch in self.batches.iter_mut().filter(|batch| batch.forwarded.is_none()) {
             let (pool, since) = (cx.chain.latest_pool().clone(), cx.chain.tip().height);
-            self.batcher.take_if(|(epoch, _)| *epoch != pool.epoch());
-            let (_, to) = *self.batcher.get_or_insert_with(|| (pool.epoch(), draw_batcher(cx, &pool)));
+            let to = self.route.batcher(cx, &pool);
             // A batcher that takes no part in the rounds has no one to turn to, and its clients will ask others.
             if to == cx.me.key {
                 return;

@@ -32,6 +32,8 @@ const LAST_JOBS: u64 = 2;
 /// Nor is a payload sealed ahead of its round while more than the cap divided by this is unchecked. All of that would go to
 /// the next leader, who would be further behind still. See journal/decisions/admission.md.
 const UNCHECKED_CAP_DIVISOR: usize = 8;
+/// A payload of about 700 appointments takes a seat 15 ms, which begins to show in its round.
+const HEAVY_WEIGHT: usize = 512 << 10;
 
 type Unchecked = (Round, Source, Transaction);
 type Checked = (Round, Source, Candidate);
@@ -140,6 +142,13 @@ impl Open {
             self.filling.opened_at = Some(now);
         }
         self.filling
+    }
+
+    /// Only a heavy payload is sealed early for having been open long. A light one would not make its own round much longer by
+    /// growing, and while rounds are uneven for another reason, early seals would run three rounds ahead.
+    fn for_sealing(&mut self, now: Tick, pool: &Pool, cap: usize) -> Filling {
+        let (filling, is_heavy) = (self.filling(now, pool), self.draft.weight() >= HEAVY_WEIGHT.min(cap / 4));
+        Filling { opened_at: filling.opened_at.filter(|_| is_heavy), ..filling }
     }
 
     fn add(&mut self, now: Tick, source: Source, candidate: Candidate) {
@@ -299,7 +308,7 @@ impl Builder {
         {
             if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
                 && (pacemaker
-                    .seal_at(timing, ahead, open.filling(cx.now.tick, schedule.pool()))
+                    .seal_at(timing, ahead, open.for_sealing(cx.now.tick, schedule.pool(), limits.payload))
                     .is_some_and(|at| cx.is_time(at))
                     || open.is_wanted
                         && open.filling.first_part_at.is_none()
@@ -543,6 +552,22 @@ mod tests {
             open.filling(Tick(ms(nth.into())), schedule.pool()).opened_at
         });
         assert_eq!(Vec::from_iter(opened), [None, None, Some(Tick(ms(2))), Some(Tick(ms(2)))]);
+    }
+
+    #[test]
+    fn a_payload_is_sealed_early_in_a_long_round_only_once_it_is_heavy_for_its_cap() {
+        let (log, mut open, now) = (Log::default(), Open::default(), Tick::default());
+        let (schedule, tip) = (leading(&log), State::genesis(&log.genesis));
+        let mut may_seal_early = |count: usize| {
+            for nth in 0..count {
+                let (batcher, value) = (MemberId(nth as u16 % 4), "x".repeat(16_000));
+                let signed = log.sign(batcher.0.into(), &format!("dock/{count}-{nth}={value}"));
+                open.add(now, (batcher, 0, nth), Candidate::new(&tip, signed));
+            }
+            [HEAVY_WEIGHT, BLOCK_WEIGHT_MAX]
+                .map(|cap| open.for_sealing(now, schedule.pool(), cap).opened_at.is_some())
+        };
+        assert_eq!([4, 8, 24].map(&mut may_seal_early), [[false, false], [true, false], [true, true]]);
     }
 
     #[test]

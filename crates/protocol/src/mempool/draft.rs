@@ -86,6 +86,10 @@ impl Draft {
         self.light.is_empty() && self.heavy.is_empty()
     }
 
+    pub fn weight(&self) -> usize {
+        self.light.weight() + self.heavy.values().flatten().map(|(_, weight)| weight).sum::<usize>()
+    }
+
     /// Whether the part is one that `batcher` may send, and has not sent before.
     pub fn open_part(&mut self, batcher: MemberId, number: u8) -> bool {
         let parts = &mut self.offers.entry(batcher).or_default().parts;

@@ -195,6 +195,11 @@ impl Proxy {
         }
     }
 
+    /// Gives that epoch's further transactions to this batcher, until it fails us.
+    pub fn turn_to(&mut self, (epoch, batcher): (Epoch, PeerKey)) {
+        self.batchers.insert(epoch, (batcher, Record::default()));
+    }
+
     fn leave(&mut self, batcher: &PeerKey) {
         self.batchers.retain(|_, (each, _)| each != batcher);
     }

@@ -165,7 +165,7 @@ impl EpochState {
                 self.nonces.receive(cx.now.tick, &self.schedule, from, roots, true)
             }
             SeatMessage::IndexSignature(statement, signature) => {
-                self.indexer.handle_signature(cx, from, statement, signature)
+                self.indexer.handle_signature(cx, from, (statement, signature), &self.collector.shunned)
             }
             SeatMessage::FoldCertificate { certificate, .. } => {
                 self.builder.handle_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
@@ -350,12 +350,12 @@ impl EpochState {
         tracing::debug!(
             round = counted.statement.round.0,
             vote_kind = ?counted.statement.vote_kind,
-            is_done = counted.certificate.is_some(),
-            spoilers = counted.spoilers.len(),
+            is_done = counted.result.is_ok(),
+            spoilers = counted.result.as_ref().err().map_or(0, |sifted| sifted.spoilers.len()),
             "votes were counted"
         );
         self.collector.counted(counted, cx.out);
-        if let Some(certificate) = counted.certificate {
+        if let Ok(certificate) = counted.result {
             let to = route::certificate(&self.pool, self.me, &certificate.statement, &held.blocks.tip);
             cx.out.send_all(to, SeatMessage::Certificates(List::first_of([*certificate])));
             self.learn(cx, held, certificate);
@@ -458,8 +458,11 @@ impl EpochState {
             held.cap.limits(),
             |round| self.agreement.may_fill(round),
         );
-        self.lead(cx, held);
-        self.indexer.advance(cx, &self.schedule, &mut self.nonces, held.pacemaker.hop());
+        // Seats sign no index once they have voted, so the request goes ahead of the proposal.
+        if self.schedule.leader() == self.me && self.turn.own_proposal.is_none() {
+            self.indexer.advance(cx, &self.schedule, &mut self.nonces, &self.collector.shunned);
+            self.lead(cx, held);
+        }
         if self.schedule.is_on_duty() {
             self.payloads.advance(cx, &self.schedule, &held.pacemaker);
             self.vote(cx, held);
@@ -490,6 +493,8 @@ impl EpochState {
             }
         }
         self.log_end(cx, was_skipped);
+        // A root that came this early is most likely in the last round's block, and otherwise its batcher sends it again.
+        self.nonces.forgo_index(round, self.schedule.timing.due.minus(2 * held.pacemaker.hop()));
         (self.schedule, self.turn) = begin(cx.now.tick, self.pool.committee(round), self.me, held);
         self.payloads.enter_round(round);
         self.speculation.enter_round(round);
@@ -617,8 +622,7 @@ impl EpochState {
 
     /// Proposes, once the parent is notarized, the payload is sealed and the time has come. No seat is waited for.
     fn lead(&mut self, cx: &mut Context<impl Host>, held: &Held) -> Option<()> {
-        let is_ours = self.schedule.leader() == self.me && self.turn.own_proposal.is_none();
-        let (parent, timing) = (is_ours.then(|| self.agreement.parent())??, self.schedule.timing);
+        let (parent, timing) = (self.agreement.parent()?, self.schedule.timing);
         let (epoch, round) = (self.pool.epoch(), self.schedule.round());
         let content = if self.agreement.is_closing(parent.1) {
             cx.is_time(Pacemaker::propose_again_at(timing)).then_some(None)?

@@ -436,8 +436,8 @@ impl Seat {
             (Done::Counted(counted), Some(duty)) if counted.statement.epoch == epoch => {
                 duty.counted(cx, held, &counted)
             }
-            (Done::Indexed(counted), Some(duty)) if counted.statement.epoch == epoch => {
-                duty.indexer.counted(cx, *counted);
+            (Done::Indexed(counted), Some(duty)) if counted.epoch() == epoch => {
+                duty.indexer.counted(cx, *counted, &mut duty.collector.shunned);
             }
             (
                 Done::Counted(_)
@@ -552,6 +552,7 @@ impl Seat {
             duty.follow_rounds(cx, held);
             let schedule = Some(&duty.schedule).filter(|_| duty.pool.is_batcher(duty.me));
             self.prover.advance(cx, schedule);
+            self.prover.route.take_vetted().into_iter().for_each(|near| self.mempool.proxy.turn_to(near));
             for (id, part) in self.mempool.advance(cx, schedule) {
                 duty.builder.take_own(
                     cx.now.tick,

@@ -8,6 +8,8 @@ use protocol::node::Done;
 use protocol::runtime::Urgency;
 use protocol::seat::Work;
 use protocol::wire::{Answer, Message, Query, SeatMessage, keeper};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// Microseconds of one core at each end of a link: for a write or a read, for each message in it, and for a kilobyte.
 const CALL_US: f64 = 60.0;
@@ -18,6 +20,8 @@ const PAIRING_US: f64 = 1100.0;
 const SIGNATURE_US: f64 = 6.5;
 const ADMIT_US: f64 = 5.0;
 const DECIDE_US: f64 = 6.0;
+const APPLY_US: f64 = 2.0;
+const APPOINTMENT_US: [f64; 3] = [15.0, 22.0, 6.0];
 const CODE_KB_US: f64 = 25.0;
 const LONE_SIGNATURE_US: f64 = 50.0;
 const WITNESS_KB_US: f64 = 20.0;
@@ -38,11 +42,33 @@ pub struct Price {
 
 pub struct Costs {
     scale: f64,
+    /// For each booking: a seat's microseconds to check it, to decide it, and to apply its delta.
+    seat_us: [f64; 3],
+}
+
+/// How much longer than their prices one peer's jobs take.
+pub struct Pace {
+    percent: u64,
+    random: ChaCha8Rng,
+}
+
+impl Pace {
+    pub fn of(place: usize, machines: usize) -> Self {
+        Self {
+            percent: 100 + (place % machines * 37 % 100) as u64,
+            random: ChaCha8Rng::seed_from_u64(place as u64),
+        }
+    }
+
+    pub fn stretch(&mut self, us: u64) -> u64 {
+        us * self.percent * self.random.random_range(100..=180) / 10_000
+    }
 }
 
 impl Costs {
-    pub fn new(scale: u64) -> Self {
-        Self { scale: scale as f64 }
+    pub fn new(scale: u64, are_appointments: bool) -> Self {
+        let plain = [ADMIT_US + SIGNATURE_US / 3.0, DECIDE_US, APPLY_US];
+        Self { scale: scale as f64, seat_us: if are_appointments { APPOINTMENT_US } else { plain } }
     }
 
     pub fn of_message(&self, message: &Message, bytes: usize) -> Price {
@@ -107,13 +133,14 @@ impl Costs {
 
     /// A job shows what it was only by its result.
     pub fn of_job_us(&self, urgency: Urgency, done: &Done) -> u64 {
+        let [check_us, decide_us, apply_us] = self.seat_us;
         let (fixed, growing) = match done.seat_work() {
             Some(Work::Checked(count)) => (20.0, count as f64 * (ADMIT_US + SIGNATURE_US)),
             Some(Work::Sealed(bytes)) => (200.0 + bytes as f64 / 1000.0 * CODE_KB_US, 0.0),
-            Some(Work::Rebuilt(count)) => (500.0, count as f64 * (ADMIT_US + SIGNATURE_US / 3.0)),
+            Some(Work::Rebuilt(count)) => (500.0, count as f64 * check_us),
             Some(Work::Folded(bytes)) => (LONE_SIGNATURE_US, bytes as f64 / 1000.0 * WITNESS_KB_US),
-            Some(Work::Decided(count)) => (PAIRING_US + 3000.0, count as f64 * DECIDE_US),
-            Some(Work::Applied(count)) => (500.0, count as f64 * 2.0),
+            Some(Work::Decided(count)) => (PAIRING_US + 3000.0, count as f64 * decide_us),
+            Some(Work::Applied(count)) => (500.0, count as f64 * apply_us),
             Some(Work::Counted) => (2.0 * PAIRING_US, 0.0),
             // These check a header's certificate.
             None if urgency == Urgency::Now => (PAIRING_US, 0.0),

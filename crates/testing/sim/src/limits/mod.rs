@@ -19,7 +19,7 @@ use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
-use self::costs::{Costs, KEEPER_JOB_US, Price};
+use self::costs::{Costs, KEEPER_JOB_US, Pace, Price};
 use self::interface::{Line, Writes, lane_of};
 use self::threads::{Queue, THREADS, Task, Threads, rank};
 use crate::event::{Event, HostTask};
@@ -61,6 +61,10 @@ pub struct Limits {
     /// treat each as a heavy transaction.
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(1..=90))]
     pub scale: u64,
+    /// Price checking, deciding and applying as they were measured for appointments on small machines. Each machine's jobs
+    /// then take from one to two times that, and each job up to 80% more.
+    #[arg(long)]
+    pub uneven: bool,
 }
 
 impl Limits {
@@ -149,9 +153,11 @@ impl Machines {
         Self {
             usage: vec![Usage::default(); peers],
             shards: federation.settings.shards,
-            costs: Costs::new(limits.scale),
+            costs: Costs::new(limits.scale, limits.uneven),
             machines: (0..limits.machines).map(machine).collect(),
-            peers: (0..peers).map(|_| Threads::default()).collect(),
+            peers: (0..peers)
+                .map(|place| Threads::new(limits.uneven.then(|| Pace::of(place, limits.machines))))
+                .collect(),
             flows: HashMap::new(),
             leaving: Vec::new(),
             travelling: BTreeMap::new(),

@@ -4,7 +4,7 @@ use protocol::node::Job;
 use protocol::runtime::Urgency;
 use protocol::wire::Message;
 
-use super::costs::Costs;
+use super::costs::{Costs, Pace};
 use super::{Packet, Senders, senders};
 use crate::event::{Event, HostTask};
 use crate::network::Place;
@@ -63,6 +63,7 @@ pub struct Threads {
     tasks: usize,
     /// For each queue of links, what is left of the turns that are out.
     turns_us: [u64; 6],
+    pace: Option<Pace>,
 }
 
 /// Votes go before bulk, and bulk before clients.
@@ -78,14 +79,12 @@ pub fn rank(message: &Message) -> usize {
     }
 }
 
-impl Default for Threads {
-    fn default() -> Self {
-        let queues = std::array::from_fn(|_| std::array::from_fn(|_| (senders(), 0)));
-        Self { queues, running: Default::default(), tasks: 0, turns_us: [0; 6] }
-    }
-}
-
 impl Threads {
+    pub fn new(pace: Option<Pace>) -> Self {
+        let queues = std::array::from_fn(|_| std::array::from_fn(|_| (senders(), 0)));
+        Self { queues, running: Default::default(), tasks: 0, turns_us: [0; 6], pace }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.tasks == 0
     }
@@ -162,8 +161,9 @@ impl Threads {
             let (us, task) = match task {
                 Task::Job(life, job) => {
                     let (urgency, done) = (job.urgency(), job.run());
+                    let us = costs.of_job_us(urgency, &done);
                     (
-                        costs.of_job_us(urgency, &done),
+                        self.pace.as_mut().map_or(us, |pace| pace.stretch(us)),
                         Task::Report(Event::HostTask(life, HostTask::Done(done))),
                     )
                 }

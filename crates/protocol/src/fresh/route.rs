@@ -1,0 +1,79 @@
+//! Which batcher a member hands its roots to, if it is no batcher itself.
+//!
+//! A booking crosses that link four times. So once in an epoch, a member asks a few batchers that it has drawn by stake for
+//! the time, and turns to the first that answers. After any failure it draws by stake alone, so being quick wins a liar one
+//! try. The first batcher to prove a nonce after that race gets the member's transactions too.
+
+use proofs::pool::Pool;
+use proofs::{Epoch, PeerKey};
+
+use crate::mempool::{Host, draw_batcher};
+use crate::runtime::Context;
+use crate::wire::{AskId, Message, Query};
+
+/// Among four sites, one of so many is in the member's own two times in three.
+const RACERS: usize = 4;
+
+#[derive(Default)]
+pub struct Route {
+    epoch: Epoch,
+    batcher: Option<PeerKey>,
+    race: Race,
+}
+
+#[derive(Default, PartialEq)]
+enum Race {
+    #[default]
+    NotRun,
+    Among(Vec<PeerKey>),
+    Won,
+    /// A batcher has since proved a nonce, and our proxy has yet to be told.
+    Vetted(PeerKey),
+    Over,
+}
+
+impl Route {
+    /// Our batcher in `pool`, which is the latest.
+    pub fn batcher(&mut self, cx: &mut Context<impl Host>, pool: &Pool) -> PeerKey {
+        if self.epoch != pool.epoch() {
+            *self = Self { epoch: pool.epoch(), ..Self::default() };
+        }
+        let batcher = *self.batcher.get_or_insert_with(|| draw_batcher(cx, pool));
+        if self.race == Race::NotRun && batcher != cx.me.key {
+            let mut racers = Vec::from_iter((1..RACERS).map(|_| draw_batcher(cx, pool)).chain([batcher]));
+            racers.sort_unstable();
+            racers.dedup();
+            let ask =
+                Message::Ask { id: AskId::OF_RACE, known: cx.chain.tip().height, query: Query::Fitness };
+            cx.out.send_all(racers.iter().copied(), ask);
+            self.race = Race::Among(racers);
+        }
+        batcher
+    }
+
+    pub fn handle_racer(&mut self, from: PeerKey) {
+        if matches!(&self.race, Race::Among(racers) if racers.contains(&from)) {
+            (self.batcher, self.race) = (Some(from), Race::Won);
+        }
+    }
+
+    pub fn note_proof(&mut self, from: PeerKey) {
+        if self.race == Race::Won && self.batcher == Some(from) {
+            self.race = Race::Vetted(from);
+        }
+    }
+
+    pub fn leave(&mut self, batcher: PeerKey) {
+        self.batcher.take_if(|ours| *ours == batcher);
+        if let Race::Among(racers) = &mut self.race {
+            racers.retain(|racer| *racer != batcher);
+        }
+    }
+
+    /// The batcher that our proxy should turn to. There is one in an epoch at most, so no flood of nonces steers a proxy far.
+    pub fn take_vetted(&mut self) -> Option<(Epoch, PeerKey)> {
+        let Race::Vetted(batcher) = self.race else { return None };
+        self.race = Race::Over;
+        Some((self.epoch, batcher))
+    }
+}
