@@ -40,9 +40,10 @@ impl Freshness {
         }
     }
 
-    /// Whether the last nonce was proved, and the last urgent one took no longer than a member is first waited for.
+    /// Whether the last nonce was proved, and there has been an urgent one, of which the last took no longer than a member is first waited for.
     fn is_prompt(&self) -> bool {
-        self.has_proof() && *self.round_trip.lock() <= nonces::PATIENCE_FIRST
+        let took = *self.round_trip.lock();
+        self.has_proof() && !took.is_zero() && took <= nonces::PATIENCE_FIRST
     }
 
     fn are_proofs_late(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Turning to the nearest of a client's proxies, since a booking crosses that link six times.
 //!
-//! Each proxy is timed once, when the client has had a proof and so the log is known to work. It must first prove a nonce
+//! Each proxy is timed once, when a caller has just had a proof and the present one is not near. It must first prove a nonce
 //! that no caller waits for, so a proxy that fails everything costs no booking any time. Proxies are still drawn by stake,
 //! and one that fails is still left, so being near wins a liar one try.
 
@@ -32,28 +32,36 @@ impl Core {
         let mut timed = BTreeMap::<PeerKey, Option<Duration>>::new();
         loop {
             self.freshness.ended.notified().await;
-            let proxies = Vec::from_iter(self.members().all().iter().take(PROXIES).cloned());
-            let untimed = Vec::from_iter(proxies.iter().filter(|proxy| !timed.contains_key(&proxy.key)));
-            if untimed.is_empty() || !self.is_calm() {
-                continue;
-            }
-            let trials = untimed.iter().map(|proxy| timeout(TRIAL_TIME_MAX, self.try_out(proxy)));
-            let times = join_all(trials).await.into_iter().map(|time| time.ok().flatten());
-            timed.extend(untimed.iter().map(|proxy| proxy.key).zip(times));
-            timed.retain(|key, _| proxies.iter().any(|proxy| proxy.key == *key));
-
-            let time_of = |key: &PeerKey| timed.get(key).copied().flatten();
-            let present = *self.freshness.member.lock();
-            // Any other that is nearer than the present one has been left for a reason.
-            let newcomers = untimed.iter().filter(|proxy| !proxy.standing.is_blamed());
-            if let Some((time, nearest)) = newcomers.filter_map(|it| Some((time_of(&it.key)?, it.key))).min()
-                && present.and_then(|key| time_of(&key)).is_none_or(|usual| time + MARGIN < usual)
-            {
-                *self.freshness.member.lock() = Some(nearest);
-                self.forwarding.prefer(nearest);
-                self.proxies.prefer(&nearest);
+            if self.is_calm() {
+                self.time_proxies(&mut timed).await;
             }
         }
+    }
+
+    async fn time_proxies(&self, timed: &mut BTreeMap<PeerKey, Option<Duration>>) -> Option<()> {
+        let (members, present) = (self.members(), (*self.freshness.member.lock())?);
+        let proxies = &members.all()[..PROXIES.min(members.all().len())];
+        timed.retain(|key, _| *key == present || proxies.iter().any(|proxy| proxy.key == *key));
+        let usual = match timed.get(&present) {
+            Some(time) => *time,
+            None => within_time(self.round_trip(&*self.remotes.get(&present)?)).await,
+        };
+        timed.insert(present, usual);
+        let usual = usual.filter(|usual| *usual > MARGIN)?;
+
+        // Any other that has been timed is no nearer, or has been left for a reason.
+        let mut untimed = proxies.to_vec();
+        untimed.retain(|proxy| !timed.contains_key(&proxy.key) && !proxy.standing.is_blamed());
+        let trials = Vec::from_iter(untimed.iter().map(|proxy| within_time(self.try_out(proxy))));
+        let times = join_all(trials).await;
+        let times = Vec::from_iter(untimed.iter().map(|proxy| proxy.key).zip(times));
+        timed.extend(times.iter().copied());
+        let (time, nearest) = times.into_iter().filter_map(|(key, time)| Some((time?, key))).min()?;
+        (time + MARGIN < usual).then(|| {
+            *self.freshness.member.lock() = Some(nearest);
+            self.forwarding.prefer(nearest);
+            self.proxies.prefer(&nearest);
+        })
     }
 
     /// Whether a trial would add to no trouble.
@@ -63,17 +71,26 @@ impl Core {
             && !self.proxies.are_overloaded()
     }
 
-    /// The round trip to `proxy`, if it can prove a nonce. The present member has just done that.
+    /// The round trip to `proxy`, if it can prove a nonce.
     async fn try_out(&self, proxy: &Remote) -> Option<Duration> {
-        if *self.freshness.member.lock() != Some(proxy.key) {
-            self.prove_by_nonce(proxy, Urgency::Background).await.ok()?;
-        }
+        self.prove_by_nonce(proxy, Urgency::Background).await.ok()?;
+        self.round_trip(proxy).await
+    }
+
+    async fn round_trip(&self, proxy: &Remote) -> Option<Duration> {
         let mut least = Duration::MAX;
         for _ in 0..PINGS {
             let asked = Instant::now();
-            self.ask(proxy, Query::Fitness).await.ok()?;
+            self.ask(proxy, Query::Tip).await.ok()?;
             least = least.min(asked.elapsed());
+            if least <= MARGIN {
+                break;
+            }
         }
         Some(least)
     }
+}
+
+async fn within_time(trial: impl Future<Output = Option<Duration>>) -> Option<Duration> {
+    timeout(TRIAL_TIME_MAX, trial).await.ok()?
 }

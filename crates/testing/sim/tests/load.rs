@@ -197,11 +197,13 @@ fn a_passing_slowdown_at_seven_tenths_of_capacity_costs_callers_about_the_time_t
     all[6..].iter().for_each(|each| assert_p99(each, ..1000));
 }
 
-/// Syncs take 250 ms on average from the tenth second on, and a booking then takes about 2 s.
+/// Syncs take 250 ms on average from the tenth second on, and a booking then takes over a second.
 #[test]
 fn disks_that_slow_down_under_thousands_of_clients_still_carry_their_load() {
     let all = measure(&Load { slow_at: (2..9).collect(), ..with_callers_that_come_back(4000, 9) });
-    assert_p99(&all[8], 1500..3000);
+    assert!(all[8].blocks < all[1].blocks * 4 / 5, "the disks slowed no round");
+    assert!(all[8].percentile_ms(50) > all[1].percentile_ms(50).map(|ms| 5 * ms / 2), "nor any booking");
+    assert_p99(&all[8], ..3000);
     all.iter().for_each(|each| assert_p99(each, ..7000));
 }
 

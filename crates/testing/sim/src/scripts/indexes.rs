@@ -51,6 +51,7 @@ impl<'a> Asker<'a> {
             }
             (loses_heartbeats.get() && matches!(message, Message::Submit { .. })).then_some(None)
         });
+        sim.with(|world| world.hosts.iter_mut().for_each(|host| host.skew_ms = 0));
         reach(sim, 20).await;
         asker
     }

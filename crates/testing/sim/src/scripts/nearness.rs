@@ -9,6 +9,7 @@ use protocol::liar::{Habits, Lie};
 use protocol::wire::Query;
 
 use super::*;
+use crate::brokers::Books;
 use crate::plan::text;
 
 const FAR_MS: u64 = 30;
@@ -22,8 +23,9 @@ fn hops(plan: Plan, clients: usize, is_near: impl Fn(Place) -> bool) -> [BTreeMa
         let far = (0..peers).filter(|place| !is_near(*place));
         sim.with(|world| world.outside.network.distances = far.map(|place| (place, FAR_MS)).collect());
         reach(sim, 20).await;
+        let books = Rc::<Books>::default();
         for client in 0..clients {
-            let office = Office::open(sim, 0, Rc::default(), PATIENCE);
+            let office = Office::open(sim, 0, books.clone(), PATIENCE);
             for nth in 0..10 {
                 let (hops, places) = (hops.clone(), sim.with(|world| world.outside.places.clone()));
                 let tap = move |from: Place, to: &[PeerKey], message: &Message| {
