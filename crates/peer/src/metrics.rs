@@ -91,7 +91,9 @@ impl Kind {
                 | FoldCertificate { .. },
             ) => Self::Folds,
             Message::Seat(Part(_) | Taken(_)) => Self::Parts,
-            Message::Seat(Shred { .. } | WantShreds { .. }) => Self::Shreds,
+            Message::Seat(Shred { .. } | WantShreds { .. } | Instalment { .. } | WantInstalment { .. }) => {
+                Self::Shreds
+            }
             Message::Seat(_) => Self::Steps,
             Message::Feed { .. }
             | Message::WantFeed(_)

@@ -89,7 +89,7 @@ impl BorshSerialize for Body {
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (bytes, verdicts, folds) = <(Vec<u8>, Verdicts, _)>::deserialize_reader(reader)?;
-        let batch = Batch::decode(bytes.into()).ok_or_else(|| invalid("not a batch"))?;
+        let batch = Batch::decode_of_block(bytes.into()).ok_or_else(|| invalid("not a batch"))?;
         let mut unplaced = Vec::from_iter(batch.transactions().map(Some));
         let decided = |(place, writer, verdict)| {
             let transaction = unplaced.get_mut(usize::from(place))?.take()?.clone();

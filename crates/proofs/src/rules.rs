@@ -113,6 +113,8 @@ rules! {
         StatesWithBlocks,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
+        /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.
+        Instalments,
     }
 }
 

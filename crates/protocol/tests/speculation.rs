@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, votes, voting};
-use harborline_protocol::dissemination::Sealed;
-use harborline_protocol::ledger::{Block, Opening};
+use harborline_protocol::dissemination::{INSTALMENT_WEIGHT, Sealed, last_portion};
+use harborline_protocol::ledger::{Block, Opening, Payload, Ran};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Disk, Now, Origin, Tick, ms};
 use harborline_protocol::seat::Work;
 use harborline_protocol::storage::Record;
-use harborline_protocol::wire::{Content, Forecast, Proposal, SeatMessage};
+use harborline_protocol::wire::{Content, Forecast, Portion, Proposal, SeatMessage};
 use harborline_protocol::{Effects, Node};
 use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
 use proofs::pool::{MemberId, Pool};
 use proofs::settings::Settings;
+use proofs::transaction::{Admissible, Batch, Transaction};
 use proofs::{BlockId, Epoch, Hash, Nonces, Round};
 use store::{Simulated, Store};
 
@@ -26,6 +27,8 @@ struct Member {
     crewmate: MemberId,
     /// The blocks that it has put in its WAL.
     held: Vec<BlockId>,
+    /// How many portions of payloads it has checked.
+    checked: usize,
 }
 
 impl Member {
@@ -45,7 +48,7 @@ impl Member {
         let config = Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options };
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
         let node = Node::start(now, config, wal, store.block_store(), &mut Effects::default());
-        Self { log, pool, node, crewmate: first.holders()[seat], held: Vec::new() }
+        Self { log, pool, node, crewmate: first.holders()[seat], held: Vec::new(), checked: 0 }
     }
 
     /// Returns how many deltas it applied and how many blocks it decided.
@@ -63,6 +66,7 @@ impl Member {
                         let done = job.run();
                         jobs[0] += usize::from(matches!(done.seat_work(), Some(Work::Applied(_))));
                         jobs[1] += usize::from(matches!(done.seat_work(), Some(Work::Decided(_))));
+                        self.checked += usize::from(matches!(done.seat_work(), Some(Work::Rebuilt(_))));
                         inputs.push(Input::Done(done));
                     }
                     Effect::Disk(Disk::Append(Record::StateDelta(delta))) => self.held.push(delta.leaf.id()),
@@ -111,11 +115,7 @@ impl Member {
 
     /// The two blocks that a seat would hold if it did nothing ahead of time.
     fn expected(&self, sealed: &Sealed, opening: &Opening) -> [BlockId; 2] {
-        let payload = harborline_protocol::ledger::Payload::check(
-            sealed.bytes(),
-            &self.pool.committee(Round(2)),
-            Default::default(),
-        );
+        let payload = Payload::check(sealed.bytes(), &self.pool.committee(Round(2)), Default::default());
         [self.log.tip.id, self.log.tip.decide(&self.pool, opening, &payload.unwrap()).block.state.id]
     }
 }
@@ -200,4 +200,143 @@ fn only_a_crewmate_can_have_a_delta_applied_early_only_once_and_a_false_one_is_n
     assert_eq!(member.hear_proposal(&sealed, &opening), [0, 0]);
     assert_eq!(member.hear_delta(member.leader(), &parent), [1, 1]);
     assert_eq!(member.held, member.expected(&sealed, &opening));
+}
+
+impl Member {
+    fn portion(&self, portion: Portion, bytes: Vec<u8>) -> Sealed {
+        let leader = secret(&self.pool.member(self.leader()).name);
+        Sealed::of_portion((&self.pool.committee(Round(2)), portion), &leader, bytes, None)
+    }
+
+    /// An instalment with a write of each of `keys`, whose values are so many bytes.
+    fn instalment(&self, number: u8, keys: std::ops::Range<usize>, bytes: usize) -> Sealed {
+        let write = |key| self.log.sign(0, &format!("dock/{key}={}", "x".repeat(bytes)));
+        let bytes = self.log.payload(&[self.log.batch(&Vec::from_iter(keys.map(write)))]);
+        self.portion(Portion::Instalment(number), bytes)
+    }
+
+    fn last_after(&self, earlier: &[&Sealed]) -> Sealed {
+        let rest = self.log.payload(&[self.log.batch(&[self.log.sign(0, "dock/last=1")])]);
+        self.portion(Portion::Last, last_portion(earlier.iter().map(|each| each.id()).collect(), rest))
+    }
+
+    /// Returns how many portions that made it check.
+    fn hear_portion(&mut self, sealed: &Sealed) -> usize {
+        let before = self.checked;
+        (0..sealed.count()).for_each(|index| _ = self.hear(self.leader(), sealed.message(index, false)));
+        self.checked - before
+    }
+
+    /// It has round 1's block, and a proposal that names `last`.
+    fn hear_proposal_of(&mut self, last: &Sealed) {
+        let (opening, parent) = (self.log.opening().1, self.log.block(1).clone());
+        self.hear_delta(self.crewmate, &parent);
+        self.hear_proposal(last, &opening);
+    }
+
+    /// The block of round 2 that has `earlier` and then what [`Self::last_after`] adds, which is the rest of `last`.
+    fn joined(&self, earlier: &[&Sealed], last: &Sealed) -> Ran {
+        let list = last_portion(earlier.iter().map(|each| each.id()).collect(), Vec::new());
+        let all = earlier.iter().map(|each| each.bytes()).chain([last.bytes().slice(list.len()..)]);
+        let check =
+            |bytes| Payload::check(bytes, &self.pool.committee(Round(2)), Default::default()).unwrap();
+        let payload = Payload::join(&Vec::from_iter(all.map(check).map(Arc::new))).unwrap();
+        self.log.tip.decide(&self.pool, &self.log.opening().1, &payload)
+    }
+}
+
+#[test]
+fn instalments_make_one_block_in_whatever_order_they_come_and_its_body_replays() {
+    for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+        let mut member = Member::start();
+        let (first, second) = (member.instalment(0, 2..5, 1), member.instalment(1, 4..9, 2));
+        let last = member.last_after(&[&first, &second]);
+        order.into_iter().for_each(|nth| assert_eq!(member.hear_portion([&first, &second, &last][nth]), 1));
+        member.hear_proposal_of(&last);
+        let ran = member.joined(&[&first, &second], &last);
+        assert_eq!(
+            (member.held.last(), ran.block.state.header().transactions),
+            (Some(&ran.block.state.id), 9)
+        );
+
+        let mut gathered = proofs::pieces::Gathered::new(ran.coded.coding());
+        gathered.add(ran.coded.share((0..50).collect())).unwrap();
+        let (body, parent) =
+            (proofs::codec::decode(&gathered.rebuild().unwrap()).unwrap(), member.log.tip.clone());
+        member.log.push(ran.block);
+        assert_eq!(
+            parent.replay(&member.pool, &member.log.certified(2), &body).unwrap().id,
+            member.log.tip.id
+        );
+    }
+}
+
+#[test]
+fn only_the_instalments_that_the_proposed_payload_names_count() {
+    let mut member = Member::start();
+    let [named, other, extra] =
+        [(0, 2..4), (0, 4..6), (1, 6..8)].map(|(nth, keys)| member.instalment(nth, keys, 1));
+    let last = member.last_after(&[&named]);
+    assert_eq!([&other, &extra, &last].map(|each| member.hear_portion(each)), [1; 3]);
+    member.hear_proposal_of(&last);
+    assert_eq!(member.held, [member.log.tip.id]);
+    assert_eq!([&extra, &other, &named].map(|each| member.hear_portion(each)), [0, 0, 1]);
+    assert_eq!(member.held, [member.log.tip.id, member.joined(&[&named], &last).block.state.id]);
+}
+
+#[test]
+fn a_leader_can_park_eight_small_instalments_at_a_seat_and_no_one_else_any() {
+    let mut member = Member::start();
+    let (stranger, committee) =
+        (secret(&member.pool.member(member.crewmate).name), member.pool.committee(Round(2)));
+    let (true_one, crewmate) = (member.instalment(0, 2..3, 1), member.crewmate);
+    let forged =
+        Sealed::of_portion((&committee, Portion::Instalment(0)), &stranger, true_one.bytes().to_vec(), None);
+    member.hear(crewmate, forged.message(0, false));
+    member.hear(crewmate, SeatMessage::Instalment { number: 1, shred: true_one.shred(0), relay: false });
+    assert_eq!(member.checked, 0);
+    let all = Vec::from_iter((0..20).chain(0..20).map(|number| member.instalment(number, 2..3, 1)));
+    assert_eq!(all.iter().map(|each| member.hear_portion(each)).sum::<usize>(), 8);
+
+    let mut member = Member::start();
+    let long = member.portion(Portion::Instalment(0), vec![1; 2 * INSTALMENT_WEIGHT + 1]);
+    let next = member.instalment(1, 2..3, 1);
+    assert_eq!([&long, &next].map(|each| member.hear_portion(each)), [0, 0]);
+}
+
+#[test]
+fn an_instalment_that_is_too_heavy_or_forged_or_joined_spoils_its_payload() {
+    let heavy = |member: &Member| member.instalment(0, 2..80, 16_000);
+    let forged = |member: &Member| {
+        let (federation, good) = (member.log.genesis.id(), member.log.sign(0, "dock/a=1"));
+        let forge = |nth| {
+            let offer = member.log.draft(0, &format!("dock/{nth}=2")).offer;
+            let forged = Transaction::new(federation, good.signer(), &offer, good.signature()).unwrap();
+            Admissible::check(federation, forged).unwrap()
+        };
+        member.portion(Portion::Instalment(0), Payload::encode(federation, &[2, 3, 4].map(forge), Vec::new()))
+    };
+    let nested = |member: &Member| {
+        let batch = |key| member.instalment(0, key..key + 1, 1).bytes().slice(1..);
+        let joined = Batch::join([batch(2), batch(3)]).unwrap();
+        assert_eq!(Batch::decode_of_block(joined.clone()).unwrap().transactions().len(), 2);
+        member.portion(Portion::Instalment(0), [&[0], &joined[..]].concat())
+    };
+    let spoils: [fn(&Member) -> Sealed; 3] = [heavy, forged, nested];
+    for spoil in spoils {
+        let mut member = Member::start();
+        let spoiled = spoil(&member);
+        let last = member.last_after(&[&spoiled]);
+        assert_eq!([&spoiled, &last].map(|each| member.hear_portion(each)), [1, 1]);
+        member.hear_proposal_of(&last);
+        assert_eq!(member.held, [member.log.tip.id]);
+    }
+}
+
+#[test]
+fn portions_that_are_each_within_the_limits_make_no_payload_that_is_over_a_blocks() {
+    let member = Member::start();
+    let bytes = member.instalment(0, 0..62, 16_000).bytes();
+    let part = Arc::new(Payload::check(bytes, &member.pool.committee(Round(2)), Default::default()).unwrap());
+    assert_eq!([8, 9].map(|count| Payload::join(&vec![part.clone(); count]).is_some()), [true, false]);
 }

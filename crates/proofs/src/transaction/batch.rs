@@ -41,11 +41,11 @@ type Identified = (TransactionId, Transaction);
 /// A batch whose bytes have been decoded. Its signatures may be forged.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
-    bytes: Bytes,
+    pub(super) bytes: Bytes,
     /// An empty batch has no bytes, and so names no federation.
-    federation: Option<FederationId>,
-    transactions: Vec<Identified>,
-    signatures: Vec<Signed>,
+    pub(super) federation: Option<FederationId>,
+    pub(super) transactions: Vec<Identified>,
+    pub(super) signatures: Vec<Signed>,
 }
 
 /// What precedes the compressed offers and the signatures.

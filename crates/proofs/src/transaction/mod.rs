@@ -6,6 +6,7 @@
 
 mod batch;
 mod encoded;
+mod joined;
 mod path;
 mod signature_batch;
 mod signed;
@@ -17,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::batch::{BATCH_OFFER_BYTES_MAX, Batch, Signed};
 pub use self::encoded::{BorrowedHolders, BorrowedPart, BorrowedWrite, Transaction};
+pub use self::joined::JOINED_BATCHES_MAX;
 pub use self::path::Path;
 pub use self::signature_batch::{SIGNATURE_BATCH_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};

@@ -1,4 +1,4 @@
-//! One round's payload at one of its seats: collecting the shreds, relaying our own, and rebuilding the whole.
+//! One portion of a round's payload at one of its seats: collecting the shreds, relaying our own, and rebuilding it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,11 +12,11 @@ use proofs::seats::Seats;
 use proofs::{Hash, Round};
 
 use super::shred::{self, Routes, Sealed, WAVES};
-use super::{Host, Rebuilt};
+use super::{Host, Made, Rebuilt, instalment};
 use crate::consensus::Pacemaker;
-use crate::ledger::{PAYLOAD_BYTES_MAX, Payload};
+use crate::ledger::Payload;
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{Forecast, PayloadId, SeatMessage, Shred};
+use crate::wire::{Forecast, PayloadId, Portion, Shred};
 
 /// How far a seat has got with a payload.
 #[derive(Clone, Debug)]
@@ -30,45 +30,38 @@ pub enum Supply {
     Invalid,
 }
 
-pub struct Unproposed<'a> {
-    pub committee: &'a Committee,
-    pub leader: MemberId,
-    pub id: PayloadId,
-    pub forecast: Forecast,
-    pub payload: &'a Arc<Payload>,
-}
-
 pub struct Assembly {
     pub seats: Seats,
     pub supply: Supply,
-    committee: Committee,
-    me: MemberId,
-    leader: MemberId,
+    pub committee: Committee,
+    portion: Portion,
+    pub me: MemberId,
+    pub leader: MemberId,
     /// The payload that the proposal names or, until then, the first that the leader was shown to have sealed.
     payload: Option<(PayloadId, Code)>,
-    forecast: Option<Forecast>,
+    pub forecast: Option<Forecast>,
     shreds: BTreeMap<usize, Bytes>,
     /// See [`shred::upload_bytes`].
     pub upload_bytes: usize,
     pub first_shred_at: Option<Tick>,
     last_shred_at: Tick,
     pub complete_at: Option<Tick>,
-    pub checked_at: Option<Tick>,
     /// The shreds that we have passed on to every member, and those that we have passed on to our groups.
     relayed: Seats,
     relayed_to_groups: Seats,
     /// Members that have sent a false shred. Each can cost us one check a round.
     forgers: BTreeSet<MemberId>,
-    proposed_at: Option<Tick>,
+    pub proposed_at: Option<Tick>,
     asked_at: Option<Tick>,
 }
 
 impl Assembly {
-    pub fn new(committee: Committee, me: MemberId, leader: MemberId) -> Self {
+    pub fn new(committee: Committee, portion: Portion, me: MemberId, leader: MemberId) -> Self {
         Self {
             seats: committee.seats_of(me),
             supply: Supply::Short,
             committee,
+            portion,
             me,
             leader,
             payload: None,
@@ -78,7 +71,6 @@ impl Assembly {
             first_shred_at: None,
             last_shred_at: Tick::default(),
             complete_at: None,
-            checked_at: None,
             relayed: Seats::default(),
             relayed_to_groups: Seats::default(),
             forgers: BTreeSet::new(),
@@ -91,38 +83,26 @@ impl Assembly {
         matches!(self.supply, Supply::Short) && self.shreds.is_empty()
     }
 
-    pub fn unproposed(&self) -> Option<Unproposed<'_>> {
-        let (Supply::Ready(payload), None) = (&self.supply, self.proposed_at) else { return None };
-        let ((id, _), forecast) = self.payload.zip(self.forecast)?;
-        Some(Unproposed { committee: &self.committee, leader: self.leader, id, forecast, payload })
-    }
-
-    fn is_of(&self, id: PayloadId) -> bool {
-        self.payload.is_some_and(|(own, _)| own == id)
+    pub fn id(&self) -> Option<PayloadId> {
+        self.payload.map(|(id, _)| id)
     }
 
     fn start_on(&mut self, id: PayloadId) {
         let len = id.len as usize;
-        (self.payload, self.shreds) = (Some((id, shred::code(&self.committee, len))), BTreeMap::new());
-        self.upload_bytes = shred::upload_bytes(&self.committee, len);
+        (self.payload, self.shreds) =
+            (Some((id, shred::code(&self.committee, self.portion, len))), BTreeMap::new());
+        self.upload_bytes = shred::upload_bytes(&self.committee, self.portion, len);
         self.supply = match len {
             0 => Supply::Ready(Arc::default()),
-            1..=PAYLOAD_BYTES_MAX => Supply::Short,
+            _ if len <= instalment::bytes_max(self.portion) => Supply::Short,
             _ => Supply::Invalid,
         };
     }
 
-    /// Who leads a far round may change as more is certified. What was sent under another's signature is then no forgery.
-    pub fn follow(&mut self, leader: MemberId) {
-        if self.proposed_at.is_none() && std::mem::replace(&mut self.leader, leader) != leader {
-            self.forgers.clear();
-        }
-    }
-
-    pub fn expect(&mut self, now: Tick, leader: MemberId, id: PayloadId) {
-        self.follow(leader);
-        self.proposed_at = Some(now);
-        if !self.is_of(id) {
+    /// The leader has named this portion, and has proposed it if there is such a time. Any other is dropped.
+    pub fn expect(&mut self, proposed_at: Option<Tick>, id: PayloadId) {
+        self.proposed_at = proposed_at;
+        if self.id() != Some(id) {
             self.start_on(id);
         }
     }
@@ -151,7 +131,7 @@ impl Assembly {
             return;
         }
         if self.payload.is_none() {
-            if !shred.is_sealed_by(self.committee.pool(), self.leader) {
+            if !shred.is_sealed_by(self.committee.pool(), self.leader, self.portion) {
                 self.forgers.insert(from);
                 return;
             }
@@ -166,7 +146,7 @@ impl Assembly {
         let is_asked = relay
             && round >= present
             && from == self.leader
-            && id.len as usize <= PAYLOAD_BYTES_MAX
+            && id.len as usize <= instalment::bytes_max(self.portion)
             && code.count > 1;
         let duty = is_asked.then(|| self.duty(index, code.count, shred.is_grouped)).flatten();
         if !is_needed && duty.is_none() {
@@ -196,8 +176,8 @@ impl Assembly {
 
     /// To whom we still owe shred `index`, and whether that is everyone. Our groups of the first wave come first.
     fn duty(&self, index: usize, count: usize, is_grouped: bool) -> Option<(Vec<MemberId>, bool)> {
-        let routes =
-            (!self.relayed.contains(index)).then(|| Routes::new(&self.committee, count, is_grouped))?;
+        let routes = (!self.relayed.contains(index))
+            .then(|| Routes::new(&self.committee, self.portion, count, is_grouped))?;
         let mut waves = usize::from(self.relayed_to_groups.contains(index))..WAVES;
         let wave = waves.find(|wave| routes.relays(index, *wave).contains(&self.me))?;
         let members = routes.served_by(self.me, index, wave);
@@ -211,7 +191,7 @@ impl Assembly {
         seats.rotate_left(own);
         seats.retain(|member| ![self.me, self.leader].contains(member));
         let keys = seats.into_iter().map(|member| self.committee.pool().key(member));
-        cx.out.send_all(keys, SeatMessage::Shred { shred, relay: false });
+        cx.out.send_all(keys, self.portion.message(shred, false));
     }
 
     fn check(
@@ -221,24 +201,28 @@ impl Assembly {
         seats: Seats,
         bytes: impl FnOnce() -> Option<Bytes> + Send + 'static,
     ) {
-        let committee = self.committee.clone();
+        let (committee, portion) = (self.committee.clone(), self.portion);
         (self.supply, self.complete_at) = (Supply::Checking, Some(cx.now.tick));
-        // Work on the present round comes before the next payload.
-        let urgency = if self.proposed_at.is_some() { Urgency::Now } else { Urgency::Soon };
-        cx.out.work(urgency, move || {
-            let payload = bytes().and_then(|bytes| Payload::check(bytes, &committee, seats)).map(Arc::new);
-            Rebuilt { epoch: committee.pool().epoch(), round: committee.round(), id, payload }
+        cx.out.work(self.urgency(), move || {
+            let checked = bytes().and_then(|bytes| instalment::check(bytes, (&committee, portion), seats));
+            let (payload, earlier) = checked.map(|(payload, earlier)| (Arc::new(payload), earlier)).unzip();
+            let made = Made::Portion(portion, earlier.unwrap_or_default());
+            Rebuilt { epoch: committee.pool().epoch(), round: committee.round(), id, payload, made }
         });
     }
 
-    pub fn rebuilt(&mut self, now: Tick, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
-        if self.is_of(rebuilt.id) {
-            self.supply = rebuilt.payload.map_or(Supply::Invalid, Supply::Ready);
-            self.checked_at = Some(now);
-            if let Some(first) = self.first_shred_at {
-                pacemaker.spreading.note(now.since(first));
-            }
+    /// Work on the present round comes before the next payload.
+    pub fn urgency(&self) -> Urgency {
+        if self.proposed_at.is_some() { Urgency::Now } else { Urgency::Soon }
+    }
+
+    /// Takes in the result of checking `id`. Returns whether that is still what we are assembling.
+    pub fn rebuilt(&mut self, id: PayloadId, payload: Option<Arc<Payload>>) -> bool {
+        let is_ours = self.id() == Some(id);
+        if is_ours {
+            self.supply = payload.map_or(Supply::Invalid, Supply::Ready);
         }
+        is_ours
     }
 
     /// Asks the leader for the shreds that we lack, once they are overdue.
@@ -254,8 +238,7 @@ impl Assembly {
             self.asked_at = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + pacemaker.resend_gap(1));
             let (pool, held) = (self.committee.pool(), self.shreds.keys().copied().collect());
-            let want = SeatMessage::WantShreds { epoch: pool.epoch(), round: self.committee.round(), held };
-            cx.out.send(pool.key(self.leader), want);
+            cx.out.send(pool.key(self.leader), self.portion.want(pool.epoch(), self.committee.round(), held));
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The leader erasure-codes its payload into [`shred`]s and sends each to a relay, who sends it to every seat, or to one
 //! group of them if the shreds are few. Each seat receives a large payload one and a half times, and acknowledges nothing. A seat
-//! keeps one [`assembly`] a round, which only that round's leader can fill, so no member can park data at a seat.
+//! keeps one [`stream`] a round, which only that round's leader can fill, so no member can park data at a seat.
+//! A large payload goes in [`instalment`]s as it fills, each with an [`assembly`] of its own.
 //!
 //! Folds' witnesses are several times the size of the transactions that they fold, and stay out of payloads. A
 //! [`carrier`] has a few seats check each one, by their [`fold_checker`], and gives a leader only the certificate.
@@ -10,11 +11,13 @@
 mod assembly;
 mod carrier;
 mod fold_checker;
+mod instalment;
 mod shred;
 mod spread;
+mod stream;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use proofs::Round;
@@ -22,16 +25,18 @@ use proofs::committee::Committee;
 use proofs::pool::MemberId;
 use proofs::seats::Seats;
 
-use self::assembly::Assembly;
-pub use self::assembly::{Supply, Unproposed};
+pub use self::assembly::Supply;
 pub(crate) use self::carrier::{Carrier, SLOW_BYTES_A_SECOND};
 pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
+pub use self::instalment::{INSTALMENT_WEIGHT, last_portion};
 pub use self::shred::Sealed;
 use self::spread::Spread;
+use self::stream::Stream;
+pub use self::stream::Unproposed;
 use crate::consensus::{Pacemaker, Schedule, Upload};
 use crate::ledger::Payload;
 use crate::runtime::{Context, RoleHost, Tick};
-use crate::wire::{Forecast, PayloadId, Shred};
+use crate::wire::{Forecast, PayloadId, Portion, Shred};
 
 /// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
 const ROUNDS_BEHIND: u32 = 2;
@@ -48,9 +53,21 @@ pub(crate) struct Rebuilt {
     round: Round,
     id: PayloadId,
     payload: Option<Arc<Payload>>,
+    made: Made,
+}
+
+enum Made {
+    /// With the instalments that it names.
+    Portion(Portion, Vec<PayloadId>),
+    /// All the portions together. The id is the last one's.
+    Whole,
 }
 
 impl Rebuilt {
+    pub fn is_joined(&self) -> bool {
+        matches!(self.made, Made::Whole)
+    }
+
     pub fn transaction_count(&self) -> usize {
         self.payload.as_ref().map_or(0, |payload| payload.transaction_count())
     }
@@ -59,44 +76,55 @@ impl Rebuilt {
 /// One epoch's payloads, for the rounds near the present one.
 #[derive(Default)]
 pub(crate) struct Payloads {
-    assemblies: BTreeMap<Round, Assembly>,
+    streams: BTreeMap<Round, Stream>,
     /// Those that we sealed.
-    spreads: BTreeMap<Round, Spread>,
+    spreads: BTreeMap<(Round, Portion), Spread>,
     /// The last of our rounds whose relays failed.
     relays_failed_in: Option<Round>,
 }
 
+fn portions_of(round: Round) -> RangeInclusive<(Round, Portion)> {
+    (round, Portion::Instalment(0))..=(round, Portion::Last)
+}
+
 impl Payloads {
     pub fn enter_round(&mut self, round: Round) {
-        self.assemblies = self.assemblies.split_off(&round.minus(ROUNDS_BEHIND));
-        self.spreads = self.spreads.split_off(&round);
+        self.streams = self.streams.split_off(&round.minus(ROUNDS_BEHIND));
+        self.spreads = self.spreads.split_off(portions_of(round).start());
     }
 
-    /// Our assembly for `round`, unless we have no seat in it or it is not near.
-    fn assembly(&mut self, schedule: &Schedule, round: Round) -> Option<&mut Assembly> {
+    /// Our stream for `round`, unless we have no seat in it or it is not near.
+    fn stream(&mut self, schedule: &Schedule, round: Round) -> Option<&mut Stream> {
         if let Some(leader) = schedule.leader_of(round) {
-            let new = || Assembly::new(schedule.pool().committee(round), schedule.me, leader);
-            self.assemblies.entry(round).or_insert_with(new).follow(leader);
+            let new = || Stream::new(schedule.pool().committee(round), schedule.me, leader);
+            self.streams.entry(round).or_insert_with(new).follow(leader);
         }
-        self.assemblies.get_mut(&round).filter(|assembly| assembly.seats != Seats::default())
+        self.streams.get_mut(&round).filter(|stream| stream.last.seats != Seats::default())
     }
 
-    /// Sends out a payload that we have sealed.
+    /// Sends out a portion that we have sealed.
     pub fn sealed(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, sealed: Sealed) {
-        let round = sealed.round();
+        let (round, portion) = (sealed.round(), sealed.portion());
         if round >= schedule.round() {
-            if let Some(assembly) = self.assembly(schedule, round) {
-                assembly.take_own(cx, &sealed);
+            if let Some(stream) = self.stream(schedule, round) {
+                stream.take_own(cx, &sealed);
             }
-            let is_grouped = self.relays_failed_in.is_none_or(|failed| failed.plus(UNGROUPED_ROUNDS) < round);
-            self.spreads
-                .insert(round, Spread::start(cx, schedule.pool().committee(round), sealed, is_grouped));
+            // Groups save time and cost the leader bytes, and no one waits for an instalment.
+            let is_grouped = portion == Portion::Last
+                && self.relays_failed_in.is_none_or(|failed| failed.plus(UNGROUPED_ROUNDS) < round);
+            let spread = Spread::start(cx, schedule.pool().committee(round), sealed, is_grouped);
+            self.spreads.insert((round, portion), spread);
         }
     }
 
     /// The payload that we have sealed for `round`.
     pub fn own(&self, round: Round) -> Option<(PayloadId, Option<Forecast>)> {
-        self.spreads.get(&round).map(|spread| (spread.id(), spread.sealed.forecast()))
+        self.spreads.get(&(round, Portion::Last)).map(|spread| (spread.id(), spread.sealed.forecast()))
+    }
+
+    /// The instalments that we have sent for `round`, in order.
+    pub fn own_instalments(&self, round: Round) -> impl Iterator<Item = PayloadId> {
+        self.spreads.range(*portions_of(round).start()..(round, Portion::Last)).map(|(_, spread)| spread.id())
     }
 
     pub fn handle_shred(
@@ -104,16 +132,22 @@ impl Payloads {
         cx: &mut Context<impl Host>,
         schedule: &Schedule,
         from: MemberId,
-        shred: Shred,
+        (portion, shred): (Portion, Shred),
         relay: bool,
     ) {
-        if let Some(assembly) = self.assembly(schedule, shred.round()) {
-            assembly.receive(cx, schedule.round(), from, shred, relay);
+        if let Some(stream) = self.stream(schedule, shred.round()) {
+            stream.receive(cx, schedule.round(), from, (portion, shred), relay);
         }
     }
 
-    pub fn handle_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, round: Round, held: Seats) {
-        if let Some(spread) = self.spreads.get_mut(&round) {
+    pub fn handle_want(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: MemberId,
+        (round, portion): (Round, Portion),
+        held: Seats,
+    ) {
+        if let Some(spread) = self.spreads.get_mut(&(round, portion)) {
             spread.handle_want(cx, from, held);
             self.relays_failed_in = self.relays_failed_in.max(spread.have_relays_failed().then_some(round));
         }
@@ -121,16 +155,12 @@ impl Payloads {
 
     /// We have proposed our payload for `round`, so its seats may now ask for shreds.
     pub fn proposed(&mut self, round: Round) {
-        if let Some(spread) = self.spreads.get_mut(&round) {
-            spread.proposals = 1;
-        }
+        self.spreads.range_mut(portions_of(round)).for_each(|(_, spread)| spread.proposals = 1);
     }
 
     /// Our proposal for `round` has not been notarized in the usual time.
     pub fn resend(&mut self, cx: &mut Context<impl Host>, round: Round) {
-        if let Some(spread) = self.spreads.get_mut(&round) {
-            spread.repair(cx);
-        }
+        self.spreads.range_mut(portions_of(round)).for_each(|(_, spread)| spread.repair(cx));
     }
 
     /// A proposal has named the payload of `committee`'s round. Any other payload for that round is dropped.
@@ -142,19 +172,19 @@ impl Payloads {
         leader: MemberId,
         id: PayloadId,
     ) {
-        let new = || Assembly::new(committee.clone(), me, leader);
-        self.assemblies.entry(committee.round()).or_insert_with(new).expect(cx.now.tick, leader, id);
+        let new = || Stream::new(committee.clone(), me, leader);
+        self.streams.entry(committee.round()).or_insert_with(new).expect(cx.now.tick, leader, id);
     }
 
-    pub fn rebuilt(&mut self, cx: &Context<impl Host>, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
-        if let Some(assembly) = self.assemblies.get_mut(&rebuilt.round) {
-            assembly.rebuilt(cx.now.tick, pacemaker, rebuilt);
+    pub fn rebuilt(&mut self, cx: &mut Context<impl Host>, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
+        if let Some(stream) = self.streams.get_mut(&rebuilt.round) {
+            stream.rebuilt(cx, pacemaker, rebuilt);
         }
     }
 
     /// How far we have got with the payload that was proposed for `round`.
     pub fn supply(&self, round: Round) -> Supply {
-        self.assemblies.get(&round).map_or(Supply::Short, |assembly| assembly.supply.clone())
+        self.streams.get(&round).map_or(Supply::Short, |stream| stream.supply().clone())
     }
 
     /// Whose the present round's payload is, and how much is uploaded to spread it.
@@ -162,13 +192,13 @@ impl Payloads {
         let is_trusted = !schedule.is_trial || pacemaker.are_all_failing();
         Upload {
             broker: is_trusted.then(|| schedule.pool().member(schedule.leader()).broker),
-            bytes: self.assemblies.get(&schedule.round()).map_or(0, |assembly| assembly.upload_bytes),
+            bytes: self.streams.get(&schedule.round()).map_or(0, Stream::upload_bytes),
         }
     }
 
     /// The payloads that we have rebuilt, of `rounds`.
     pub fn ready(&self, rounds: Range<Round>) -> impl Iterator<Item = &Payload> {
-        self.assemblies.range(rounds).filter_map(|(_, assembly)| match &assembly.supply {
+        self.streams.range(rounds).filter_map(|(_, stream)| match stream.supply() {
             Supply::Ready(payload) => Some(&**payload),
             _ => None,
         })
@@ -176,24 +206,25 @@ impl Payloads {
 
     /// The payloads from round `first` on that are checked and have a forecast, and whose proposals have yet to come.
     pub fn unproposed(&self, first: Round) -> impl Iterator<Item = Unproposed<'_>> {
-        self.assemblies.range(first..).filter_map(|(_, assembly)| assembly.unproposed())
+        self.streams.range(first..).filter_map(|(_, stream)| stream.unproposed())
     }
 
-    /// When that round's first shred came, when there were enough, and when the payload had been checked.
+    /// When the first shred of that round's last portion came, when there were enough, and when the payload had been checked.
     pub fn times(&self, round: Round) -> [Option<Tick>; 3] {
-        self.assemblies.get(&round).map_or([None; 3], |it| [it.first_shred_at, it.complete_at, it.checked_at])
+        let times = |it: &Stream| [it.last.first_shred_at, it.last.complete_at, it.checked_at];
+        self.streams.get(&round).map_or([None; 3], times)
     }
 
-    /// Whether not one shred has come of the payload that was proposed for `round`.
+    /// Whether not one shred has come of the last portion that was proposed for `round`.
     pub fn has_nothing(&self, round: Round) -> bool {
-        self.assemblies.get(&round).is_none_or(Assembly::has_nothing)
+        self.streams.get(&round).is_none_or(|stream| stream.last.has_nothing())
     }
 
     /// Asks for the shreds that the present round still lacks, once they are overdue.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
         let upload_time = pacemaker.uploads.time_for(self.upload(schedule, pacemaker));
-        if let Some(assembly) = self.assemblies.get_mut(&schedule.round()) {
-            assembly.fetch(cx, pacemaker, upload_time);
+        if let Some(stream) = self.streams.get_mut(&schedule.round()) {
+            stream.fetch(cx, pacemaker, upload_time);
         }
     }
 }

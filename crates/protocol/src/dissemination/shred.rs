@@ -12,7 +12,7 @@ use proofs::transaction::TRANSACTION_BYTES_MAX;
 use proofs::{Epoch, Hash, Round, SecretKey};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;
-use crate::wire::{Forecast, PayloadId, Seal, Shred};
+use crate::wire::{Forecast, PayloadId, Portion, Seal, SeatMessage, Shred};
 
 /// The most shreds that a payload can need, if there is to be a seat to relay each of its shreds.
 const NEEDED_MAX: usize = 141;
@@ -20,22 +20,27 @@ const NEEDED_MAX: usize = 141;
 const SHRED_BYTES: usize = 24 << 10;
 /// A relay sends this many messages in about a millisecond, so smaller groups would gain nothing.
 pub const GROUP_MEMBERS_MIN: usize = 20;
+/// An instalment has about this many shreds, so each has relays of its own.
+const INSTALMENT_RELAYS: usize = 21;
 /// Each shred can be sent through other relays this many times, if the earlier ones fail.
 pub const WAVES: usize = 4;
 
 /// A payload as its leader holds it, with all of its shreds.
 pub struct Sealed {
     seal: Seal,
+    portion: Portion,
     bytes: Bytes,
     shreds: Vec<Bytes>,
     tree: Tree,
 }
 
 /// How a payload of `len` bytes is coded for `committee`. A payload that goes whole is its own only shred.
-pub fn code(committee: &Committee, len: usize) -> Code {
+pub fn code(committee: &Committee, portion: Portion, len: usize) -> Code {
     let whole_bytes_max = usize::from(committee.pool().federation().settings.whole_payloads_kib) << 10;
     let members = committee.members().len();
-    if len * (members - 1) <= whole_bytes_max {
+    // Several instalments share what a leader may upload whole.
+    let shares = if portion == Portion::Last { 1 } else { 4 };
+    if shares * len * (members - 1) <= whole_bytes_max {
         return Code { needed: 1, count: 1 };
     }
     let needed = len.div_ceil(SHRED_BYTES).clamp(1, NEEDED_MAX);
@@ -44,9 +49,9 @@ pub fn code(committee: &Committee, len: usize) -> Code {
 
 /// About how many bytes are uploaded, one after another, before every seat has a payload of `len` bytes. What is longer than
 /// one transaction counts for no more, since a lower cap would shorten it.
-pub fn upload_bytes(committee: &Committee, len: usize) -> usize {
+pub fn upload_bytes(committee: &Committee, portion: Portion, len: usize) -> usize {
     // The leader sends a coded payload one and a half times, and the busiest relay somewhat more.
-    let copies = if code(committee, len).count == 1 { committee.members().len() - 1 } else { 4 };
+    let copies = if code(committee, portion, len).count == 1 { committee.members().len() - 1 } else { 4 };
     copies * len.min(TRANSACTION_BYTES_MAX)
 }
 
@@ -76,15 +81,19 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// For a payload of `count` shreds.
-    pub fn new(committee: &Committee, count: usize, is_grouped: bool) -> Self {
+    /// For a portion of `count` shreds.
+    pub fn new(committee: &Committee, portion: Portion, count: usize, is_grouped: bool) -> Self {
+        let first = match portion {
+            Portion::Instalment(number) => SEATS - (usize::from(number) + 1) * INSTALMENT_RELAYS % SEATS,
+            Portion::Last => 0,
+        };
         // The stride is odd, so that even 200 shreds get other relays in the next wave.
         let (members, stride) = (committee.members(), count | 1);
         let groups = if is_grouped && count > 1 { groups(members.len(), count - 1) } else { 1 };
         Self {
             members,
             groups,
-            relays: committee.relays().take(stride * (groups + WAVES - 1)).collect(),
+            relays: committee.relays().skip(first).take(stride * (groups + WAVES - 1)).collect(),
             stride,
         }
     }
@@ -123,26 +132,35 @@ impl Sealed {
         bytes: Vec<u8>,
         forecast: Option<Forecast>,
     ) -> Self {
+        Self::of_portion((committee, Portion::Last), secret, bytes, forecast)
+    }
+
+    pub fn of_portion(
+        (committee, portion): (&Committee, Portion),
+        secret: &SecretKey,
+        bytes: Vec<u8>,
+        forecast: Option<Forecast>,
+    ) -> Self {
         assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a leader keeps within a payload's limits");
-        let shreds = code(committee, bytes.len()).encode(bytes.clone(), |_| true);
-        Self::signed(committee, secret, bytes, shreds, forecast)
+        let shreds = code(committee, portion, bytes.len()).encode(bytes.clone(), |_| true);
+        Self::signed((committee, portion), secret, bytes, shreds, forecast)
     }
 
     /// The same, with the shreds passed through `alter` before they are signed. Only a liar alters any.
     pub(crate) fn coded(
-        committee: &Committee,
+        place: (&Committee, Portion),
         secret: &SecretKey,
         bytes: Vec<u8>,
         alter: impl FnOnce(&mut [Bytes]),
     ) -> Self {
-        let Self { bytes, mut shreds, .. } = Self::new(committee, secret, bytes);
+        let Self { bytes, mut shreds, .. } = Self::of_portion(place, secret, bytes, None);
         alter(&mut shreds);
         let hashes = shreds.iter().map(|shred| Hash::of_bulk(shred)).collect();
-        Self::signed(committee, secret, bytes.into(), Fragments { bytes: shreds, hashes }, None)
+        Self::signed(place, secret, bytes.into(), Fragments { bytes: shreds, hashes }, None)
     }
 
     fn signed(
-        committee: &Committee,
+        (committee, portion): (&Committee, Portion),
         secret: &SecretKey,
         bytes: Vec<u8>,
         shreds: Fragments,
@@ -151,9 +169,18 @@ impl Sealed {
         let (shreds, tree) = (shreds.bytes, Tree::new(shreds.hashes));
         let id = PayloadId { hash: Hash::of_bulk(&bytes), root: tree.root(), len: bytes.len() as u32 };
         let (pool, round) = (committee.pool(), committee.round());
-        let signature = secret.sign(&Seal::digest(pool, round, id, forecast));
+        let signature = secret.sign(&Seal::digest(pool, (round, portion), id, forecast));
         let seal = Seal { epoch: pool.epoch(), round, id, forecast, signature };
-        Self { seal, bytes: bytes.into(), shreds, tree }
+        Self { seal, portion, bytes: bytes.into(), shreds, tree }
+    }
+
+    pub fn portion(&self) -> Portion {
+        self.portion
+    }
+
+    /// The message that carries shred `index`.
+    pub fn message(&self, index: usize, relay: bool) -> SeatMessage {
+        self.portion.message(self.shred(index), relay)
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -205,7 +232,7 @@ mod tests {
         for brokers in [&[(1, 1); 4][..], &uneven, &[(1, 1); 200]] {
             let committee = fixtures::found(brokers, fixtures::settings()).pool().committee(Round(3));
             for count in [3, 4, 11, 25, 60, 200] {
-                let routes = Routes::new(&committee, count, true);
+                let routes = Routes::new(&committee, Portion::Last, count, true);
                 for (index, wave) in [0, count / 2, count - 1]
                     .into_iter()
                     .flat_map(|it| (0..WAVES).map(move |wave| (it, wave)))

@@ -14,7 +14,7 @@ use proofs::seats::{ONE_HONEST, Seats};
 use super::Host;
 use super::shred::{self, Routes, Sealed, WAVES};
 use crate::runtime::Context;
-use crate::wire::{PayloadId, SeatMessage, Shred};
+use crate::wire::{PayloadId, Shred};
 
 /// What a leader sends in direct answers between two resends of its proposal, in whole payloads.
 const DIRECT_PAYLOADS: usize = 2;
@@ -46,8 +46,8 @@ impl Spread {
         sealed: Sealed,
         is_grouped: bool,
     ) -> Self {
-        let Code { needed, count } = shred::code(&committee, sealed.id().len as usize);
-        let routes = Routes::new(&committee, count, is_grouped);
+        let Code { needed, count } = shred::code(&committee, sealed.portion(), sealed.id().len as usize);
+        let routes = Routes::new(&committee, sealed.portion(), count, is_grouped);
         // Groups that are short may have too few seats to call for a wave, so there is a shred more for each member.
         let direct_max =
             DIRECT_PAYLOADS * needed + if routes.groups() > 1 { committee.members().len() } else { 0 };
@@ -86,7 +86,7 @@ impl Spread {
     ) {
         let others = to.map(|member| self.committee.pool().key(member)).filter(|key| *key != cx.me.key);
         let shred = Shred { is_grouped: self.routes.groups() > 1, ..self.sealed.shred(index) };
-        cx.out.send_all(Vec::from_iter(others), SeatMessage::Shred { shred, relay });
+        cx.out.send_all(Vec::from_iter(others), self.sealed.portion().message(shred, relay));
     }
 
     /// Sends out every shred that one of `short` lacks. Each comes with the shreds that it holds.

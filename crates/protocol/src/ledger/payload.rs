@@ -11,6 +11,8 @@
 //! has its batch byte for byte, unless seats trimmed that and so checked all of it. It has no fold certificate, so payloads that differ in those can make one block, and
 //! every seat checks them all.
 
+use std::sync::Arc;
+
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use proofs::FederationId;
@@ -92,6 +94,16 @@ impl Payload {
 
     /// Checks as much of the payload of `committee`'s round as the holder of `seats` must, before it votes.
     pub fn check(bytes: Bytes, committee: &Committee, seats: Seats) -> Option<Self> {
+        Self::check_within(BLOCK_WEIGHT_MAX, bytes, committee, seats)
+    }
+
+    /// The same, with a lower limit.
+    pub fn check_within(
+        weight_max: usize,
+        bytes: Bytes,
+        committee: &Committee,
+        seats: Seats,
+    ) -> Option<Self> {
         if bytes.is_empty() {
             return Some(Self::default());
         }
@@ -100,7 +112,7 @@ impl Payload {
         let batch = Batch::decode(bytes.slice_ref(rest))?;
         // An action can be far dearer to check than to send, so the weight comes first.
         let weights = weigh(&batch);
-        if weights.iter().copied().map(u64::from).sum::<u64>() > BLOCK_WEIGHT_MAX as u64 {
+        if weights.iter().copied().map(u64::from).sum::<u64>() > weight_max as u64 || Batch::is_joined(rest) {
             return None;
         }
         if batch.transactions().any(|each| each.protocol() > pool.protocol()) {
@@ -114,6 +126,25 @@ impl Payload {
         }
         let folds = certificates.iter().map(|certificate| certificate.result).collect();
         all_signed(&claims).then(|| Self::weighed(pool.federation().id, batch, weights, folds))?
+    }
+
+    /// The payload that came in these `parts`, each of which was checked alone. Only the last may have folds.
+    ///
+    /// The block's batch has each part's byte for byte, and shows where each ends. So it fixes who checked each signature.
+    pub fn join(parts: &[Arc<Self>]) -> Option<Self> {
+        let (last, earlier) = parts.split_last()?;
+        let weight: u64 = parts.iter().flat_map(|part| &part.prepared.weights).copied().map(u64::from).sum();
+        (weight <= BLOCK_WEIGHT_MAX as u64 && earlier.iter().all(|part| part.folds.is_empty()))
+            .then_some(())?;
+        let batch = Batch::join(parts.iter().map(|part| part.batch.clone()))?;
+        let transactions = Vec::from_iter(parts.iter().flat_map(|part| &part.transactions).cloned());
+        let prepared = Prepared::join(&transactions, parts.iter().map(|part| &part.prepared));
+        (batch.len() <= PAYLOAD_BYTES_MAX).then(|| Self {
+            batch,
+            transactions,
+            folds: last.folds.clone(),
+            prepared,
+        })
     }
 
     /// This payload with only the transactions at `places`, or with none if one of those is forged.

@@ -58,6 +58,18 @@ impl Prepared {
         Self { weights, contention, marks: cores::flatten(marks), ends }
     }
 
+    /// What [`Self::of`] gives for `transactions`, which were prepared in these `parts`.
+    pub fn join<'a>(transactions: &[Admissible], parts: impl Iterator<Item = &'a Self>) -> Self {
+        let mut whole = Self { contention: Contention::among(transactions), ..Self::default() };
+        for part in parts {
+            let before = whole.marks.len() as u32;
+            whole.ends.extend(part.ends.iter().map(|end| before + end));
+            whole.marks.extend_from_slice(&part.marks);
+            whole.weights.extend_from_slice(&part.weights);
+        }
+        whole
+    }
+
     /// The marks of `transaction`, which is at `place`.
     pub fn marks(&self, place: usize, transaction: &Admissible) -> Marks<'_> {
         let start = place.checked_sub(1).map_or(0, |before| self.ends[before]);

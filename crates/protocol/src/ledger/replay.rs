@@ -20,7 +20,10 @@ impl State {
     ) -> Result<Arc<Self>, BadProof> {
         let is_drawn = self.header().epoch == pool.epoch() || self.header().next_pool == Some(pool.digest());
         BadProof::unless(is_drawn, "its pool is not the one that was drawn")?;
-        let payload = Batch::decode(body.batch.clone())
+        let payload = Batch::decode_of_block(body.batch.clone())
+            .filter(|batch| {
+                pool.protocol().has(proofs::Rule::Instalments) || !Batch::is_joined(batch.bytes())
+            })
             .filter(|batch| batch.transactions().all(|each| each.protocol() <= pool.protocol()))
             .and_then(|batch| Payload::unchecked(pool.federation().id, batch, body.folds.to_vec()))
             .ok_or(BadProof("it has a transaction that no seat may accept"))?;

@@ -20,6 +20,7 @@ use crate::wire::{Content, Proposal, SeatMessage};
 
 impl Liar {
     /// Puts a false payload in place of `sealed`, or sends one beside it. Returns the lie that was chosen.
+    /// That may be an instalment, which the last portion then names as it would a true one.
     pub(super) fn reseal(&mut self, sealed: &mut Sealed, out: &mut Effects) -> Option<Lie> {
         let lie = self.choose(&[
             Lie::Censor,
@@ -34,15 +35,15 @@ impl Liar {
         let committee =
             Some(self.pool.committee(sealed.round())).filter(|_| self.pool.epoch() == sealed.epoch())?;
         let honest = Some(sealed.bytes().to_vec()).filter(|bytes| !bytes.is_empty())?;
-        let secret = self.secret.clone();
-        let seal = |bytes| Sealed::new(&committee, &secret, bytes);
+        let (secret, place) = (self.secret.clone(), (&committee, sealed.portion()));
+        let seal = |bytes| Sealed::of_portion(place, &secret, bytes, None);
         match lie {
             // The batchers have been told that all of their parts were taken.
             Lie::Censor => *sealed = seal(Vec::new()),
             Lie::BadCoding => {
-                let place = self.below(usize::MAX);
-                *sealed = Sealed::coded(&committee, &secret, honest, |shreds| {
-                    shreds[place % shreds.len()] = Bytes::from(vec![0xff; shreds[0].len()]);
+                let index = self.below(usize::MAX);
+                *sealed = Sealed::coded(place, &secret, honest, |shreds| {
+                    shreds[index % shreds.len()] = Bytes::from(vec![0xff; shreds[0].len()]);
                 });
             }
             Lie::ForgedPayload => *sealed = seal(self.forged_payload()?),
@@ -56,10 +57,7 @@ impl Liar {
                 let (other, members) = (seal(self.replayed_payload()?), committee.members());
                 let (some, _) = self.halves(members.into_iter().map(|id| self.pool.key(id)).collect());
                 for index in 0..other.count() {
-                    out.send_all(
-                        some.iter().copied(),
-                        SeatMessage::Shred { shred: other.shred(index), relay: true },
-                    );
+                    out.send_all(some.iter().copied(), other.message(index, true));
                 }
             }
         }

@@ -37,12 +37,14 @@ impl Liar {
                 self.note_certificates(all, out);
                 &[NoCertificate, CertificateToSome, ForgedCertificate]
             }
-            Message::Seat(SeatMessage::Shred { shred, .. })
+            Message::Seat(SeatMessage::Shred { shred, .. } | SeatMessage::Instalment { shred, .. })
                 if self.led.contains(&(shred.epoch(), shred.round())) =>
             {
                 &[NoShreds, ShredsToSome, LateShreds, Garbled]
             }
-            Message::Seat(SeatMessage::Shred { .. }) => &[SilentRelay, SelectiveRelay, LateShreds, Garbled],
+            Message::Seat(SeatMessage::Shred { .. } | SeatMessage::Instalment { .. }) => {
+                &[SilentRelay, SelectiveRelay, LateShreds, Garbled]
+            }
             Message::Seat(
                 SeatMessage::NonceRoots(_)
                 | SeatMessage::SpareRoots(_)
@@ -65,6 +67,7 @@ impl Liar {
             Message::Seat(SeatMessage::Part(_)) => &[JunkPart],
             Message::Seat(SeatMessage::StateDelta(_) | SeatMessage::Snapshot(_) | SeatMessage::Rows(_))
             | Message::Seat(SeatMessage::Recalled { .. } | SeatMessage::WantShreds { .. })
+            | Message::Seat(SeatMessage::WantInstalment { .. })
             | Message::Feed { .. }
             | Message::Backlog { .. }
             | Message::Receipts { .. }

@@ -7,20 +7,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::codec::List;
+use proofs::committee::Committee;
 use proofs::identity::all_signed;
 use proofs::pool::{MemberId, Pool};
 use proofs::transaction::{SignedTransaction, Transaction};
-use proofs::{BrokerId, Epoch, FederationId, Round, Shard, Time};
+use proofs::{BrokerId, Epoch, FederationId, Round, Rule, Shard, Time};
 
 use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
 use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
 use super::{LATE_ROUNDS, is_large};
 use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
-use crate::dissemination::{Payloads, Sealed, Supply};
+use crate::dissemination::{Payloads, Sealed, Supply, last_portion};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{Forecast, PARTS_MAX, Part, SeatMessage};
+use crate::wire::{Forecast, PARTS_MAX, Part, PayloadId, Portion, SeatMessage};
 
 /// What one job checks: about 2,000 signatures, which is enough for each to cost its least.
 const JOB_WEIGHT: usize = 512 << 10;
@@ -134,6 +135,16 @@ fn may_reveal_lot(pool: &Pool, latest: &State, round: Round) -> bool {
         false => settings.closing(pool.epoch().previous()).plus(round.0.into()),
     };
     !(header.height.next()..=highest.plus(ROUNDS_AHEAD.into())).contains(&settings.drawing(pool.epoch()))
+}
+
+fn send_instalment(cx: &mut Context<impl Host>, committee: Committee, draft: &mut Draft) {
+    let (portion, secret) = (Portion::Instalment(draft.instalments as u8), cx.me.secret.clone());
+    let transactions = draft.take_instalment();
+    cx.out.work(Urgency::Now, move || {
+        let federation = committee.pool().federation().id;
+        let bytes = Payload::encode(federation, transactions.iter().map(|each| &**each), Vec::new());
+        Sealed::of_portion((&committee, portion), &secret, bytes, None)
+    });
 }
 
 impl Open {
@@ -306,30 +317,44 @@ impl Builder {
         for (ahead, round) in
             (0..=if is_slow { 0 } else { ROUNDS_AHEAD }).map(|ahead| (ahead, present.plus(ahead)))
         {
-            if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
-                && (pacemaker
-                    .seal_at(timing, ahead, open.for_sealing(cx.now.tick, schedule.pool(), limits.payload))
-                    .is_some_and(|at| cx.is_time(at))
-                    || open.is_wanted
-                        && open.filling.first_part_at.is_none()
-                        && !has_unchecked
-                        && cx.is_time(timing.due))
+            let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round)) else {
+                continue;
+            };
+            // The last portion names each instalment, and so waits for one that is being coded.
+            if payloads.own_instalments(round).count() < open.draft.instalments {
+                continue;
+            }
+            let seal_at = pacemaker.seal_at(
+                timing,
+                ahead,
+                open.for_sealing(cx.now.tick, schedule.pool(), limits.payload),
+            );
+            let is_empty = open.filling.first_part_at.is_none() && !has_unchecked;
+            let is_due = (seal_at.is_some_and(|at| cx.is_time(at))
+                || open.is_wanted && is_empty && cx.is_time(timing.due))
                 && (ahead == 0
                     || !has_unchecked
-                    || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind)
-            {
-                if !may_fill(round) {
-                    open.draft = Draft::default();
-                }
-                // A parent whose state we lack is most likely the last round's block.
-                let (latest, undecided) = match &schedule.parent {
-                    Some(parent) => (parent, present..round),
-                    None => (tip, present.minus(1)..round),
-                };
-                open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
+                    || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind);
+            let may_stream = schedule.pool().protocol().has(Rule::Instalments) && may_fill(round);
+            if !(is_due || may_stream && open.draft.has_instalment(limits)) {
+                continue;
+            }
+            if !may_fill(round) {
+                open.draft = Draft::default();
+            }
+            // A parent whose state we lack is most likely the last round's block.
+            let (latest, undecided) = match &schedule.parent {
+                Some(parent) => (parent, present..round),
+                None => (tip, present.minus(1)..round),
+            };
+            open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
+            if is_due {
                 let earliest = may_reveal_lot(schedule.pool(), latest, round)
                     .then(|| pacemaker.forecast(cx.now, timing, ahead));
-                self.seal(cx, schedule, (round, earliest), latest, limits);
+                let earlier = payloads.own_instalments(round).take(open.draft.instalments).collect();
+                self.seal(cx, schedule, (round, earliest, earlier), latest, limits);
+            } else if open.draft.has_instalment(limits) {
+                send_instalment(cx, schedule.pool().committee(round), &mut open.draft);
             }
         }
         if !self.is_checking {
@@ -380,12 +405,12 @@ impl Builder {
         });
     }
 
-    /// `earliest` is the date to forecast, if there is to be a forecast.
+    /// `earliest` is the date to forecast, if there is to be a forecast. `earlier` are the instalments.
     fn seal(
         &mut self,
         cx: &mut Context<impl Host>,
         schedule: &Schedule,
-        (round, earliest): (Round, Option<Time>),
+        (round, earliest, earlier): (Round, Option<Time>, Vec<PayloadId>),
         latest: &State,
         limits: Limits,
     ) {
@@ -409,7 +434,7 @@ impl Builder {
             let forecast = earliest
                 .zip(voting)
                 .map(|(earliest, voting)| Forecast { lot: voting.sign(&committee.vrf_digest()), earliest });
-            Sealed::with_forecast(&committee, &secret, bytes, forecast)
+            Sealed::with_forecast(&committee, &secret, last_portion(earlier, bytes), forecast)
         });
     }
 }

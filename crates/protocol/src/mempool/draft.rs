@@ -3,7 +3,7 @@
 //! Batchers share the leader's time for checking signatures, by their stake. Brokers share the payload, whichever
 //! batchers their transactions came through.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use proofs::codec::List;
 use proofs::pool::{MemberId, Pool};
@@ -13,8 +13,9 @@ use proofs::{BrokerId, Hash, Round};
 use super::LIGHT_WEIGHT_MAX;
 use super::account::{Account, Author};
 use super::cap::Limits;
+use crate::dissemination::INSTALMENT_WEIGHT;
 use crate::ledger::{BLOCK_WEIGHT_MAX, State, weight};
-use crate::wire::{PARTS_MAX, Taken};
+use crate::wire::{INSTALMENTS_MAX, PARTS_MAX, Taken};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
@@ -53,16 +54,19 @@ struct Offer {
 
 pub struct Draft {
     offers: BTreeMap<MemberId, Offer>,
-    /// What the payload has, and without a transaction what the log has already.
+    /// What the payload has, and without a transaction what the log or an instalment has already.
     taken: HashMap<TransactionId, Option<SignedTransaction>>,
     light: fair::Queue<Class, Option<BrokerId>, Author, TransactionId>,
     heavy: BTreeMap<Option<BrokerId>, Vec<(TransactionId, usize)>>,
+    /// How many instalments have been cut off, and each broker's weight in them. That is no longer in `light`.
+    pub instalments: usize,
+    sent: BTreeMap<Option<BrokerId>, usize>,
 }
 
 impl Default for Draft {
     fn default() -> Self {
-        let (offers, taken, heavy) = Default::default();
-        Self { offers, taken, light: fair::Queue::new(BLOCK_WEIGHT_MAX), heavy }
+        let (offers, taken, heavy, instalments, sent) = Default::default();
+        Self { offers, taken, light: fair::Queue::new(BLOCK_WEIGHT_MAX), heavy, instalments, sent }
     }
 }
 
@@ -83,11 +87,13 @@ fn share(stake: usize, others: impl Iterator<Item = (usize, usize)>, cap: usize)
 
 impl Draft {
     pub fn is_empty(&self) -> bool {
-        self.light.is_empty() && self.heavy.is_empty()
+        self.light.is_empty() && self.heavy.is_empty() && self.instalments == 0
     }
 
     pub fn weight(&self) -> usize {
-        self.light.weight() + self.heavy.values().flatten().map(|(_, weight)| weight).sum::<usize>()
+        self.light.weight()
+            + self.sent_weight()
+            + self.heavy.values().flatten().map(|(_, weight)| weight).sum::<usize>()
     }
 
     /// Whether the part is one that `batcher` may send, and has not sent before.
@@ -164,11 +170,55 @@ impl Draft {
         }
     }
 
+    /// Whether an instalment may be cut off, which cannot be taken back. Instalments fill only half of a payload, so the other half
+    /// is shared among all who come before the seal. And none is cut while a broker has more than it may have at the seal.
+    pub fn has_instalment(&self, limits: Limits) -> bool {
+        let is_due = self.light.weight() >= INSTALMENT_WEIGHT
+            && self.instalments < INSTALMENTS_MAX
+            && 2 * (self.instalments + 1) * INSTALMENT_WEIGHT <= limits.payload;
+        is_due && {
+            let own = self.weight_of(self.heaviest());
+            own <= limits.one_broker.max(self.light.weight() + self.sent_weight() - own)
+        }
+    }
+
+    /// Cuts off the next instalment. Brokers take turns in it.
+    pub fn take_instalment(&mut self) -> Vec<SignedTransaction> {
+        let (mut ids, mut total) = (HashSet::new(), 0);
+        while total < INSTALMENT_WEIGHT
+            && let Some(fair::Entry { sender: (_, broker, _), item, weight }) = self.light.pop()
+        {
+            *self.sent.entry(broker).or_default() += weight;
+            total += weight;
+            ids.insert(item);
+        }
+        self.instalments += 1;
+        let checked = self.offers.values().flat_map(|offer| offer.parts.values()).flatten();
+        checked
+            .filter(|(_, id)| ids.contains(id))
+            .filter_map(|(_, id)| self.taken.get_mut(id)?.take())
+            .collect()
+    }
+
+    fn sent_weight(&self) -> usize {
+        self.sent.values().sum()
+    }
+
+    /// A broker's light weight, with what has been sent.
+    fn weight_of(&self, broker: Option<BrokerId>) -> usize {
+        self.light.weight_of_broker(&Class::Ordinary, &broker) + self.sent.get(&broker).unwrap_or(&0)
+    }
+
+    /// The broker with the most light weight that has not been sent.
+    fn heaviest(&self) -> Option<BrokerId> {
+        self.light.heaviest_of_class(&Class::Ordinary).and_then(|(_, broker, _)| broker)
+    }
+
     /// The light weight of the heaviest broker other than `heaviest`.
     fn runner_up(&self, heaviest: Option<BrokerId>) -> usize {
         let brokers = self.offers.values().flat_map(|offer| offer.brokers.keys());
         let others = brokers.filter(|broker| broker.is_some() && **broker != heaviest);
-        others.map(|broker| self.light.weight_of_broker(&Class::Ordinary, broker)).max().unwrap_or(0)
+        others.map(|broker| self.weight_of(*broker)).max().unwrap_or(0)
     }
 
     /// Cuts the payload down to its limits. Returns the broker that is near the most that one may have, with that weight.
@@ -189,25 +239,30 @@ impl Draft {
         heavy.sort_unstable();
         let first_heavy = heavy.first().map_or(0, |(.., weight)| *weight);
 
-        let heaviest = self.light.heaviest_of_class(&Class::Ordinary).and_then(|(_, broker, _)| broker);
+        let (heaviest, sent) = (self.heaviest(), self.sent_weight());
+        let (own, strangers) = (self.weight_of(heaviest), heaviest.map_or(0, |_| self.weight_of(None)));
         let (runner_up, light) = (self.runner_up(heaviest), &mut self.light);
-        let own = light.weight_of_broker(&Class::Ordinary, &heaviest);
-        let strangers = heaviest.map_or(0, |_| light.weight_of_broker(&Class::Ordinary, &None));
-        let others = light.weight_of_class(&Class::Ordinary) - own - strangers;
+        let sent_by = |broker| self.sent.get(&broker).copied().unwrap_or(0);
+        let others = light.weight_of_class(&Class::Ordinary) + sent - own - strangers;
         let broker_max = others.saturating_sub(unchecked).max(others.min(2 * runner_up));
         let broker_max = broker_max.max(limits.one_broker);
         let is_near_its_limit = own > broker_max || 2 * own > limits.one_broker.max(others);
         let mut evicted = Vec::new();
-        while light.weight_of_broker(&Class::Ordinary, &heaviest) > broker_max {
+        while light.weight_of_broker(&Class::Ordinary, &heaviest)
+            > broker_max.saturating_sub(sent_by(heaviest))
+        {
             evicted.extend(light.evict_of_class(&Class::Ordinary));
         }
-        evicted.extend(light.resize(limits.payload.min(BLOCK_WEIGHT_MAX.saturating_sub(first_heavy))));
+        // The cap may have fallen since the instalments were cut.
+        let room = limits.payload.saturating_sub(sent).max(limits.payload / 4);
+        evicted.extend(light.resize(room.min(BLOCK_WEIGHT_MAX.saturating_sub(first_heavy + sent))));
         evicted.iter().for_each(|each| _ = self.taken.remove(&each.item));
 
-        let (mut total, mut weights) = (light.weight(), BTreeMap::<_, usize>::new());
+        let (mut total, mut weights) = (light.weight() + sent, BTreeMap::<_, usize>::new());
         for (place, (.., broker, id, weight)) in heavy.into_iter().enumerate() {
-            let own =
-                weights.entry(broker).or_insert_with(|| light.weight_of_broker(&Class::Ordinary, &broker));
+            let own = weights
+                .entry(broker)
+                .or_insert_with(|| light.weight_of_broker(&Class::Ordinary, &broker) + sent_by(broker));
             let fits =
                 total + weight <= limits.payload && *own + weight <= limits.one_broker.max(total - *own);
             if fits || place == 0 && total + weight <= BLOCK_WEIGHT_MAX {
@@ -260,7 +315,7 @@ impl Draft {
         List::new(flags).expect("there is one for each of a part's transactions at most")
     }
 
-    /// The sealed payload's transactions, in the order of their parts, where those of one client lie together.
+    /// The sealed payload's transactions that are in no instalment, in the order of their parts, where those of one client lie together.
     pub fn into_transactions(mut self) -> Vec<SignedTransaction> {
         let checked = self.offers.values().flat_map(|offer| offer.parts.values()).flatten();
         checked.filter_map(|(_, id)| self.taken.remove(id).flatten()).collect()

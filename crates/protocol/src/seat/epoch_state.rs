@@ -26,7 +26,7 @@ use crate::fresh::{Gathered, Indexer};
 use crate::mempool::Builder;
 use crate::runtime::{Context, Disk, Tick};
 use crate::storage::BlockStoreItem;
-use crate::wire::{Content, Proposal, SeatMessage};
+use crate::wire::{Content, Portion, Proposal, SeatMessage};
 
 /// Votes and proposals for rounds further than this from ours are of no use, and are dropped.
 const ROUNDS_NEAR: u32 = 4;
@@ -171,9 +171,21 @@ impl EpochState {
                 self.builder.handle_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
             }
             SeatMessage::Shred { shred, relay } => {
-                self.payloads.handle_shred(cx, &self.schedule, from, shred, relay)
+                self.payloads.handle_shred(cx, &self.schedule, from, (Portion::Last, shred), relay)
             }
-            SeatMessage::WantShreds { round, held, .. } => self.payloads.handle_want(cx, from, round, held),
+            SeatMessage::Instalment { number, shred, relay } => self.payloads.handle_shred(
+                cx,
+                &self.schedule,
+                from,
+                (Portion::Instalment(number), shred),
+                relay,
+            ),
+            SeatMessage::WantShreds { round, held, .. } => {
+                self.payloads.handle_want(cx, from, (round, Portion::Last), held)
+            }
+            SeatMessage::WantInstalment { round, number, held, .. } => {
+                self.payloads.handle_want(cx, from, (round, Portion::Instalment(number)), held)
+            }
             SeatMessage::Proposal(proposal) => self.handle_proposal(cx, held, from, proposal),
             SeatMessage::Vote { vote, is_resent } => self.handle_vote(cx, held, from, vote, is_resent),
             SeatMessage::Certificates(all) => self.handle_certificates(cx, held, from, &all),

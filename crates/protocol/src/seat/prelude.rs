@@ -10,7 +10,7 @@ use crate::consensus::Schedule;
 use crate::dissemination::Payloads;
 use crate::mempool::{Batcher, Builder};
 use crate::runtime::Context;
-use crate::wire::SeatMessage;
+use crate::wire::{Portion, SeatMessage};
 
 pub struct Prelude {
     /// As of the first round.
@@ -37,7 +37,13 @@ impl Prelude {
 
     pub fn takes(&self, message: &SeatMessage) -> bool {
         message.epoch() == Some(self.epoch())
-            && matches!(message, SeatMessage::Part(_) | SeatMessage::Taken(_) | SeatMessage::Shred { .. })
+            && matches!(
+                message,
+                SeatMessage::Part(_)
+                    | SeatMessage::Taken(_)
+                    | SeatMessage::Shred { .. }
+                    | SeatMessage::Instalment { .. }
+            )
     }
 
     pub fn receive(
@@ -57,7 +63,10 @@ impl Prelude {
                 batcher.in_next_epoch(|batcher| batcher.handle_taken(cx, schedule, &held.cap, from, &taken))
             }
             SeatMessage::Shred { shred, relay } => {
-                self.payloads.handle_shred(cx, schedule, from, shred, relay)
+                self.payloads.handle_shred(cx, schedule, from, (Portion::Last, shred), relay)
+            }
+            SeatMessage::Instalment { number, shred, relay } => {
+                self.payloads.handle_shred(cx, schedule, from, (Portion::Instalment(number), shred), relay)
             }
             _ => {}
         }

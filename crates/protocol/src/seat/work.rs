@@ -10,6 +10,8 @@ pub enum Work {
     Sealed(usize),
     /// A payload of so many transactions was decoded, and a slice of it checked.
     Rebuilt(usize),
+    /// A payload of so many transactions was joined from its instalments.
+    Joined(usize),
     /// A witness of so many bytes was checked.
     Folded(usize),
     /// So many transactions were decided.
@@ -27,6 +29,7 @@ impl Done {
             Self::Verified(arrivals) => Work::Checked(arrivals.len()),
             Self::Parts(parts) => Work::Checked(parts.transaction_count()),
             Self::Sealed(sealed) => Work::Sealed(sealed.bytes().len()),
+            Self::Rebuilt(rebuilt) if rebuilt.is_joined() => Work::Joined(rebuilt.transaction_count()),
             Self::Rebuilt(rebuilt) => Work::Rebuilt(rebuilt.transaction_count()),
             Self::Fold(checked) => Work::Folded(checked.fold.plain_len()),
             Self::Decided(decided) | Self::DecidedEarly(decided) => {

@@ -28,7 +28,7 @@ pub(crate) use self::mempool::PARTS_MAX;
 pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Rejection, Submission, Taken};
 pub use self::seat::{Content, Proposal, SeatMessage, StepTimes};
 pub(crate) use self::shred::Seal;
-pub use self::shred::{Forecast, PayloadId, Shred};
+pub use self::shred::{Forecast, INSTALMENTS_MAX, PayloadId, Portion, Shred};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -157,11 +157,18 @@ impl Message {
 
     /// Whether this may be large, and so must let votes and answers pass it.
     pub fn is_bulk(&self) -> bool {
-        use SeatMessage::{Fold, Part, Rows, Shred, Snapshot, StateDelta, Witness};
+        use SeatMessage::{Fold, Instalment, Part, Rows, Shred, Snapshot, StateDelta, Witness};
         match self {
             Self::Seat(message) => matches!(
                 message,
-                Fold(_) | Witness { .. } | Part(_) | Shred { .. } | StateDelta(_) | Snapshot(_) | Rows(_)
+                Fold(_)
+                    | Witness { .. }
+                    | Part(_)
+                    | Shred { .. }
+                    | Instalment { .. }
+                    | StateDelta(_)
+                    | Snapshot(_)
+                    | Rows(_)
             ),
             Self::Backlog { feed, .. } | Self::Answer { answer: Answer::Feed { feed, .. }, .. } => {
                 !feed.segments.is_empty()

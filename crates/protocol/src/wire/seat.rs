@@ -14,7 +14,7 @@ use proofs::{BlockId, Epoch, Height, Nonces, Round, Shard, Time};
 
 use super::fresh::{NonceRoots, RootsTaken};
 use super::mempool::{Part, Taken};
-use super::shred::{PayloadId, Shred};
+use super::shred::{PayloadId, Portion, Shred};
 use crate::agreement::Notarized;
 use crate::ledger::{FoldCertificate, Gap, Patch, Snapshot, StateDelta};
 use crate::storage::AbstainReason;
@@ -112,6 +112,34 @@ pub enum SeatMessage {
     IndexSignature(Unvoted, BlsSignature),
     /// From a leader to a batcher. The branch leads to the index's root.
     RootsIndexed(RootsTaken, Arc<ReadIndex>),
+    /// As `Shred` and `WantShreds`, for an instalment of a payload.
+    Instalment {
+        number: u8,
+        shred: Shred,
+        relay: bool,
+    },
+    WantInstalment {
+        epoch: Epoch,
+        round: Round,
+        number: u8,
+        held: Seats,
+    },
+}
+
+impl Portion {
+    pub(crate) fn message(self, shred: Shred, relay: bool) -> SeatMessage {
+        match self {
+            Self::Instalment(number) => SeatMessage::Instalment { number, shred, relay },
+            Self::Last => SeatMessage::Shred { shred, relay },
+        }
+    }
+
+    pub(crate) fn want(self, epoch: Epoch, round: Round, held: Seats) -> SeatMessage {
+        match self {
+            Self::Instalment(number) => SeatMessage::WantInstalment { epoch, round, number, held },
+            Self::Last => SeatMessage::WantShreds { epoch, round, held },
+        }
+    }
 }
 
 /// How long each step of a round has usually taken of late.
@@ -139,11 +167,12 @@ impl SeatMessage {
             | Self::WantIndex(Unvoted { epoch, .. })
             | Self::IndexSignature(Unvoted { epoch, .. }, _)
             | Self::WantShreds { epoch, .. }
+            | Self::WantInstalment { epoch, .. }
             | Self::WantCertificates { epoch, .. }
             | Self::Abstaining { epoch, .. }
             | Self::Recall { epoch, .. }
             | Self::Recalled { epoch, .. } => Some(*epoch),
-            Self::Shred { shred, .. } => Some(shred.epoch()),
+            Self::Shred { shred, .. } | Self::Instalment { shred, .. } => Some(shred.epoch()),
             Self::Proposal(proposal) => Some(proposal.epoch),
             Self::Vote { vote, .. } => Some(vote.statement.epoch),
             Self::Certificates(all) => all.first().map(|first| first.statement.epoch),

@@ -8,6 +8,7 @@ use proofs::erasure::Code;
 use proofs::identity::Signature;
 use proofs::log::InclusionProof;
 use proofs::pool::{MemberId, Pool};
+use proofs::transaction::JOINED_BATCHES_MAX;
 use proofs::{Epoch, Hash, Round, Time};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;
@@ -20,6 +21,18 @@ pub struct PayloadId {
     /// The Merkle root of the shreds.
     pub root: Hash,
     pub len: u32,
+}
+
+/// A payload has at most this many instalments before its last part.
+pub const INSTALMENTS_MAX: usize = JOINED_BATCHES_MAX - 1;
+
+/// Which part of a round's payload something is of. Each part is coded and spread by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Portion {
+    /// Sent while the payload was still filling. They count from 0.
+    Instalment(u8),
+    /// What was left when the payload was sealed, which is often all of it. This is what a proposal names.
+    Last,
 }
 
 /// What a leader expects to propose with a payload, so that seats can decide the block ahead of time. It binds no one.
@@ -55,8 +68,17 @@ pub struct Shred {
 
 impl Seal {
     /// What the leader signs.
-    pub(crate) fn digest(pool: &Pool, round: Round, id: PayloadId, forecast: Option<Forecast>) -> Hash {
-        Hash::of("payload", &(pool.federation().id, pool.epoch(), round, id, forecast))
+    pub(crate) fn digest(
+        pool: &Pool,
+        (round, portion): (Round, Portion),
+        id: PayloadId,
+        forecast: Option<Forecast>,
+    ) -> Hash {
+        let place = (pool.federation().id, pool.epoch(), round);
+        match portion {
+            Portion::Instalment(number) => Hash::of("instalment", &(place, number, id)),
+            Portion::Last => Hash::of("payload", &(place, id, forecast)),
+        }
     }
 }
 
@@ -74,9 +96,11 @@ impl Shred {
         self.seal.id
     }
 
-    pub(crate) fn is_sealed_by(&self, pool: &Pool, leader: MemberId) -> bool {
-        pool.key(leader)
-            .signed(&Seal::digest(pool, self.round(), self.id(), self.seal.forecast), &self.seal.signature)
+    pub(crate) fn is_sealed_by(&self, pool: &Pool, leader: MemberId, portion: Portion) -> bool {
+        pool.key(leader).signed(
+            &Seal::digest(pool, (self.round(), portion), self.id(), self.seal.forecast),
+            &self.seal.signature,
+        )
     }
 
     /// Whether it is under its own id's root, given how that payload is coded.

@@ -9,6 +9,7 @@ mod claims;
 mod documents;
 mod fresh;
 mod history;
+mod instalments;
 mod keeper;
 mod node;
 mod pages;
@@ -22,7 +23,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 27] = [
+pub const TARGETS: [Target; 28] = [
     Target { name: "frames", run: bytes::frames, seeds: bytes::frame_seeds },
     Target { name: "messages", run: bytes::messages, seeds: bytes::message_seeds },
     Target { name: "files", run: bytes::files, seeds: bytes::file_seeds },
@@ -37,6 +38,7 @@ pub const TARGETS: [Target; 27] = [
     Target { name: "keeper", run: keeper::run, seeds: keeper::seeds },
     Target { name: "packets", run: bytes::packets, seeds: bytes::packet_seeds },
     Target { name: "shreds", run: bytes::shreds, seeds: bytes::shred_seeds },
+    Target { name: "joined_batches", run: instalments::run, seeds: instalments::seeds },
     Target { name: "passes", run: bytes::passes, seeds: bytes::pass_seeds },
     Target { name: "nonces", run: fresh::run, seeds: fresh::seeds },
     Target { name: "exports", run: documents::exports, seeds: documents::export_seeds },

@@ -384,6 +384,7 @@ pub fn samples() -> Vec<Message> {
         .chain(seat.map(Message::Seat))
         .chain(others)
         .chain(crate::fresh::messages())
+        .chain(crate::instalments::messages())
         .chain(HISTORY.said.iter().skip(10).take(11).map(|(_, message)| message.clone()))
         .collect()
 }

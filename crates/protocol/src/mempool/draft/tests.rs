@@ -176,3 +176,41 @@ fn a_leader_seals_no_more_forbidden_writes_than_seats_keep() {
     let kept = log.add(&payload).into_iter().flatten().count();
     assert!(kept == payload.len(), "seats must trim {} transactions to {kept}", payload.len());
 }
+
+/// Transactions of 16 KB, so that 32 or so make an instalment.
+fn padded(log: &Log, broker: u32, count: usize) -> Vec<SignedTransaction> {
+    (0..count).map(|_| log.sign(broker, &format!("dock/a={}", "x".repeat(16_000)))).collect()
+}
+
+fn cut_all(draft: &mut Draft, limits: Limits) -> Vec<SignedTransaction> {
+    std::iter::from_fn(|| draft.has_instalment(limits).then(|| draft.take_instalment())).flatten().collect()
+}
+
+#[test]
+fn instalments_leave_half_of_a_payload_for_brokers_that_come_late_and_repeat_nothing() {
+    let (log, mut draft, cap) = (Log::default(), Draft::default(), 4 * INSTALMENT_WEIGHT);
+    for broker in 0..2 {
+        offer(&mut draft, &log, (broker, 0), padded(&log, broker.into(), 60), BLOCK_WEIGHT_MAX);
+    }
+    let sent = cut_all(&mut draft, Limits { payload: cap, one_broker: cap });
+    assert_eq!(draft.instalments, 2);
+    offer(&mut draft, &log, (2, 0), padded(&log, 2, 20), BLOCK_WEIGHT_MAX);
+    let (told, rest) = seal(draft, &log, [cap; 2], 0);
+    let all = [sent, rest].concat();
+    assert!((cap * 9 / 10..=cap).contains(&all.iter().map(|each| weight(each)).sum()));
+    assert_eq!(BTreeSet::from_iter(all.iter().map(|each| each.id())).len(), all.len());
+    assert_eq!([taken(&told[0], 0) + taken(&told[1], 0), taken(&told[2], 0)], [all.len() - 20, 20]);
+}
+
+#[test]
+fn a_broker_gets_no_more_of_a_payload_by_coming_early() {
+    let limits = Limits { payload: BLOCK_WEIGHT_MAX, one_broker: INSTALMENT_WEIGHT * 5 / 4 };
+    let (log, mut draft, mut sent) = (Log::default(), Draft::default(), Vec::new());
+    for part in 0..4 {
+        offer(&mut draft, &log, (0, part), padded(&log, 0, 35), BLOCK_WEIGHT_MAX);
+        sent.extend(cut_all(&mut draft, limits));
+    }
+    assert_eq!(draft.instalments, 1);
+    let (_, rest) = seal(draft, &log, [limits.payload, limits.one_broker], 0);
+    assert!([sent, rest].concat().iter().map(|each| weight(each)).sum::<usize>() <= limits.one_broker);
+}

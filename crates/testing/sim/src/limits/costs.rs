@@ -83,7 +83,7 @@ impl Costs {
             Message::Seat(Attestation { .. }) => ("folds", 1.0, 0, LONE_SIGNATURE_US),
             Message::Seat(FoldCertificate { .. }) => ("folds", 1.0, 0, 10.0),
             Message::Seat(Part(_)) => ("parts", 1.0, 0, 10.0),
-            Message::Seat(Shred { .. } | WantShreds { .. }) => {
+            Message::Seat(Shred { .. } | WantShreds { .. } | Instalment { .. } | WantInstalment { .. }) => {
                 ("shreds", 1.0, 0, 15.0 + bytes as f64 / 1000.0)
             }
             Message::Seat(StateDelta(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
@@ -138,6 +138,7 @@ impl Costs {
             Some(Work::Checked(count)) => (20.0, count as f64 * (ADMIT_US + SIGNATURE_US)),
             Some(Work::Sealed(bytes)) => (200.0 + bytes as f64 / 1000.0 * CODE_KB_US, 0.0),
             Some(Work::Rebuilt(count)) => (500.0, count as f64 * check_us),
+            Some(Work::Joined(count)) => (100.0, count as f64 * check_us / 10.0),
             Some(Work::Folded(bytes)) => (LONE_SIGNATURE_US, bytes as f64 / 1000.0 * WITNESS_KB_US),
             Some(Work::Decided(count)) => (PAIRING_US + 3000.0, count as f64 * decide_us),
             Some(Work::Applied(count)) => (500.0, count as f64 * apply_us),

@@ -9,6 +9,7 @@ mod false_folds;
 mod gaps;
 mod hogs;
 mod indexes;
+mod instalments;
 mod large_pools;
 mod lost_epochs;
 mod lost_journals;
