@@ -17,6 +17,7 @@ use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 use super::canvass::{Canvass, PACE};
 use super::certificates::{Certificates, Checked};
 use super::gather::Gathering;
+use super::pace::Slowness;
 use super::pre_recovery::{Leaves, Part, Trail, survivors};
 use super::serve::contents;
 use super::view::View;
@@ -47,11 +48,13 @@ pub struct Fetcher {
     serial: u64,
     views: BTreeMap<Shard, Fetch<Viewing>>,
     catalogs: BTreeMap<Bundle, Fetch<Cataloguing>>,
-    stripes: BTreeMap<(Bundle, u32), Fetch<Gathering>>,
+    /// By first item and end, since one caller may want a whole stripe while another wants only its first block.
+    stripes: BTreeMap<(Bundle, u32, u32), Fetch<Gathering>>,
     trails: BTreeMap<(Height, Part), Fetch<Following>>,
     leaves: Leaves,
     /// Holders that have sent no pieces since a long wait for them, the latest first. They are asked last.
     silent: VecDeque<PeerKey>,
+    slowness: Slowness,
 }
 
 struct Fetch<T> {
@@ -261,7 +264,7 @@ impl Fetcher {
         items: &Range<u32>,
         is_filed: bool,
     ) -> Option<Vec<Gathered>> {
-        let (key, now) = ((catalog.bundle(), items.start), cx.now.tick);
+        let (key, now) = ((catalog.bundle(), items.start, items.end), cx.now.tick);
         let new = || {
             // Every archivist reads all of a new snapshot. Each keeps to the same sources, and so needs a third of the links.
             let start = match view.maker(key.0) {
@@ -280,8 +283,7 @@ impl Fetcher {
             return Some(fetch.state.items.clone());
         }
         if cx.is_time(fetch.ask_at) {
-            // Our own uplink is the best guess at the holders'.
-            let patience = fetch.state.patience(super::pace::slowness(&cx.me.options));
+            let patience = fetch.state.patience(self.slowness.of_holders(&cx.me.options));
             fetch.ask_at = cx.wake_by(now + patience);
             if patience > LONG_WAIT {
                 self.silent.retain(|peer| !fetch.state.awaited().contains(peer));
@@ -294,7 +296,9 @@ impl Fetcher {
             }
             fetch.state.lose_patience();
         }
-        ask(cx, fetch.state.to_ask(), fetch.id, fetch.state.query);
+        let sources = fetch.state.to_ask();
+        sources.iter().for_each(|source| _ = fetch.state.asked_at.entry(source.key).or_insert(now));
+        ask(cx, sources, fetch.id, fetch.state.query);
         None
     }
 
@@ -377,11 +381,14 @@ impl Fetcher {
     pub fn is_in_vain(&self, bundle: Bundle) -> bool {
         let contents = self.catalogs.get(&bundle).map(|fetch| &fetch.state);
         contents.is_some_and(|own| own.catalog.is_none() && own.misses >= QUICK_MISSES_MAX)
-            || self.stripes.range((bundle, 0)..=(bundle, u32::MAX)).any(|(_, fetch)| fetch.state.is_in_vain())
+            || self
+                .stripes
+                .range((bundle, 0, 0)..=(bundle, u32::MAX, u32::MAX))
+                .any(|(_, fetch)| fetch.state.is_in_vain())
     }
 
     pub fn forget_stripe(&mut self, bundle: Bundle, items: &Range<u32>) {
-        self.stripes.remove(&(bundle, items.start));
+        self.stripes.remove(&(bundle, items.start, items.end));
     }
 
     pub fn forget_unwanted(&mut self, now: Tick) {
@@ -405,7 +412,12 @@ impl Fetcher {
             self.silent.retain(|peer| *peer != from);
         }
         if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
+            let was_short = fetch.state.missing() > 0;
             fetch.state.receive(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
+            let has_ended = was_short && fetch.state.missing() == 0;
+            if let Some(slowness) = fetch.state.slowness_of(from, cx.now.tick).filter(|_| has_ended) {
+                self.slowness.note(slowness);
+            }
         } else if let Some(Fetch { state, id, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
             let sought = state.trail.sought();
             let shown = match answer {
@@ -753,6 +765,18 @@ mod tests {
         };
         let reply = |to, query| super::super::answer(holders.get(&to)?, query);
         assert!(closed.is_got(seeks, reply), "the blocks cannot be rebuilt");
+    }
+
+    #[test]
+    fn a_search_for_a_stripe_is_not_joined_to_one_for_its_first_block() {
+        let closed = Closed::new();
+        let holder = closed.holder(0..0, 0..50);
+        let seeks = |cx: &mut Context<Node>, fetcher: &mut Fetcher| {
+            let mut count =
+                |items| fetcher.stripe(cx, (&closed.view, &closed.catalog), &items, true).map(|it| it.len());
+            [count(0..1), count(0..8)] == [Some(1), Some(8)]
+        };
+        assert!(closed.is_got(seeks, |_, query| super::super::answer(&holder, query)));
     }
 
     /// When each of 20 searches for one stripe ends, if we may upload `limit` bytes a second and one holder of four is silent.
