@@ -18,7 +18,7 @@ The steps of different payloads can overlap. With even payloads that are sealed 
 **A payload stays open an eighth longer than the quickest of the last nine rounds, at most**, counted from its first part. It may be sealed three rounds ahead, and not two.
 What arrives in a long round then waits in several payloads of the usual size, which seats check meanwhile. The eighth drains them. The rule limits time and not weight, so a burst still goes into one payload.
 
-Two guards go with it:
+[The rule now holds only for heavy payloads](instalments.md#light-payloads-are-not-sealed-early). Two guards go with it:
 
 - One lying batcher could send every leader a part early, and have all payloads sealed three rounds ahead. So a payload also stays open for a round, less a hop, after batchers with over a third of their stake have sent parts. With fewer senders the rule does nothing.
 - A fold's carrier aimed at the leader that should seal next, and would always miss leaders that seal early. After a late round or a miss, it aims four rounds ahead, or at the closing block if that is nearer.

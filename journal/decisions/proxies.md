@@ -38,7 +38,7 @@ Counted by `no_member_of_a_thousand_has_1500_links_of_200_000_clients`, the busi
 ## What is left
 
 - A search for a transaction whose window has closed still goes to a batcher.
-- A proxy does not prefer a near batcher. Among four sites that would often save both hops.
+- A proxy did not prefer a near batcher. [It now does](a-shorter-path.md#near-proxies-and-batchers).
 - A batcher that refuses everything keeps its proxies for the epoch. Their clients lose a round trip, and move on.
 - In a lasting overload every proxy refuses, so each client replaces one about every 12 s. That is 17 handshakes a second at each member.
 

@@ -60,7 +60,7 @@ A second race, by the same method, was of fe182c7a. That has the three changes b
 | 600 a second, 600 peers | p50, ms | 2,635, 2,764, 2,622 | **worse:** 2,581, 2,947, 3,679 |
 | | p99, ms | 4,143, 4,025, 3,693 | **worse:** 3,746, 4,615, 5,883 |
 
-So the miss among 600 peers stands, and its cause has not been traced.
+So the miss among 600 peers stood. [A later entry](a-shorter-path.md) traces it, and changes when a leader asks.
 
 ## What was tried against it
 
@@ -92,7 +92,7 @@ A proof used to be above every earlier write, and now may be at the last one. Te
 
 ## What is left
 
-- The simulation's liars cannot bring a false index to a client, so only unit tests and tampered answers try the client's checks. No test names a seat's rule on heartbeats, or its limit on a leader's rate.
-- Pools of over 64 were tried only on an overloaded machine, and recoveries only in the model. The cost of an index that fails was not measured.
+- The simulation's liars cannot bring a false index to a client, so only unit tests and tampered answers try the client's checks.
+- Pools of over 64 were tried only on an overloaded machine, and recoveries only in the model.
 - A hold of 3 s could still read as `held` 0.05 s after it lapsed.
 - The index has not run on many machines.

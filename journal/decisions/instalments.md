@@ -1,0 +1,61 @@
+# Sending a payload in instalments, and when to seal it
+
+## The problem
+
+Among 20,000 peers, [the time from a payload's seal to its notarization](../measurements/where-the-time-goes.md#the-stages-at-each-rate) grew from 198 ms at 2,000 appointments a second to 954 ms at 15,000. No other stage grew as much. It has two causes:
+
+- Seats began to receive and check a payload only once it was sealed, so a leader sealed one and a half times that long ahead.
+- [A payload is sealed once it has been open an eighth longer than the quickest round](even-payloads.md). Where rounds are uneven, seals then run up to three rounds ahead.
+
+## The race
+
+These are virtual times from `harborline-sim SEED --load --uneven --literal --scale 90 --seconds 5 --pool 24 --machines 24 --machine-cores 4 --rates 8000,R,R,R`.
+Each cell has the p50/p99 in ms of the last two spells, on seed 1 and then on seed 2. The options were temporary switches. These machines carry about 15,500 bookings a second.
+
+| option | 12,000 a second | 15,500 a second |
+| --- | --- | --- |
+| before: an eighth is given back in each round | 569/817, 550/741; 567/851, 555/753 | 706/1,079, 823/1,209; 792/1,068, 697/910 |
+| half a round is given back | 548/760, 555/798; 561/777, 561/811 | **worse:** 849/1,195, 1,119/1,503; 978/1,419, 855/1,273 |
+| no payload is sealed early | the same as half a round | **worse:** 1,826/2,665, 1,847/3,228; 1,540/2,095, 1,573/2,395 |
+| **instalments, and an eighth** | **490/680, 482/653; 498/683, 496/707** | **576/833, 644/920; 573/776, 586/818** |
+| the same, with a lead that counts the quickest votes and not the usual | 499/689, 478/678; 500/701, 496/700 | 613/840, 592/828; 774/1,078, 630/901 |
+
+**Our guess was that giving back half a round would get most of the gain. It lost.** Where a payload's size sets its round's length, larger payloads bring back the swings that the eighth was made to stop.
+
+Over capacity, at 18,000 a second, instalments change nothing that these runs can show: both booked 13,500 to 15,900 a second, with medians of 1.8 to 3.4 s. Deciding is the limit there, and it cannot begin before the seal.
+The simulation prices joining at a tenth of checking, which is a guess. It does not price the smaller batches of signatures.
+
+## The design
+
+[mempool.md](../../docs/design/mempool.md#making-a-block) has the rules. The word "slice" was taken, by the thirds of a payload's signatures.
+
+| choice | why |
+| --- | --- |
+| An instalment is a payload of its own | Coding, relaying, fetching and checking are the same code, and the liars' lies about payloads and shreds apply to it |
+| The block's batch is the list of the portions' batches | A seat leaves a third of the signatures to others, which is sound only for bytes that the block's identity commits to. The list fixes each signature's place. To encode one batch afresh would cost each seat an encoding, and could not be compressed, since compressors differ |
+| The list of ids is in the last portion's bytes | Proposals and seals keep version 3's encodings |
+| A leader cannot take an instalment back | Were the seal free to drop one, an overload would evict a transaction from nearly each, and send them all twice |
+| Instalments fill half of the cap | The other half is shared fairly among all who come before the seal. The cap is about twice the usual payload, so below capacity nearly all of a payload can go early |
+| Instalments have no groups of relays, and go whole only at a quarter of the usual size | No one waits for them, so the leader's bytes matter more than time |
+
+### Why it is safe
+
+Votes name a block, and a block has each portion's batch byte for byte, with its length. No portion may itself be a list. So all payloads that make one block have the same signatures at the same places, and 67 seats of any quorum have checked each.
+Only the last portion may have fold certificates, and every seat checks those. The portions together are held to a block's weight and bytes. A block that seats trim is encoded afresh and checked whole, as before.
+
+A lying leader can have a seat hold eight instalments of 1 MiB beside the last portion, which is under twice what it could before. It can have each of those replaced by naming others, once before its proposal and once with it.
+
+### What it costs
+
+- Each instalment has three spare shreds of its own, and lists its signers again.
+- A seat that lacks both the last portion and the whole of an instalment needs two fetches, where a round allows for one.
+- A copy of a transaction is left out only if the earlier payload is whole by then, so a few more copies reach seats.
+- At over half of the hard limit, which is about 27,000 appointments a second, the last portion grows again.
+
+## Light payloads are not sealed early
+
+Among 600 real peers at 600 appointments a second, a payload of about 250 transactions waited 1,223 ms from seal to notarization, which was 2.8 rounds. Those rounds were uneven because cores and the disk were shared, and a smaller payload would not have shortened them.
+With no early seals the wait was 652 ms, or 1.8 rounds. The two runs differed in other ways too: see [their table](a-shorter-path.md#on-real-peers).
+
+So only a payload of over 512 KiB of weight, or a quarter of the cap, is sealed early. By itself that left the simulation's runs above unchanged. With disks whose syncs take 250 ms, at 4,000 bookings a second, the p99 fell from over 1.5 s to 1.3.
+The test of that case had asked for at least 1.5 s, as its sign that the disks were slow. It now asks that rounds be a quarter longer and the median two and a half times as long. Its upper limits are the same.
