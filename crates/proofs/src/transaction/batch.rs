@@ -45,12 +45,13 @@ type Identified = (TransactionId, Transaction);
 /// A batch whose bytes have been decoded. Its signatures may be forged.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
-    bytes: Bytes,
+    pub(super) bytes: Bytes,
     /// An empty batch has no bytes, and so names no federation.
-    federation: Option<FederationId>,
-    is_shortened: bool,
-    transactions: Vec<Identified>,
-    signatures: Vec<Signed>,
+    pub(super) federation: Option<FederationId>,
+    /// The oldest protocol version that has its encoding.
+    pub(super) form: Protocol,
+    pub(super) transactions: Vec<Identified>,
+    pub(super) signatures: Vec<Signed>,
 }
 
 /// What precedes the compressed offers and the signatures.
@@ -386,7 +387,7 @@ impl Batch {
         Some(Self {
             bytes: bytes.clone(),
             federation: Some(federation),
-            is_shortened,
+            form: if is_shortened { Rule::ShortOffers.since() } else { Protocol::default() },
             transactions: cores::flatten(transactions),
             signatures: cores::flatten(signatures),
         })
@@ -394,8 +395,7 @@ impl Batch {
 
     /// The oldest protocol version whose blocks may carry it.
     pub fn protocol(&self) -> Protocol {
-        let of_form = if self.is_shortened { Rule::ShortOffers.since() } else { Protocol::default() };
-        self.transactions().map(Transaction::protocol).fold(of_form, Protocol::max)
+        self.transactions().map(Transaction::protocol).fold(self.form, Protocol::max)
     }
 
     /// The encoding that this was decoded from.

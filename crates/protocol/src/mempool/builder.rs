@@ -7,20 +7,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::codec::List;
+use proofs::committee::Committee;
 use proofs::identity::all_signed;
 use proofs::pool::{MemberId, Pool};
 use proofs::transaction::{SignedTransaction, Transaction};
-use proofs::{BrokerId, Epoch, FederationId, Round, Shard, Time};
+use proofs::{BrokerId, Epoch, FederationId, Round, Rule, Shard, Time};
 
 use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
 use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
 use super::{LATE_ROUNDS, is_large};
 use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
-use crate::dissemination::{Payloads, Sealed, Supply};
+use crate::dissemination::{Payloads, Sealed, Supply, last_portion};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{Forecast, PARTS_MAX, Part, SeatMessage};
+use crate::wire::{Forecast, PARTS_MAX, Part, PayloadId, Portion, SeatMessage};
 
 /// What one job checks: about 2,000 signatures, which is enough for each to cost its least.
 const JOB_WEIGHT: usize = 512 << 10;
@@ -32,6 +33,8 @@ const LAST_JOBS: u64 = 2;
 /// Nor is a payload sealed ahead of its round while more than the cap divided by this is unchecked. All of that would go to
 /// the next leader, who would be further behind still. See journal/decisions/admission.md.
 const UNCHECKED_CAP_DIVISOR: usize = 8;
+/// A payload of about 700 appointments takes a seat 15 ms, which begins to show in its round.
+const HEAVY_WEIGHT: usize = 512 << 10;
 
 type Unchecked = (Round, Source, Transaction);
 type Checked = (Round, Source, Candidate);
@@ -134,12 +137,29 @@ fn may_reveal_lot(pool: &Pool, latest: &State, round: Round) -> bool {
     !(header.height.next()..=highest.plus(ROUNDS_AHEAD.into())).contains(&settings.drawing(pool.epoch()))
 }
 
+fn send_instalment(cx: &mut Context<impl Host>, committee: Committee, draft: &mut Draft) {
+    let (portion, secret) = (Portion::Instalment(draft.instalments as u8), cx.me.secret.clone());
+    let transactions = draft.take_instalment();
+    cx.out.work(Urgency::Now, move || {
+        let (protocol, federation) = (committee.pool().protocol(), committee.pool().federation().id);
+        let bytes = Payload::encode_under(protocol, federation, transactions.iter().map(|each| &**each), Vec::new());
+        Sealed::of_portion((&committee, portion), &secret, bytes, None)
+    });
+}
+
 impl Open {
     fn filling(&mut self, now: Tick, pool: &Pool) -> Filling {
         if self.filling.opened_at.is_none() && self.draft.has_honest_part(pool) {
             self.filling.opened_at = Some(now);
         }
         self.filling
+    }
+
+    /// Only a heavy payload is sealed early for having been open long. A light one would not make its own round much longer by
+    /// growing, and while rounds are uneven for another reason, early seals would run three rounds ahead.
+    fn for_sealing(&mut self, now: Tick, pool: &Pool, cap: usize) -> Filling {
+        let (filling, is_heavy) = (self.filling(now, pool), self.draft.weight() >= HEAVY_WEIGHT.min(cap / 4));
+        Filling { opened_at: filling.opened_at.filter(|_| is_heavy), ..filling }
     }
 
     fn add(&mut self, now: Tick, source: Source, candidate: Candidate) {
@@ -297,30 +317,44 @@ impl Builder {
         for (ahead, round) in
             (0..=if is_slow { 0 } else { ROUNDS_AHEAD }).map(|ahead| (ahead, present.plus(ahead)))
         {
-            if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
-                && (pacemaker
-                    .seal_at(timing, ahead, open.filling(cx.now.tick, schedule.pool()))
-                    .is_some_and(|at| cx.is_time(at))
-                    || open.is_wanted
-                        && open.filling.first_part_at.is_none()
-                        && !has_unchecked
-                        && cx.is_time(timing.due))
+            let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round)) else {
+                continue;
+            };
+            // The last portion names each instalment, and so waits for one that is being coded.
+            if payloads.own_instalments(round).count() < open.draft.instalments {
+                continue;
+            }
+            let seal_at = pacemaker.seal_at(
+                timing,
+                ahead,
+                open.for_sealing(cx.now.tick, schedule.pool(), limits.payload),
+            );
+            let is_empty = open.filling.first_part_at.is_none() && !has_unchecked;
+            let is_due = (seal_at.is_some_and(|at| cx.is_time(at))
+                || open.is_wanted && is_empty && cx.is_time(timing.due))
                 && (ahead == 0
                     || !has_unchecked
-                    || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind)
-            {
-                if !may_fill(round) {
-                    open.draft = Draft::default();
-                }
-                // A parent whose state we lack is most likely the last round's block.
-                let (latest, undecided) = match &schedule.parent {
-                    Some(parent) => (parent, present..round),
-                    None => (tip, present.minus(1)..round),
-                };
-                open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
+                    || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind);
+            let may_stream = schedule.pool().protocol().has(Rule::Instalments) && may_fill(round);
+            if !(is_due || may_stream && open.draft.has_instalment(limits)) {
+                continue;
+            }
+            if !may_fill(round) {
+                open.draft = Draft::default();
+            }
+            // A parent whose state we lack is most likely the last round's block.
+            let (latest, undecided) = match &schedule.parent {
+                Some(parent) => (parent, present..round),
+                None => (tip, present.minus(1)..round),
+            };
+            open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
+            if is_due {
                 let earliest = may_reveal_lot(schedule.pool(), latest, round)
                     .then(|| pacemaker.forecast(cx.now, timing, ahead));
-                self.seal(cx, schedule, (round, earliest), latest, limits);
+                let earlier = payloads.own_instalments(round).take(open.draft.instalments).collect();
+                self.seal(cx, schedule, (round, earliest, earlier), latest, limits);
+            } else if open.draft.has_instalment(limits) {
+                send_instalment(cx, schedule.pool().committee(round), &mut open.draft);
             }
         }
         if !self.is_checking {
@@ -371,12 +405,12 @@ impl Builder {
         });
     }
 
-    /// `earliest` is the date to forecast, if there is to be a forecast.
+    /// `earliest` is the date to forecast, if there is to be a forecast. `earlier` are the instalments.
     fn seal(
         &mut self,
         cx: &mut Context<impl Host>,
         schedule: &Schedule,
-        (round, earliest): (Round, Option<Time>),
+        (round, earliest, earlier): (Round, Option<Time>, Vec<PayloadId>),
         latest: &State,
         limits: Limits,
     ) {
@@ -401,7 +435,7 @@ impl Builder {
             let forecast = earliest
                 .zip(voting)
                 .map(|(earliest, voting)| Forecast { lot: voting.sign(&committee.vrf_digest()), earliest });
-            Sealed::with_forecast(&committee, &secret, bytes, forecast)
+            Sealed::with_forecast(&committee, &secret, last_portion(earlier, bytes), forecast)
         });
     }
 }
@@ -544,6 +578,22 @@ mod tests {
             open.filling(Tick(ms(nth.into())), schedule.pool()).opened_at
         });
         assert_eq!(Vec::from_iter(opened), [None, None, Some(Tick(ms(2))), Some(Tick(ms(2)))]);
+    }
+
+    #[test]
+    fn a_payload_is_sealed_early_in_a_long_round_only_once_it_is_heavy_for_its_cap() {
+        let (log, mut open, now) = (Log::default(), Open::default(), Tick::default());
+        let (schedule, tip) = (leading(&log), State::genesis(&log.genesis));
+        let mut may_seal_early = |count: usize| {
+            for nth in 0..count {
+                let (batcher, value) = (MemberId(nth as u16 % 4), "x".repeat(16_000));
+                let signed = log.sign(batcher.0.into(), &format!("dock/{count}-{nth}={value}"));
+                open.add(now, (batcher, 0, nth), Candidate::new(&tip, signed));
+            }
+            [HEAVY_WEIGHT, BLOCK_WEIGHT_MAX]
+                .map(|cap| open.for_sealing(now, schedule.pool(), cap).opened_at.is_some())
+        };
+        assert_eq!([4, 8, 24].map(&mut may_seal_early), [[false, false], [true, false], [true, true]]);
     }
 
     #[test]
