@@ -3,23 +3,22 @@
 use proofs::row::Row;
 use serde_json::from_slice;
 
+use crate::model::ask::Parsing;
 use crate::model::booked::{Booked, MovedTo};
 use crate::model::day::parse_day;
+use crate::model::load::Load;
 use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
 use crate::model::plan::Schedule;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::{old_keys, sealing};
-use crate::ops::batch::{WEEKS_MAX, weeks_later};
-use crate::ops::booking::Order;
-use crate::ops::frozen::{self, Recorded};
-use crate::ops::load::Load;
-use crate::ops::outdated::Parsing;
-use crate::ops::owner;
-use crate::ops::run::Run;
-use crate::ops::sheet::read_sheet;
-use crate::state::keyring;
+use crate::ops::batch::WEEKS_MAX;
+use crate::replay::frozen::{self, Recorded};
+use crate::replay::run::Run;
+use crate::rules::order::Order;
+use crate::sheet::reader::read_sheet;
+use crate::sheet::row::weeks_later;
 use crate::{
     AppointmentRequest, BatchRequest, Capacity, EvictionRequest, LoadChanges, MoveRequest, Replaces, Ruling,
     SealingKey, SpaceRequest, TripRequest, WholePlan,
@@ -50,7 +49,7 @@ fn try_to_book(schedule: &Schedule, start: &str, minutes: u32) -> bool {
 pub fn row(row: &Row, start: &str) -> bool {
     let Some(value) = &row.value else { return false };
     let (key, text) = (SealingKey::from_seed([1; 32]), String::from_utf8_lossy(value.as_bytes()));
-    _ = owner::confers_ownership(&row.key);
+    _ = crate::confers_ownership(&row.key);
     _ = crate::appointments_in(std::slice::from_ref(row), proofs::Time(0), None);
     _ = crate::model::notice::Notice::parse(value.as_bytes());
     _ = crate::model::remark::Remark::parse(value.as_bytes());
@@ -67,7 +66,7 @@ pub fn row(row: &Row, start: &str) -> bool {
         | Booked::parse(row).is_some()
         | MovedTo::parse(row).is_some()
         | Id::held_in(value).is_some()
-        | keyring::parse_recipient(&text).map(seal).is_some()
+        | crate::parse_recipient(&text).map(seal).is_some()
         | key.open(&row.key, value).is_some()
         | PairKeys::default().open(&row.key, value, std::slice::from_ref(&key)).is_some()
         | Load::parse(value.as_bytes()).is_some()
@@ -116,7 +115,7 @@ pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
     let rows = rows
         .flat_map(|row| {
             row.order(batch.weeks.unwrap_or(0).min(WEEKS_MAX), &schedule.zone)
-                .map(|it| (it.canonical(), row.digest()))
+                .map(|it| (it.ask(None).is_ok(), row.digest()))
         })
         .count();
     let stops = from_slice::<TripRequest>(bytes).into_iter().flat_map(|trip| trip.appointments);
@@ -126,7 +125,8 @@ pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
             *time = weeks_later(time, weeks, &schedule.zone).unwrap_or_else(|_| time.clone());
         }
         let parse = |may_be_repeat| Order::parse(&request, &mut Parsing { may_be_repeat, refusal: None });
-        [false, true].map(|may_be_repeat| parse(may_be_repeat).map(|order| order.canonical()))[0].is_ok()
+        [false, true].map(|may_be_repeat| parse(may_be_repeat).map(|order| order.ask(None).is_ok()))[0]
+            .is_ok()
     };
     let requests = batch.appointments.iter().cloned().chain(stops).chain(from_slice(bytes));
     requests.fold(rows > 0, |found, request| found | is_order(request))

@@ -147,7 +147,7 @@ fn would_strand(stranded: &[Holding]) -> String {
 macro_rules! require {
     ($holds:expr, $($why:tt)*) => {
         if !$holds {
-            return Err($crate::Error::Invalid(format!($($why)*)));
+            return Err($crate::Error::Invalid(format!($($why)*)).into());
         }
     };
 }

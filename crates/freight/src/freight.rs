@@ -7,14 +7,13 @@ use client::{Broker, Client};
 use parking_lot::Mutex;
 use proofs::claims::{Kind, Resource};
 use proofs::row::Row;
-use proofs::{BrokerId, Hash, Height, Value};
-use serde::Serialize;
+use proofs::{BrokerId, Hash, Height};
 
 use crate::cache::Cache;
-use crate::json::json;
+use crate::model::lineage::Lineage;
 use crate::model::name::Name;
 use crate::model::time::Minute;
-use crate::state::known::Known;
+use crate::state::known::{Known, Upcoming};
 use crate::state::markers::EarlierMarkers;
 use crate::state::plans::FormerPlans;
 use crate::{Error, Keyring, Secret};
@@ -26,6 +25,8 @@ pub struct Freight {
     floor: Height,
     /// Only in a handle that serves one call.
     proof: Option<client::Fresh>,
+    /// Likewise, for the rows of a batch.
+    search: Option<Arc<Upcoming>>,
 }
 
 /// The records of what each broker cancelled under protocol version 1, once those are frozen.
@@ -37,6 +38,7 @@ struct Shared {
     broker: Broker,
     id: BrokerId,
     name: String,
+    lineage: Lineage,
     secret: Secret,
     keyring: Mutex<Arc<Keyring>>,
     known: Known,
@@ -57,11 +59,12 @@ impl Freight {
         let keyring = Mutex::new(Arc::new(keyring));
         let known = crate::state::known::Known::default();
         known.allows_leases.store(
-            crate::state::keyring::allows_leases(terms.rows[1].value()),
+            crate::model::keyring::allows_leases(terms.rows[1].value()),
             std::sync::atomic::Ordering::Relaxed,
         );
         let (plans, cancellations, bars, markers) = Default::default();
         let shared = Arc::new(Shared {
+            lineage: Lineage::of(client.genesis()),
             broker,
             id,
             name,
@@ -73,7 +76,7 @@ impl Freight {
             bars,
             markers,
         });
-        Ok(Self { shared, floor: Height(0), proof: None })
+        Ok(Self { shared, floor: Height(0), proof: None, search: None })
     }
 
     /// The same handle, whose reads are no lower than `height`. They then need no proof of freshness, and go on in a stall.
@@ -89,6 +92,19 @@ impl Freight {
     /// A handle for the rest of the present call, whose transactions share one proof of freshness.
     pub(crate) async fn proved(&self) -> Result<Self, Error> {
         Ok(Self { proof: Some(self.client().fresh().await?), ..self.clone() })
+    }
+
+    /// A handle for the rest of the present call, whose transactions share one search for their loads' other doors.
+    pub(crate) fn searching(&self) -> Self {
+        Self { search: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub(crate) fn search_of_call(&self) -> Option<Arc<Upcoming>> {
+        self.search.clone()
+    }
+
+    pub(crate) fn lineage(&self) -> Lineage {
+        self.shared.lineage
     }
 
     pub(crate) fn proof(&self) -> Option<client::Fresh> {
@@ -164,9 +180,4 @@ impl Freight {
     pub(crate) fn now(&self) -> Minute {
         Minute::of_block(self.client().tip().time)
     }
-}
-
-/// Rows that rivals may read are JSON, so that `harborline get` and receipts show them as they are.
-pub(crate) fn to_value(value: &impl Serialize) -> Result<Value, Error> {
-    Ok(Value::new(json(value)).map_err(client::Error::from)?)
 }

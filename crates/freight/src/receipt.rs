@@ -20,14 +20,15 @@ use proofs::read::{Scan, ScanProof, Sieve};
 use proofs::row::Row;
 use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key, Rule, Time};
 
+use crate::fetch::survey::header_of;
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::site::Site;
 use crate::model::time::Span;
 use crate::model::title::Title;
-use crate::ops::frozen::{self, Era, Unmeasured};
-use crate::ops::survey::{Survey, counted, header_of};
-use crate::ops::timeline::made;
+use crate::replay::frozen::{self, Era, Unmeasured};
+use crate::replay::survey::{Survey, counted};
+use crate::replay::timeline::made;
 use crate::{Error, Freight, State};
 
 /// What [`Freight::receipt`] gives.
@@ -217,7 +218,7 @@ impl Evidence {
         }
         let from = tenures.iter().map(|tenure| tenure.from).max().ok_or(NEVER_STOOD)?;
         let areas = tenures.into_iter().flat_map(|tenure| tenure.areas).collect();
-        let (lane, span): (_, Span) = crate::ops::story::first_stretch(areas).ok_or(NEVER_STOOD)?;
+        let (lane, span): (_, Span) = crate::replay::story::first_stretch(areas).ok_or(NEVER_STOOD)?;
         // A borrowed lane stands for its door only in these pages, and only until the owner names that door again.
         let door = survey.door(lane).filter(|_| are_cells || survey.site.lanes.label(lane).is_some());
         let door = door.ok_or(Unproved::Untrue("its claim is on a lane that names no door"))?;
@@ -295,7 +296,7 @@ impl Freight {
         let story = self.story(snapshot, id).await?;
         let moments = Vec::from_iter(story.moments());
         let (newest, mut heights) =
-            (story.newest(), Vec::from_iter(moments.iter().map(|it| self.height_of(*it))));
+            (story.newest(), Vec::from_iter(moments.iter().map(|it| self.lineage().height_of(*it))));
         if let Some(height) = height.filter(|height| *height > Height(0) && newest.is_lapse()) {
             let dates =
                 try_join_all([height.previous(), height].map(|it| self.client().block_time(it))).await?;
@@ -304,7 +305,7 @@ impl Freight {
         }
         let index = heights.iter().rposition(|each| height.is_none() || *each == height);
         let placed = index.map(|index| (index, story.revision(index)));
-        let has_claims = |placed: &crate::ops::story::Placed| {
+        let has_claims = |placed: &crate::replay::story::Placed| {
             placed.moment != Moment::default()
                 || placed.state == State::Booked && self.era(snapshot) == Era::Frozen
         };

@@ -18,8 +18,8 @@ pub fn folder(text: String) -> Folder {
 
 /// A booking's record, which is also the marker of its request key.
 pub fn record(broker: &str, id: Id) -> Key {
-    let id = id.to_string();
-    key(format!("@{broker}{}{}/{}", Key::MARKERS, &id[..2], &id[2..]))
+    let id = id.digits();
+    key(["@", broker, Key::MARKERS, &id[..2], "/", &id[2..]].concat())
 }
 
 /// The pages that an appointment has been moved to.

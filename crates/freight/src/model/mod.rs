@@ -1,12 +1,16 @@
-//! Names, times, plans and ciphers. Nothing here reads or writes the store.
+//! Names, times, plans, loads and ciphers. Nothing here reads or writes the store.
 
 pub mod arrangement;
+pub mod ask;
 pub mod booked;
 pub mod cells;
 pub mod clocks;
 pub mod convert;
 pub mod day;
+pub mod keyring;
 pub mod keys;
+pub mod lineage;
+pub mod load;
 pub mod name;
 pub mod notice;
 pub mod number;
@@ -15,10 +19,12 @@ pub mod pair;
 pub mod plan;
 pub mod remark;
 pub mod rules;
+pub mod same;
 pub mod sealing;
 pub mod site;
 pub mod time;
 pub mod title;
+pub mod version;
 pub mod week;
 pub mod words;
 pub mod zone;

@@ -108,6 +108,11 @@ impl Id {
         Self(u128::from_le_bytes(client::entropy()) >> (128 - 4 * Self::DIGITS))
     }
 
+    /// Stands for booking number `nth` of those that are only foreseen. No claim has such an id.
+    pub fn stand_in(nth: usize) -> Self {
+        Self(u128::MAX - nth as u128)
+    }
+
     /// The id that a keyed hash stands for.
     pub fn of(hash: proofs::Hash) -> Self {
         Self::of_tag(Tag(*hash.0.first_chunk().expect("a tag is shorter")))
@@ -132,6 +137,12 @@ impl Id {
         Self(tag.0.iter().fold(0, |id, byte| id << 8 | u128::from(*byte)))
     }
 
+    /// Its digits, in lower case.
+    pub fn digits(self) -> String {
+        let digit = |nth: usize| char::from(b"0123456789abcdef"[(self.0 >> (4 * nth)) as usize % 16]);
+        (0..Self::DIGITS).rev().map(digit).collect()
+    }
+
     pub fn to_value(self) -> Value {
         Value::new(self.to_string()).expect("an id is short")
     }
@@ -139,7 +150,7 @@ impl Id {
 
 impl fmt::Display for Id {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:01$x}", self.0, Self::DIGITS)
+        f.write_str(&self.digits())
     }
 }
 

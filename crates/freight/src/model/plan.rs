@@ -210,7 +210,12 @@ impl Schedule {
 
     /// The door that `wanted` names, as the owner spells it.
     pub fn door(&self, wanted: &Name) -> Result<&Name, Error> {
-        self.doors.iter().find(|door| *door == wanted).ok_or_else(|| {
+        Ok(&self.doors[self.door_number(wanted)?])
+    }
+
+    /// Its place among the plan's doors.
+    pub fn door_number(&self, wanted: &Name) -> Result<usize, Error> {
+        self.doors.iter().position(|door| door == wanted).ok_or_else(|| {
             let doors = self.plan.doors.join(", ");
             Error::Invalid(format!("{} has no door {wanted}. Its doors are {doors}", self.id))
         })

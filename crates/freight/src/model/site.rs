@@ -4,20 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use client::KeyRange;
-use proofs::BrokerId;
-use proofs::claims::{LaneNames, Resource};
+use proofs::claims::{Lane, LaneNames, Resource};
 use proofs::read::Sieve;
 use proofs::row::Row;
+use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
 
-use crate::Plan;
 use crate::json::from_row;
 use crate::model::clocks::EarlierClocks;
 use crate::model::name::Name;
 use crate::model::plan::Schedule;
 use crate::model::time::Minute;
-use crate::model::title::Title;
+use crate::model::title::{Title, contested};
 use crate::model::zone::ZoneRules;
+use crate::{Error, Plan};
 
 /// Version 1 let the length of a facility's cells change this often.
 const RECUTS_MAX: usize = 32;
@@ -73,9 +73,12 @@ pub struct Site {
     pub published: Option<Published>,
     /// How many rows name lanes. None is ever changed.
     pub namings: usize,
+    /// The lane of each of the plan's doors.
+    pub door_lanes: Vec<Option<Lane>>,
 }
 
 /// All that an appointment is held to.
+#[derive(Clone)]
 pub struct Terms {
     pub schedule: Arc<Schedule>,
     pub earlier_clocks: Arc<EarlierClocks>,
@@ -143,7 +146,29 @@ impl Site {
         let old_doors = old_doors.filter_map(|door| Some(Name::new("door", &door).ok()?.label()));
         let (lanes, plan) = (LaneNames::new(old_doors, namings), plan.or(title.old_plan.as_ref()).cloned());
         let published = plan.clone().and_then(|row| Published::parse(&title.id, row));
-        Self { title, lanes, plan, published, namings: namings.len() }
+        let doors = published.iter().flat_map(|it| &it.schedule.doors);
+        let door_lanes = doors.map(|door| lanes.lane(&door.label())).collect();
+        Self { title, lanes, plan, published, namings: namings.len(), door_lanes }
+    }
+
+    /// Its plan, if that can be booked.
+    pub fn usable(&self) -> Option<&Published> {
+        self.published.as_ref().filter(|_| !self.title.is_contested(self.plan.as_ref()))
+    }
+
+    /// Why it has no usable plan. `names` are those of its [parties](Title::parties).
+    pub fn why_unusable(&self, names: [String; 2]) -> Error {
+        match &self.plan {
+            plan if self.title.is_contested(plan.as_ref()) => {
+                contested(format!("facility {}", self.id()), names)
+            }
+            None => no_facility(self.id()),
+            Some(_) => Error::Conflict(format!(
+                "{} holds facility {}, and has not given it a usable plan",
+                names[0],
+                self.id()
+            )),
+        }
     }
 
     pub fn resource(&self) -> &Resource {
@@ -163,5 +188,25 @@ impl Site {
     pub fn spelled(&self, door: Name) -> Name {
         let mut doors = self.published.iter().flat_map(Published::doors_ever);
         doors.find(|listed| **listed == door).cloned().unwrap_or(door)
+    }
+}
+
+/// What is stored for the list of all facilities.
+#[derive(Serialize, Deserialize)]
+pub struct StoredEntry {
+    pub id: String,
+    pub name: String,
+    pub time_zone: String,
+}
+
+pub fn no_facility(id: &Name) -> Error {
+    Error::NotFound(format!("there is no facility {id}"))
+}
+
+impl Site {
+    /// The height at which its plan was saved. Version 1's frozen plan has none.
+    pub fn saved_at(&self) -> Option<Height> {
+        let edited = self.plan.as_ref().filter(|row| Some(*row) != self.title.old_plan.as_ref());
+        edited.map(|row| row.position.height)
     }
 }

@@ -4,6 +4,7 @@ use proofs::claims::{Deed, Kind, Page, Resource};
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Key, Position};
 
+use crate::Error;
 use crate::model::name::Name;
 use crate::model::old_keys;
 
@@ -15,6 +16,8 @@ pub const DOUBTED: &[u8] = br#"{"doubted":true}"#;
 pub struct Title {
     pub id: Name,
     pub resource: Resource,
+    /// Whether any row gives the name an owner. Otherwise the reader stands in for one.
+    pub is_recorded: bool,
     /// Whether version 1 gave the facility or the run to this owner.
     pub is_old: bool,
     /// The plan or the run that this owner had under version 1.
@@ -35,7 +38,15 @@ impl Title {
 
     /// Stands in where no one owns the name yet.
     pub fn unrecorded(id: Name, resource: Resource) -> Self {
-        Self { id, resource, is_old: false, old_plan: None, contested_by: None, since: None }
+        Self {
+            id,
+            resource,
+            is_recorded: false,
+            is_old: false,
+            old_plan: None,
+            contested_by: None,
+            since: None,
+        }
     }
 
     /// `rows` are those of [`Self::keys`], or only the first in a log that has no rows of version 1.
@@ -53,11 +64,27 @@ impl Title {
         Some(Self {
             id: id.clone(),
             resource: Resource { name: name_of(id, run), owner },
+            is_recorded: true,
             is_old,
             old_plan,
             contested_by,
             since: earlier.filter(|_| is_old).map(|row| (row.position, is_doubted)),
         })
+    }
+
+    /// Its owner, and then any rival for the name.
+    pub fn parties(&self) -> [BrokerId; 2] {
+        [self.resource.owner, self.contested_by.unwrap_or(self.resource.owner)]
+    }
+
+    /// Whether its rows leave it open that another broker than its owner made it.
+    pub fn may_have_other_maker(&self) -> bool {
+        !self.is_old || self.contested_by.is_some()
+    }
+
+    /// Whether it is contested, and the `plan` in force is still version 1's.
+    pub fn is_contested(&self, plan: Option<&Row>) -> bool {
+        self.contested_by.is_some() && plan == self.old_plan.as_ref()
     }
 
     /// Whether a cell or a pallet that was `written` then may be older than this owner's hold on the name. An import from
@@ -81,6 +108,12 @@ pub fn why_abandoned(id: &Name) -> String {
 
 pub fn name_of(id: &Name, run: Option<Page>) -> proofs::claims::Name {
     id.of_kind(if run.is_some() { Kind::Trailer } else { Kind::Facility })
+}
+
+pub fn contested(what: String, [owner, rival]: [String; 2]) -> Error {
+    Error::Conflict(format!(
+        "{owner} saved {what} under protocol version 1, and {rival} has taken its name. Ask {owner} to save it again"
+    ))
 }
 
 #[cfg(test)]

@@ -16,11 +16,11 @@ use proofs::{BrokerId, Height, Shard};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::fetch::copies::{copies_in, unsieved};
+use crate::model::load::Load;
 use crate::model::name::{Id, Name};
 use crate::model::time::Minute;
-use crate::ops::load::Load;
-use crate::ops::lookup::unsieved;
-use crate::ops::run::{RunSurvey, Space, Which, end_of_run};
+use crate::replay::run::{RunSurvey, Space, Which, end_of_run, is_of};
 use crate::{Error, Freight};
 
 /// Pallets that this broker has on a run whose owner is no longer in the federation, has left them off the run, or has evicted them.
@@ -129,8 +129,9 @@ impl Freight {
         mut entries: Vec<Entry>,
     ) -> Result<Sheet, Error> {
         let (resource, page) = (&survey.title.resource, survey.sheet.page());
-        let rows = snapshot.scan(&Copies(self.broker_id()).at(resource, page).map(unsieved)).await?;
-        entries.extend(rows.concat().iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry));
+        let copies =
+            copies_in(snapshot, Copies(self.broker_id()).at(resource, page).map(unsieved).into()).await?;
+        entries.extend(copies.into_iter().map(|(_, entry)| entry));
         Ok(Sheet::new(resource.owner, page, entries, self.pallets(snapshot, &survey.title, page).await?))
     }
 
@@ -141,7 +142,8 @@ impl Freight {
         survey: &RunSurvey,
         id: Id,
     ) -> Result<bool, Error> {
-        let is_evicted = |claim: &Claim| self.is_own(claim, id) && claim.ending().is_some_and(is_cut);
+        let is_evicted =
+            |claim: &Claim| is_of(claim, self.broker_id(), id) && claim.ending().is_some_and(is_cut);
         if survey.sheet.evicted(self.broker_id()).is_none() {
             return Ok(survey.view.claims().iter().any(is_evicted));
         }
@@ -219,7 +221,7 @@ impl Freight {
         let Some(survey) = survey.filter(|it| it.title.resource == *resource) else {
             return Ok(Default::default());
         };
-        let mut lots = self.own_lots(&survey).await?;
+        let mut lots = survey.lots_of(self.broker_id());
         lots.retain(|_, lot| is_abandoned || lot.left_off.is_some());
         let trailer = survey.run.as_ref().map_or(&which.trailer, |run| &run.trailer);
         let (height, saved) = (survey.header.height, survey.plan.as_ref().map(|row| row.position.height));

@@ -19,20 +19,21 @@ use proofs::read::Sieve;
 use proofs::row::Row;
 
 use crate::error::require;
+use crate::fetch::copies::{copies_in, unsieved};
+use crate::fetch::stories::Records;
+use crate::fetch::survey::header_of;
 use crate::model::convert::page_of;
 use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::remark::Remark;
-use crate::model::site::Site;
+use crate::model::site::{Site, no_facility};
 use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
-use crate::ops::frozen::{Era, Recorded};
-use crate::ops::lookup::{Records, unsieved};
-use crate::ops::site::no_facility;
-use crate::ops::story::Placed;
-use crate::ops::survey::{counted, header_of};
 use crate::ops::unread::read_each;
+use crate::replay::frozen::{Era, Recorded};
+use crate::replay::story::Placed;
+use crate::replay::survey::counted;
 use crate::{Appointment, Appointments, Error, Freight, Search};
 
 /// So many of one facility's pages are read with its plan, which is enough for a calendar.
@@ -138,15 +139,15 @@ impl Freight {
     pub async fn search_stranded(&self, partial: bool) -> Result<Appointments, Error> {
         let (snapshot, now) = (&self.snapshot().await?, self.now());
         let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
-        let rows = snapshot.scan(&[unsieved(Copies(self.broker_id()).own(now.page()..=Page::LAST))]).await?;
-        let pages = rows[0].iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry.page);
+        let copies =
+            copies_in(snapshot, vec![unsieved(Copies(self.broker_id()).own(now.page()..=Page::LAST))])
+                .await?;
+        let pages = copies.into_iter().map(|(_, entry)| entry.page);
         let mut days = BTreeSet::from_iter(pages.map(|page| date(Minute::of_claim(page.span().start()))));
-        if self.era(snapshot) != Era::OnlyClaims {
-            let (records, at) =
-                (old_keys::records(self.broker_name()), client::At::AtLeast(header_of(snapshot).height));
-            let keep = |row| Recorded::parse(&row).filter(|old| old.span.end > now).map(|old| old.day);
-            days.extend(self.client().sift(&records, None, at, keep).await?.0);
-        }
+        days.extend(
+            self.old_records(header_of(snapshot).height, |old| (old.span.end > now).then_some(old.day))
+                .await?,
+        );
         let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
         // An appointment may start a day before its page, and its facility's date may be another day behind.
         self.list(snapshot, None, &around(&days, 2), &Search { partial, ..Search::default() }, is_stranded)

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
-use client::{NoOneBroker, Tx};
+use client::Tx;
 use futures::TryFutureExt;
 use proofs::outcome::Receipt;
 use proofs::registry::{Action, Refusal, Topic};
@@ -15,11 +15,12 @@ use proofs::{BrokerId, Hash, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::error::{quoted, require};
-use crate::freight::to_value;
+use crate::error::require;
 use crate::json::from_row;
+use crate::model::ask::{Ask, Decision, key_of_part};
 use crate::model::keys;
-use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written, key_of_part};
+use crate::ops::write::{BY_CLAIMS, Written};
+use crate::rules::room::to_value;
 use crate::{Error, Freight, Saved};
 
 /// An attempt fails only when another request of the same owner's, about the same broker, succeeds.
@@ -51,7 +52,7 @@ impl Freight {
             let other = Box::pin(self.broker_named(broker)).await?;
             require!(other != self.broker_id(), "a broker cannot bar itself");
             tx.put(keys::bar(self.broker_name(), other), to_value(&is_barred)?);
-            Ok(Decision::storing((), &()))
+            Ok(Decision::of(()))
         };
         // A block orders its transactions by lot, so a request that is held up could otherwise undo a later one.
         let turns = &self.known().bar_turns;
@@ -74,8 +75,7 @@ impl Freight {
             return Ok(act.await?.map_or(intended, |receipt| Saved::now((), Some(&receipt))));
         };
         // A second marker gives every answer one height, at which the registry has the change.
-        let (ask, store) =
-            (&Ask::of(Some(&key), &request)?, |_: Tx| async { Ok(Decision::storing((), &())) });
+        let (ask, store) = (&Ask::of(Some(&key), &request)?, |_: Tx| async { Ok(Decision::of(())) });
         let unfinished = |_| Error::unfinished("its answer has not been stored");
         if intended.is_repeat
             && let finished @ Written::Earlier(..) =
@@ -134,15 +134,5 @@ impl Freight {
         let is_barred = registry.account(owner).is_some_and(|its| its.barred.contains(&self.broker_id()));
         self.kept_bars().put(place, is_barred);
         Ok(is_barred)
-    }
-
-    pub(crate) async fn broker_named(&self, name: &str) -> Result<BrokerId, Error> {
-        self.client().broker_named(name).await?.map_err(|why| {
-            let words = format!("{why} {}", quoted(name));
-            match why {
-                NoOneBroker::Unknown => Error::NotFound(words),
-                NoOneBroker::Either(..) => Error::Conflict(words),
-            }
-        })
     }
 }

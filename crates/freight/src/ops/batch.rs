@@ -24,22 +24,20 @@ use self::key::{BatchKey, Zones};
 use self::steps::Steps;
 use crate::error::require;
 use crate::json::json;
+use crate::model::ask::key_of_part;
+use crate::model::load::Load;
 use crate::model::name::Name;
-use crate::model::site::Site;
+use crate::model::same::{by_load, respell_numbers};
+use crate::model::site::{Site, no_facility};
 use crate::model::time::Span;
 use crate::model::zone;
-pub(crate) use crate::ops::batch_row::weeks_later;
-use crate::ops::batch_row::{AT_ONCE, BOOKINGS_MAX, Outcome, Row, Typed, key_of_row, outwait_overload};
-use crate::ops::booking::twin::{introduce, other_appointment};
-use crate::ops::booking::{Doubt, Forecast, Order, Source, ask_of_row};
-use crate::ops::columns::Choices;
-use crate::ops::limited::Limited;
-use crate::ops::load::Load;
-use crate::ops::same::{by_load, respell_numbers};
-use crate::ops::sheet::{Sheet, read_sheet};
-use crate::ops::site::no_facility;
-use crate::ops::turns::{limited_reach, neighbours, rank, whole_pages};
-use crate::ops::write::key_of_part;
+use crate::ops::limited::{AT_ONCE, Limited, Outcome, outwait_overload};
+use crate::rules::order::{Doubt, Forecast, Order, Source, ask_of_row, introduce};
+use crate::rules::turns::{limited_reach, neighbours, rank, whole_pages};
+use crate::rules::twin::other_appointment;
+use crate::sheet::columns::Choices;
+use crate::sheet::reader::{Sheet, read_sheet};
+use crate::sheet::row::{BOOKINGS_MAX, Row, Typed, key_of_row};
 use crate::typed::Reading;
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
@@ -371,14 +369,16 @@ impl Freight {
             true => Source::DryRun,
             false => Source::Batch,
         };
-        let other_doors = (!batch.second_door && source != Source::DryRunAlone).then(Arc::default);
+        let (must_be_first, searching) =
+            (!batch.second_door && source != Source::DryRunAlone, self.searching());
+        let freight = if must_be_first { &searching } else { self };
         for order in orders.iter_mut().flat_map(|(_, order)| order) {
-            (order.source, order.other_doors) = (source, other_doors.clone());
+            (order.source, order.must_be_first) = (source, must_be_first);
             let plan = site_of(&sites, order).and_then(|site| site.published.as_ref());
             if let Some(wanted) =
                 plan.filter(|_| batch.csv.is_some()).and_then(|plan| order.wanted.with_door_of(plan))
             {
-                order.misread = order.misread.take().or_else(|| Some(order.canonical().into()));
+                order.misread = order.misread.take().or_else(|| Some(json(&order.canonical()).into()));
                 order.wanted = wanted;
             }
         }
@@ -403,7 +403,8 @@ impl Freight {
         });
         valid.truncate(valid.iter().rposition(|(step, ..)| *step == Step::This).map_or(0, |last| last + 1));
         if !batch.dry_run {
-            self.forecast(contested(&mut valid, &sites))
+            freight
+                .forecast(contested(&mut valid, &sites))
                 .boxed()
                 .await
                 .map_err(|it| it.under_key(request_key))?;
@@ -412,8 +413,8 @@ impl Freight {
         }
         let orders = &Vec::from_iter(valid.iter().map(|(.., order)| order));
         let outcomes = match batch.dry_run {
-            true => self.dry_run(orders, own_key).boxed().await?,
-            false => self.book_rows(orders, &sites, request_key, &gives_up_at).boxed().await,
+            true => freight.dry_run(orders, own_key).boxed().await?,
+            false => freight.book_rows(orders, &sites, request_key, &gives_up_at).boxed().await,
         };
         let ended = valid.iter().zip(outcomes).filter(|((step, ..), _)| *step == Step::This);
         rows.extend(ended.map(|((_, origin, _), outcome)| BatchRow::new(*origin, outcome)));

@@ -12,18 +12,19 @@ use proofs::claims::{Tag, View};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::fetch::stories::Sighted;
+use crate::fetch::survey::Doors;
 use crate::model::day::parse_day;
 use crate::model::keys;
+use crate::model::load::Load;
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
 use crate::model::site::Published;
 use crate::model::time::{DAY_MINUTES, Span};
-use crate::ops::doors::Wanted;
-use crate::ops::holding::{Stretch, page_of, sprawlers};
-use crate::ops::load::Load;
-use crate::ops::lookup::Sighted;
-use crate::ops::story::Story;
-use crate::ops::survey::{Doors, Survey};
+use crate::replay::story::Story;
+use crate::replay::stretch::{Stretch, page_of, sprawlers};
+use crate::replay::survey::Survey;
+use crate::rules::doors::Wanted;
 use crate::{Error, Facility, Freight, Holding, State};
 
 /// A facility's doors against time, on one day by its own clocks.
@@ -71,12 +72,12 @@ pub struct FreeDoors {
 }
 
 impl Survey {
-    /// Its pages without the claims of `expelled` brokers that any booking can sweep, and those of an appointment that is `moving`.
-    fn views_without(&self, expelled: &BTreeSet<BrokerId>, moving: Option<(BrokerId, Tag)>) -> Vec<View> {
+    /// Its pages without the claims of expelled brokers that any booking can sweep, and those of an appointment that is `moving`.
+    fn views_without(&self, moving: Option<(BrokerId, Tag)>) -> Vec<View> {
         let without = |view: &View| {
             let is_sweepable = view.sweepable(self.header.protocol);
             view.clone().without(|it| {
-                is_sweepable(it) && expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving
+                is_sweepable(it) && self.expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving
             })
         };
         self.views.iter().map(without).collect()
@@ -84,8 +85,7 @@ impl Survey {
 }
 
 impl Freight {
-    /// The pages that have `day` by any clocks, and so many minutes before and after it. Also the facility's plan, and
-    /// which of its owner and its holders have been expelled.
+    /// The pages that have `day` by any clocks, and so many minutes before and after it. Also the facility's plan.
     async fn survey_day(
         &self,
         snapshot: &Snapshot,
@@ -93,16 +93,13 @@ impl Freight {
         day: Date,
         [before, after]: [u32; 2],
         doors: Doors,
-    ) -> Result<(Survey, Published, BTreeSet<BrokerId>), Error> {
+    ) -> Result<(Survey, Published), Error> {
         let utc = Span::of_day(day, &TimeZone::UTC);
         let span = Span { start: utc.start.minus(before + 14 * 60), end: utc.end.plus(after + 12 * 60) };
         let survey = self.survey(snapshot, id, span, doors).await?;
-        let holders = survey.views.iter().flat_map(View::live).map(|claim| claim.holder);
-        let brokers = BTreeSet::from_iter(holders.chain([survey.site.resource().owner]));
-        let (published, expelled) =
-            (self.published(&survey.site).await?, self.expelled(&survey.header, brokers).await?);
+        let published = self.published(&survey.site).await?;
         published.schedule.check_rules(Span::of_day(day, &published.schedule.zone))?;
-        Ok((survey, published, expelled))
+        Ok((survey, published))
     }
 
     /// Who holds the doors of `facility` on `day`, with the loads that this broker may open.
@@ -111,15 +108,16 @@ impl Freight {
         let (day, facility) = (parse_day(day)?, &Name::new("facility", facility)?);
         let snapshot = &self.snapshot().await?;
         // An appointment that crosses midnight is shown whole.
-        let (survey, published, expelled) =
+        let (survey, published) =
             self.survey_day(snapshot, facility, day, [DAY_MINUTES; 2], Doors::All).await?;
         let (schedule, owner, height) =
             (&published.schedule, survey.site.resource().owner, survey.header.height);
         let whole = Span::of_day(day, &schedule.zone);
 
-        let mut stretches = survey.stretches_in(&survey.views_without(&expelled, None));
-        let is_shown =
-            |it: &Stretch| [owner, it.holder].contains(&self.broker_id()) && !expelled.contains(&it.holder);
+        let mut stretches = survey.stretches_in(&survey.views_without(None), |_| true);
+        let is_shown = |it: &Stretch| {
+            [owner, it.holder].contains(&self.broker_id()) && !survey.expelled.contains(&it.holder)
+        };
         stretches.extend(survey.late_cancellations().into_iter().filter(is_shown));
         stretches
             .retain(|it| it.span.overlaps(whole) && (it.id.is_some() || schedule.doors.contains(&it.door)));
@@ -130,7 +128,7 @@ impl Freight {
         let (loads, edited) =
             try_join(self.loads(&places, height), Box::pin(self.edited_loads(snapshot, &survey, &places)))
                 .await?;
-        let mut breaches = self.breaches(&survey, &published, whole, &stretches).into_iter();
+        let mut breaches = self.lineage().breaches(&survey, &published, whole, &stretches).into_iter();
         for ((load, place), stretch) in loads.into_iter().zip(&places).zip(&stretches) {
             let load = place.and_then(|whose| edited.get(&whose).cloned()).unwrap_or(load);
             let breaks = breaches.next().flatten();
@@ -140,8 +138,14 @@ impl Freight {
                 State::Cancelled => &mut late_cancellations,
                 _ => &mut holdings,
             };
-            let mut holding = self.holding(&published.terms(), stretch, self.now()).await?;
-            if expelled.contains(&owner) && stretch.state.holds_door() && stretch.span.end > self.now() {
+            let mut holding = stretch.show(
+                self.name_of(stretch.holder).await?,
+                self.broker_id(),
+                &published.terms(),
+                self.now(),
+            );
+            if survey.expelled.contains(&owner) && stretch.state.holds_door() && stretch.span.end > self.now()
+            {
                 holding.stranded = Some(survey.site.why_abandoned());
             }
             list.push(Holding { load, details, breaks, ..holding });
@@ -240,8 +244,7 @@ impl Freight {
         let (reach, moving) =
             (minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES), id.map(|id| (self.broker_id(), id.tag())));
         let (facility, snapshot) = (&Name::new("facility", facility)?, &self.snapshot().await?);
-        let (survey, published, expelled) =
-            self.survey_day(snapshot, facility, day, [1, reach], Doors::Named).await?;
+        let (survey, published) = self.survey_day(snapshot, facility, day, [1, reach], Doors::Named).await?;
         let (schedule, plan) = (&published.schedule, &published.schedule.plan);
         if let Some(id) = id.filter(|_| !plan.door_types.is_empty() || !plan.load_types.is_empty()) {
             let (old, load) =
@@ -251,7 +254,7 @@ impl Freight {
         let (whole, (minutes, doors)) = (Span::of_day(day, &schedule.zone), wanted.fitted(schedule)?);
         let minutes = minutes.unwrap_or(plan.slot_minutes);
         schedule.check_length(minutes)?;
-        if expelled.contains(&survey.site.resource().owner) {
+        if survey.expelled.contains(&survey.site.resource().owner) {
             let (id, owner) = (&schedule.id, self.name_of(survey.site.resource().owner).await?);
             return Err(Error::Conflict(format!(
                 "{id} takes no bookings, since its owner {owner} has been expelled"
@@ -266,15 +269,15 @@ impl Freight {
         if Box::pin(self.is_barred_by(survey.site.resource().owner)).await? {
             return Ok(FreeDoors { refusal: Some(proofs::claims::Refusal::Barred.to_string()), ..nothing });
         }
-        if self.full_days(&survey, schedule, id, []).contains(&day) {
+        if survey.full_days(self.broker_id(), id, []).contains(&day) {
             return Ok(FreeDoors {
                 refusal: Some("your broker has reached the limit for that day".into()),
                 ..nothing
             });
         }
-        let views = survey.views_without(&expelled, moving);
+        let views = survey.views_without(moving);
         let lanes = Vec::from_iter(
-            doors.into_iter().filter_map(|door| Some((door, survey.site.lanes.lane(&door.label())?))),
+            doors.into_iter().filter_map(|door| Some((&schedule.doors[door], survey.site.door_lanes[door]?))),
         );
 
         let (mut free, now) = (Vec::new(), self.now());

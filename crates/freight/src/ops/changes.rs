@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
-use client::{Changes, Errand, Place, Snapshot};
+use client::{Changes, Errand, Place};
 use futures::future::join_all;
-use proofs::claims::{Copies, Entry, Fact, Kind, Moment, Page, Position, Resource, Tag, Target};
+use proofs::claims::{Entry, Fact, Kind, Moment, Resource, Target};
 use proofs::row::Row;
 use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
 
+use crate::fetch::copies::Targets;
+use crate::model::load::Load;
 use crate::model::name::Id;
 use crate::model::old_keys;
 use crate::model::time::Minute;
@@ -24,11 +26,9 @@ use crate::ops::abandoned::StrandedSpace;
 use crate::ops::follow::backlog::{Backlog, ByResource, Causes};
 use crate::ops::follow::follower::Follower;
 use crate::ops::follow::lapses::{Lapse, LapseHeights};
-use crate::ops::frozen::Recorded;
-use crate::ops::load::Load;
-use crate::ops::lookup::unsieved;
 use crate::ops::portfolio::{Polls, Portfolio, Suspects};
-use crate::ops::story::{Placed, Story};
+use crate::replay::frozen::Recorded;
+use crate::replay::story::{Placed, Story};
 use crate::state::plans::archive_deadline;
 use crate::{Appointment, ChangeKind, Error, Freight};
 
@@ -41,8 +41,6 @@ const APART_TIME_MAX: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_secs(10);
 
-/// Some claims of some pages, by position. `None` stands for all of the broker's claims in a page.
-pub type Targets = BTreeMap<(Resource, Page), BTreeSet<Option<Position>>>;
 /// The appointments of which a feed has told the opposite of their newest revision, each with that revision's sequence. There
 /// is no sequence if the feed's reader may have heard either.
 type Unsaved = BTreeMap<Id, Option<u32>>;
@@ -152,7 +150,7 @@ impl Freight {
         deadline: Instant,
     ) -> AppointmentChange {
         let since = self.unchanged_since(&placed, deadline).await;
-        let revised = self.height_of(placed.moment).or(placed.old.as_ref().map(|old| old.written));
+        let revised = placed.height(self.lineage());
         let frozen = placed.site.title.old_plan.as_ref().map(|plan| plan.position.height);
         let left = self.client().expelled_at(placed.site.resource().owner).filter(|_| {
             placed.is_owner_gone && Placed { is_owner_gone: false, ..placed.clone() }.stranding(now).is_none()
@@ -328,30 +326,6 @@ impl Freight {
         Ok(opened.map(|((it, load), height)| (it.holder, it.show(load).changed_at(height))).collect())
     }
 
-    /// The tags of this broker's claims among `targets`.
-    pub(crate) async fn tags_of(
-        &self,
-        snapshot: &Snapshot,
-        targets: &Targets,
-    ) -> Result<BTreeSet<Tag>, Error> {
-        let (own, mut tags) = (Copies(self.broker_id()), BTreeSet::new());
-        let ranges = targets.keys().map(|(resource, page)| unsieved(own.at(resource, *page)[0].clone()));
-        for (rows, ((resource, page), targets)) in
-            snapshot.scan(&Vec::from_iter(ranges)).await?.iter().zip(targets)
-        {
-            let wants_all = targets.contains(&None);
-            for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
-                if let Fact::Claim { tag, .. } = entry.fact {
-                    tags.extend((wants_all || targets.contains(&Some(entry.position))).then_some(tag));
-                }
-            }
-            if wants_all {
-                tags.extend(Box::pin(self.old_tags(snapshot, resource, *page)).await?);
-            }
-        }
-        Ok(tags)
-    }
-
     /// What the plans in force have done to the appointments `ids`, where a feed that has got to `to` has told otherwise.
     /// A kiosk may not write, and an owner may have barred the holder, so no revision need ever say so.
     async fn unsaved_changes(
@@ -367,7 +341,7 @@ impl Freight {
             let is_told =
                 unsaved.get(&it.id).map_or(Some(false), |told| told.map(|told| told == it.sequence));
             it.is_subject_to_edits(now)
-                && self.height_of(it.moment) <= Some(to)
+                && self.lineage().height_of(it.moment) <= Some(to)
                 && Some(it.is_outdated(now)) != is_told
         });
         let (opened, mut changes) = (self.open_all(found, to).await?, Vec::new());

@@ -1,45 +1,28 @@
 //! Making a facility, and editing its plan.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
 use client::{Evidence, Tx};
-use proofs::claims::{Claims, Kind, Publication};
+use proofs::Position;
+use proofs::claims::Kind;
 use proofs::row::Row;
-use proofs::{BrokerId, Position, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::require;
-use crate::freight::to_value;
 use crate::json::from_row;
+use crate::model::ask::{Ask, Parsing};
+use crate::model::lineage::Dated;
 use crate::model::name::Name;
 use crate::model::number::set_or_removed;
+use crate::model::old_keys;
 use crate::model::plan::{LoadType, Schedule};
-use crate::model::site::{Published, Site, StoredPlan, Terms};
-use crate::model::zone::ZoneRules;
-use crate::model::{clocks, old_keys};
-use crate::ops::repeat::Dated;
-use crate::ops::site::StoredEntry;
-use crate::ops::stranding::{Suspects, first_notes, guards_on};
-use crate::ops::taking::list;
-use crate::ops::write::{Ask, Decision};
+use crate::model::site::{Site, StoredPlan, Terms};
+use crate::rules::plan::{Edit, Edited, Stranding};
 use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, WholePlan};
 
 const DEFAULT_SLOT_MINUTES: u32 = 30;
-/// A plan must fit in a value, so it keeps the spelling of only so many doors that it has dropped.
-const FORMER_DOORS_MAX: usize = 64;
-
-/// What an edit does about appointments that its new plan does not allow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub enum Stranding {
-    /// Fail with [`Error::Strands`].
-    Refuse,
-    /// Save the plan. The appointments keep their doors and times, and their holders are told that they are stranded.
-    Allow,
-}
-
 /// Changes to a plan. What is left out stays as it is. A new facility needs `time_zone`, `doors` and `hours`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -80,31 +63,6 @@ pub struct PlanChanges {
     /// All of the load types.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub load_types: Option<BTreeMap<String, LoadType>>,
-}
-
-/// One request to save a plan.
-struct Edit<'a> {
-    id: &'a Name,
-    /// Gives the plan to save, from the one that is in force.
-    plan: &'a (dyn Fn(Option<&Plan>) -> Result<Plan, Error> + Sync),
-    replaces: Replaces,
-    stranding: Stranding,
-    /// Whether the caller may not know of a closure that its plan lacks.
-    is_blind: bool,
-}
-
-/// What a request key's marker keeps of an edit.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(untagged)]
-enum Edited {
-    Saved {
-        plan: Box<StoredPlan>,
-        dated: Dated,
-        /// Whether its own transaction had every note that was due.
-        has_told_all: bool,
-    },
-    /// Version 1 kept only the facility's id.
-    Old(String),
 }
 
 impl PlanChanges {
@@ -174,7 +132,8 @@ impl Freight {
         let verb = [&[replaces.qualify("put facility")], &removes[..]].concat().join(" without ");
         let name = &Name::new("facility", id)?;
         let check = |plan| Schedule::new(name.clone(), plan).map(|schedule| schedule.plan);
-        let (tidied, mut parsing) = (self.tidy_plan(id, plan, request_key).await, self.parsing(request_key));
+        let (tidied, mut parsing) =
+            (self.tidy_plan(id, plan, request_key).await, Parsing::under(request_key));
         let tidied = parsing.or(tidied, || check(plan.clone()).ok())?;
         let parsed = (&verb, name.folded(), &tidied, stranding);
         let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?.after(parsing);
@@ -215,7 +174,9 @@ impl Freight {
         edit: &Edit<'_>,
         as_typed: Option<&Plan>,
     ) -> Result<Saved<Facility>, Error> {
-        let terms = |site: &Site, time| Ok(self.next_plan(edit, site.published.as_ref(), time)?.1);
+        let terms = |site: &Site, time| {
+            Ok(edit.next_plan((self.broker_id(), self.lineage()), site.published.as_ref(), time)?.1)
+        };
         let suspects =
             &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let resource = &self.own_resource(edit.id, Kind::Facility);
@@ -234,12 +195,16 @@ impl Freight {
             )
         };
         let evidence = Evidence { places: &|_| places.to_vec(), is_borne_out: &is_saved };
-        let body = |tx: Tx| Box::pin(async move { self.decide_edit(&tx, edit, suspects).await });
+        let body = |tx: Tx| async move {
+            let mut loader = self.loader(&tx);
+            loader.suspects = Some(suspects);
+            loader.decide(ask, &|attempt| attempt.save_plan(edit)).await
+        };
         let (saved, position) = self.write_as_owner(resource, ask, &evidence, body).await?.stored(ask)?;
         let (terms, dated) = saved_by(saved.value.clone()).ok_or_else(|| ask.planted())?;
 
         let (since, Position { height, .. }) = (self.at_least(position.height), position);
-        let version = self.version_of(height, &terms.schedule.plan);
+        let version = self.lineage().version_of(height, &terms.schedule.plan);
         let mut facility = Facility::new(&terms, self.broker_name().into(), version);
         if edit.stranding == Stranding::Refuse
             && matches!(saved.value, Edited::Saved { has_told_all: true, .. })
@@ -256,7 +221,11 @@ impl Freight {
         if edit.stranding == Stranding::Allow {
             let stranded = async {
                 let then = Box::pin(since.as_edited(survey, dated, position)).await?;
-                self.stranded(&then, &terms, None, dated.map_or(self.now(), Dated::minute)).await
+                let (now, mut shown) = (dated.map_or(self.now(), Dated::minute), Vec::new());
+                for it in then.stranded(&terms, None, now) {
+                    shown.push(it.show(self.name_of(it.holder).await?, self.broker_id(), &terms, now));
+                }
+                Ok::<_, Error>(shown)
             };
             facility.stranded = stranded
                 .await
@@ -265,135 +234,8 @@ impl Freight {
         Ok(saved.with(facility))
     }
 
-    async fn decide_edit(
-        &self,
-        tx: &Tx,
-        edit: &Edit<'_>,
-        suspects: &Suspects,
-    ) -> Result<Decision<Edited>, Error> {
-        let (snapshot, resource) = (&tx.snapshot(), self.own_resource(edit.id, Kind::Facility));
-        let (site, what) = (self.site(snapshot, edit.id).await?, format!("facility {}", edit.id));
-        let (dated, old) = (self.date(tx), site.as_ref().and_then(|site| site.published.as_ref()));
-        if let Some(site) = &site {
-            self.check_owner(what.clone(), site.resource().owner).await?;
-            if site.title.contested_by.is_some() {
-                self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
-            }
-        }
-        let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| &old.schedule.plan));
-        edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;
-        let (mut stored, new) = self.next_plan(edit, old, Time(dated.time))?;
-
-        let (mut claims, mut has_told_all) = (Claims::default(), true);
-        if site.is_some() {
-            let survey = self.survey_ahead(snapshot, edit.id, suspects, &new, dated.minute()).await?;
-            let has_new_clocks =
-                old.is_some_and(|old| clocks::differ(&old.schedule, &new.schedule, dated.minute()));
-            if new.earlier_clocks.is_long() && suspects.are_all() {
-                stored.earlier_clocks.trim(new.clocks_needed_since(&survey.stretches(), dated.minute()));
-            }
-            let may_strand = has_new_clocks || old.is_none_or(|old| new.schedule.may_narrow(&old.schedule));
-            let must_not_strand = may_strand && edit.stranding == Stranding::Refuse;
-            if must_not_strand {
-                let stranded =
-                    self.stranded(&survey, &new, old.map(Published::terms).as_ref(), self.now()).await?;
-                if !stranded.is_empty() {
-                    return Err(Error::Strands(stranded));
-                }
-            }
-            // Every booking depends on the plan. So of this edit and a booking that race, the later sees the earlier.
-            let guards = old.filter(|_| must_not_strand && !has_new_clocks).and_then(|old| {
-                guards_on(&survey, &new.schedule.narrows_only_within(&old.schedule)?, dated.minute())
-            });
-            let excludes_races = must_not_strand && guards.is_none() || has_new_clocks;
-            if excludes_races {
-                tx.depend_on(&resource.folder());
-            }
-            let notes = self.notes_due(&survey, &new).await?;
-            claims = first_notes(&notes, guards.unwrap_or_default());
-            // Otherwise the last edit's notes, or a move of a claim that is noted here, may land while this is on its way.
-            has_told_all = claims.amendments.len() == notes.len() && excludes_races;
-        } else {
-            self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
-            claims.deeds = Box::pin(self.deeds_for(tx, edit.id, None)).await?;
-        }
-
-        let mut lanes = site.as_ref().map(|site| site.lanes.clone()).unwrap_or_default();
-        let lanes = lanes.extend(new.schedule.doors.iter().map(Name::label)).ok_or_else(|| {
-            let most = proofs::claims::Lane::COUNT;
-            Error::Conflict(format!(
-                "{what} has had {most} names of doors, and can have no more. Use an earlier name"
-            ))
-        })?;
-        let (bytes, most) = (crate::json::json(&stored).len(), proofs::Value::BYTES_MAX);
-        require!(
-            bytes <= most || !stored.earlier_clocks.is_long(),
-            "a plan has up to {most} bytes, and this one has {bytes}, since it keeps each time zone that {what} has had since \
-             its earliest visit to come was booked. Have the oldest visits moved, or evict them, or shorten the plan"
-        );
-        require!(
-            bytes <= most,
-            "a plan has up to {most} bytes, and this one has {bytes}. Shorten its doors' names, which each door type repeats, \
-             or drop some types or closures"
-        );
-        let Plan { name, time_zone, .. } = stored.plan.clone();
-        let (plan, listing) =
-            (to_value(&stored)?, Some(to_value(&StoredEntry { id: stored.id.clone(), name, time_zone })?));
-        claims.plans = list([Publication { name: resource.name, page: None, plan, listing, lanes }])?;
-        tx.claim(claims);
-        let edited = Edited::Saved { plan: stored.into(), dated, has_told_all };
-        Ok(Decision::storing(edited.clone(), &edited))
-    }
-
-    /// The plan that `edit` makes of `old`, if it reads a block of that `time`.
-    fn next_plan(
-        &self,
-        edit: &Edit,
-        old: Option<&Published>,
-        time: Time,
-    ) -> Result<(StoredPlan, Terms), Error> {
-        let id = old.map_or(edit.id, |old| &old.schedule.id);
-        let mut new = Schedule::new(id.clone(), (edit.plan)(old.map(|old| &old.schedule.plan))?)?;
-        let now = crate::model::time::Minute::of_block(time);
-        new.zone_rules = Some(ZoneRules::of(&new.zone, now));
-        let mut earlier_clocks = old.map(|old| old.earlier_clocks.as_ref().clone()).unwrap_or_default();
-        if let Some(Published { schedule: old, .. }) = old {
-            if let Some(Closure { start, end, .. }) = new.drops_closure(old, now).filter(|_| edit.is_blind) {
-                return Err(Error::Conflict(format!(
-                    "{id} has a closure from {start} to {end}, which this plan would drop. Keep the closure, or give the \
-                     `version` that you have read as what your edit `replaces`"
-                )));
-            }
-            if clocks::differ(old, &new, now) {
-                earlier_clocks.push(old, time);
-            }
-        }
-        let dropped =
-            old.into_iter().flat_map(Published::doors_ever).filter(|door| !new.doors.contains(door));
-        let dropped = dropped.filter(|door| door.to_string() != door.folded());
-        let stored = StoredPlan {
-            former_doors: dropped.take(FORMER_DOORS_MAX).map(Name::to_string).collect(),
-            zone_rules: new.zone_rules.clone(),
-            rules_since: old.map(|old| self.rules_kept(old, &new.plan)).unwrap_or_default(),
-            earlier_clocks: earlier_clocks.clone(),
-            ..StoredPlan::new(id.to_string(), new.plan.clone())
-        };
-        Ok((
-            stored,
-            Terms { schedule: Arc::new(new), earlier_clocks: earlier_clocks.into(), owner: self.broker_id() },
-        ))
-    }
-
     fn terms(&self, id: &Name, stored: StoredPlan) -> Option<Terms> {
         let earlier_clocks = stored.earlier_clocks.clone().into();
         Some(Terms { schedule: stored.schedule(id)?.into(), earlier_clocks, owner: self.broker_id() })
-    }
-
-    pub(crate) async fn check_owner(&self, what: String, owner: BrokerId) -> Result<(), Error> {
-        if owner == self.broker_id() {
-            Ok(())
-        } else {
-            Err(Error::NotOwner { what, owner: self.name_of(owner).await? })
-        }
     }
 }

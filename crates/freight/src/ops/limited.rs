@@ -6,19 +6,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::time::Duration;
 
+use client::Error::{Overloaded, Unsettled};
 use client::{Ending, MarkerPlace, Tx};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use proofs::claims::TAKES_MAX;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::ops::batch_row::{AT_ONCE, Outcome, key_of_row, outwait_overload};
-use crate::ops::booking::{Booking, Order, ask_of_row};
-use crate::ops::doors::Placing;
-use crate::ops::taking::joined;
-use crate::ops::write::{BY_CLAIMS, Decision, Written};
-use crate::{Error, Freight};
+use crate::fetch::loader::Loader;
+use crate::model::ask::Decision;
+use crate::ops::write::{BY_CLAIMS, Written};
+use crate::rules::booking::Booking;
+use crate::rules::doors::{Placing, Spot};
+use crate::rules::order::{Order, ask_of_row};
+use crate::rules::taking::joined;
+use crate::sheet::row::key_of_row;
+use crate::{Appointment, Error, Freight, Saved};
 
 /// An order, after the number by which the caller knows it.
 type Row<'a> = (usize, &'a Order);
@@ -84,8 +90,8 @@ impl<'a> Limited<'a> {
     }
 
     async fn is_bookable(self, order: &Order) -> Result<bool, Error> {
-        let body = |tx: Tx| {
-            async move { Ok(Decision::storing(self.decide(&tx, order, &[]).await?.is_some(), &())) }.boxed()
+        let body = |tx: Tx| async move {
+            Ok(Decision::of(self.decide(&mut self.freight.loader(&tx), order, &[]).await?.is_some()))
         };
         Ok(matches!(self.freight.rehearse(&ask_of_row(order, None)?, body).await?, Written::Now(true, _)))
     }
@@ -94,9 +100,11 @@ impl<'a> Limited<'a> {
     async fn book_together(self, rows: &[Row<'a>]) -> Result<Vec<(usize, Outcome)>, Error> {
         let body = |tx: Tx| {
             async move {
-                let (mut placed, mut planned) = (Vec::new(), Vec::new());
+                let (mut loader, mut placed, mut planned) =
+                    (self.freight.loader(&tx), Vec::new(), Vec::new());
                 for (index, (_, order)) in rows.iter().enumerate() {
-                    if let Some(placing) = self.decide(&tx, order, &planned).await? {
+                    let spots = &Vec::from_iter(planned.iter().map(Placing::spot));
+                    if let Some(placing) = self.decide(&mut loader, order, spots).await? {
                         placed.push(index);
                         planned.push(placing);
                     }
@@ -122,7 +130,13 @@ impl<'a> Limited<'a> {
     }
 
     /// Writes the record and any marker of `order`, if that is new and fits after those that are `planned`.
-    async fn decide(self, tx: &Tx, order: &Order, planned: &[Placing]) -> Result<Option<Placing>, Error> {
+    async fn decide(
+        self,
+        loader: &mut Loader<'_>,
+        order: &Order,
+        planned: &[Spot],
+    ) -> Result<Option<Placing>, Error> {
+        let tx = loader.tx;
         tx.require_fresh()?;
         let key = key_of_row(order, self.request_key)?;
         let (ask, mut marker) = (&ask_of_row(order, key.as_deref())?, None);
@@ -132,8 +146,8 @@ impl<'a> Limited<'a> {
                 return Ok(None);
             }
         }
-        match self.freight.decide_booking(tx, ask, order, planned).boxed().await {
-            Ok(Decision { value: Booking::New(placing), stored }) => {
+        match loader.book(ask, order, planned).boxed().await {
+            Ok(Decision { value: (Booking::New(placing), _), stored }) => {
                 marker.map(|marker| marker.store(tx, &stored)).transpose()?;
                 Ok(Some(*placing))
             }
@@ -141,4 +155,31 @@ impl<'a> Limited<'a> {
             Ok(_) | Err(_) => Ok(None),
         }
     }
+}
+
+pub const AT_ONCE: usize = 256;
+
+/// How long after a batch's first refusal for overload its rows are still tried again. A burst's limit is lifted well within this.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(15);
+
+/// What booking an order came to. In a dry run, one that is free has no height.
+pub type Outcome = Result<Saved<Appointment>, Error>;
+
+/// Runs `row` again whenever it is refused for overload, until `gives_up_at`, which the batch's first refusal sets. Refusals come
+/// at once, so a moment's overload would otherwise fail all the rows that are left.
+pub async fn outwait_overload<'a, T>(
+    gives_up_at: &OnceLock<Instant>,
+    row: impl Fn() -> BoxFuture<'a, Result<T, Error>>,
+) -> Result<T, Error> {
+    while gives_up_at.get().is_none_or(|at| Instant::now() < *at) {
+        match client::with_retry_after(row()).await {
+            (Err(Error::Client(Overloaded { .. } | Unsettled { .. })), Some(wait)) => {
+                let now = Instant::now();
+                sleep(wait.min(*gives_up_at.get_or_init(|| now + OVERLOAD_PATIENCE) - now)).await;
+            }
+            (outcome, _) => return outcome,
+        }
+    }
+    // Only this last refusal tells the batch's caller when to come back.
+    row().await
 }

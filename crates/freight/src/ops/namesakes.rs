@@ -9,8 +9,8 @@ use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Position};
 
+use crate::model::ask::Ask;
 use crate::model::keys;
-use crate::ops::write::Ask;
 use crate::{Error, Freight};
 
 const EITHER: &str = "release 0.2.0 used this request key for this broker, or for one whose name differs only in case, and the log \

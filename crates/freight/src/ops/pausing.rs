@@ -2,14 +2,16 @@
 //!
 //! The request keeps all of its guards, so a pause bears only on how soon it commits. A pause ends by itself if its owner dies.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use client::{Evidence, Tx};
 use proofs::Time;
 use proofs::claims::{Claims, Resource};
 
-use crate::ops::write::{Ask, Decision, Written};
+use crate::model::ask::{Ask, Decision};
+use crate::ops::write::Written;
 use crate::{Error, Freight};
 
 /// So many attempts fail before each pause.
@@ -24,10 +26,11 @@ impl Freight {
         resource: &Resource,
         ask: &Ask<'_>,
         evidence: &Evidence<'_, Vec<u8>>,
-        body: impl Fn(Tx) -> F,
+        body: impl Fn(Tx) -> F + Sync,
     ) -> Result<Written<T>, Error>
     where
-        F: Future<Output = Result<Decision<T>, Error>>,
+        T: Send,
+        F: Future<Output = Result<Decision<T>, Error>> + Send,
     {
         let (body, attempts, has_paused) = (&body, &AtomicUsize::new(0), &AtomicBool::new(false));
         let attempt = |tx: Tx| async move {

@@ -6,8 +6,8 @@ use futures::future::BoxFuture;
 use proofs::Key;
 use tokio::sync::OnceCell;
 
+use crate::model::ask::Ask;
 use crate::model::keys;
-use crate::ops::write::Ask;
 use crate::{Error, Freight, Secret};
 
 struct Markers {

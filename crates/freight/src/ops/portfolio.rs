@@ -16,16 +16,15 @@ use proofs::{BrokerId, Height, Shard, Time};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::fetch::former_plans::name_of_plans;
 use crate::model::name::{Id, Name};
-use crate::model::old_keys;
 use crate::model::time::{DAY_MINUTES, Minute};
 use crate::ops::abandoned::{BookedRuns, StrandedSpace};
-use crate::ops::follow::former_plans::name_of_plans;
 use crate::ops::follow::lapses::{Lapse, Lapses};
 use crate::ops::follow::recall::{RETRY_PAUSE, Recall};
-use crate::ops::frozen::Recorded;
-use crate::ops::story::{Placed, Story};
-use crate::{Error, Freight, State};
+use crate::replay::frozen::Recorded;
+use crate::replay::story::{Placed, Story};
+use crate::{Error, Freight};
 
 /// With a read, a trip through the log and the feed's own step, a stranding is then told within 15 s.
 const POLL_PERIOD: Duration = Duration::from_secs(8);
@@ -210,13 +209,10 @@ impl Portfolio {
 
     /// Adds the appointments of version 1 that reach the page `first`. Those have no copies.
     async fn add_old(&self, first: Page) -> Result<(), Error> {
-        let (freight, folder) = (self.freight.at_tip(), old_keys::records(self.freight.broker_name()));
-        let keep = |row| {
-            let old = Recorded::parse(&row).filter(|old| old.record.state == State::Booked)?;
-            (old.span.pages()[1] >= first).then(|| (old.facility, old.span.pages()))
+        let keep = |old: Recorded| {
+            (old.is_booked() && old.span.pages()[1] >= first).then(|| (old.facility, old.span.pages()))
         };
-        let (old, _) = freight.client().sift(&folder, None, At::AtLeast(freight.floor()), keep).await?;
-        for (id, pages) in old {
+        for (id, pages) in self.freight.old_records(self.freight.at_tip().floor(), keep).await? {
             self.unowned.lock().entry(id.label()).or_default().extend(pages);
         }
         self.find_owners().await

@@ -1,19 +1,17 @@
 //! Answering a request whose key has been used. No row of a resource ever changes, so a marker stores only enough to
 //! replay the first answer from the claims. A result that a stolen key has planted is then found to be false.
 
-use client::{Evidence, Snapshot, Tx};
-use proofs::claims::{self, Entry, Moment, Sheet};
-use proofs::{Height, Position};
-use serde::{Deserialize, Serialize};
+use client::{Evidence, Snapshot};
+use proofs::Height;
 
+use crate::fetch::survey::header_of;
+use crate::model::ask::Ask;
+use crate::model::load::Load;
 use crate::model::name::Id;
-use crate::model::time::Minute;
-use crate::ops::doors::Wanted;
-use crate::ops::frozen::{Record, Recorded};
-use crate::ops::load::Load;
-use crate::ops::story::{Placed, Story};
-use crate::ops::survey::header_of;
-use crate::ops::write::{Ask, Written};
+use crate::ops::write::Written;
+use crate::replay::frozen::{Record, Recorded};
+use crate::replay::story::{Placed, Story};
+use crate::rules::doors::Wanted;
 use crate::{Appointment, Error, Freight, Saved, Taken};
 
 /// The same for a booking or a move, unless version 1 stored it. Its transaction must then have taken its cells.
@@ -29,15 +27,6 @@ pub enum Placement {
     /// An appointment that the request booked, or found as it was at some revision.
     Twin(Id),
     Recorded(Box<Recorded>),
-}
-
-/// When an edit was decided.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Dated {
-    generation: u32,
-    /// The height that it read, and that block's time in Unix milliseconds.
-    read: u64,
-    pub time: u64,
 }
 
 fn recorded(stored: &[u8]) -> Option<Recorded> {
@@ -62,32 +51,7 @@ impl Placement {
     }
 }
 
-impl Dated {
-    pub fn minute(self) -> Minute {
-        Minute::of_block(proofs::Time(self.time))
-    }
-
-    /// The last change to `sheets` before the edit committed at `position`. A restore keeps no marker's position, and the
-    /// height that the edit read then stands in for it.
-    pub fn moment<'a>(self, position: Position, sheets: impl IntoIterator<Item = &'a Sheet>) -> Moment {
-        let (height, index) = match position.height {
-            Height(0) => (Height(self.read), u32::MAX),
-            height => (height, position.index),
-        };
-        let edit = claims::Position { generation: self.generation, height, index, row: 0 };
-        let earlier = sheets.into_iter().flat_map(Sheet::counted).filter(|entry| entry.position < edit);
-        earlier.map(Entry::moment).max().unwrap_or_default()
-    }
-}
-
 impl Freight {
-    /// The date of an edit that has read something.
-    pub(crate) fn date(&self, tx: &Tx) -> Dated {
-        let (header, generation) =
-            (header_of(&tx.snapshot()), self.client().genesis().federation().generation.0);
-        Dated { generation, read: header.height.0, time: header.time.0 }
-    }
-
     /// The answer to a write that has no result. A repeat's `story` must have a revision that `bears_out` its marker.
     pub(crate) async fn done<F: Future<Output = Result<Story, Error>>>(
         &self,
@@ -95,13 +59,25 @@ impl Freight {
         story: impl FnOnce(Snapshot) -> F,
         bears_out: impl Fn(&Placed) -> bool,
     ) -> Result<Saved<()>, Error> {
-        let height = match written {
-            Written::Now((), receipt) => return Ok(Saved::now((), receipt.as_deref())),
-            Written::Earlier(_, marker) => marker.height,
-        };
+        match written {
+            Written::Now((), receipt) => Ok(Saved::now((), receipt.as_deref())),
+            Written::Earlier(_, at) => {
+                self.borne_out(ask, at.height, story, bears_out).await.map(|_| Saved::earlier((), at.height))
+            }
+        }
+    }
+
+    /// The `story` of a repeat whose marker was stored at `height`, if that has a revision which `bears_out` the marker.
+    pub(crate) async fn borne_out<F: Future<Output = Result<Story, Error>>>(
+        &self,
+        ask: &Ask<'_>,
+        height: Height,
+        story: impl FnOnce(Snapshot) -> F,
+        bears_out: impl Fn(&Placed) -> bool,
+    ) -> Result<Story, Error> {
         let story = Box::pin(async { story(self.at_least(height).snapshot().await?).await });
         let story = story.await.map_err(|trouble| ask.unverified(trouble))?;
-        if has_ever(&story, bears_out) { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }
+        if has_ever(&story, bears_out) { Ok(story) } else { Err(ask.planted()) }
     }
 
     /// The answer to a booking or a move that was saved at `height`, with what has become of the appointment since.
@@ -149,7 +125,7 @@ impl Freight {
                     if let Some(story) = &story {
                         let all = (0..story.moments().count()).rev().map(|nth| story.revision(nth));
                         let then = all.filter(|it| {
-                            self.height_of(it.moment) <= Some(height)
+                            self.lineage().height_of(it.moment) <= Some(height)
                                 && it.state.holds_door()
                                 && is_wanted(it)
                         });
@@ -164,7 +140,7 @@ impl Freight {
                         its.as_ref().map(Load::likeness) == load.map(Load::likeness)
                     };
                     answers.into_iter().max_by_key(is_alike).map(|(placed, opened)| {
-                        height = self.height_of(placed.moment).unwrap_or(height);
+                        height = self.lineage().height_of(placed.moment).unwrap_or(height);
                         placed.show(opened.or(load.cloned()))
                     })
                 }

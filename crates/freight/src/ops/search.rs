@@ -14,17 +14,18 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use crate::error::{quoted, require};
+use crate::fetch::survey::header_of;
 use crate::model::day::parse_day;
+use crate::model::keyring::parse_recipient;
+use crate::model::keys;
+use crate::model::load::Load;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
 use crate::model::time::{Minute, Span};
-use crate::model::{keys, old_keys};
-use crate::ops::frozen::Recorded;
-use crate::ops::load::Load;
-use crate::ops::story::{Placed, Story};
-use crate::ops::survey::header_of;
 use crate::ops::unread::read_each;
-use crate::state::keyring::{LACKS_KEY, parse_recipient};
+use crate::replay::frozen::Recorded;
+use crate::replay::story::{Placed, Story};
+use crate::state::keyring::LACKS_KEY;
 use crate::{Appointment, Appointments, Error, Freight, State};
 
 /// Loads may be large, so a search holds only this many at a time.
@@ -226,14 +227,11 @@ impl Freight {
         };
         let (mut rows, _) =
             self.client().sift(&own.folder, Some((&own.after, &own.before)), at, keep).await?;
-        if self.client().may_have_old_rows() {
-            let is_within = |old: &Recorded| first <= old.span.pages()[1] && old.span.pages()[0] <= last;
-            let keep = |row| {
-                let old = Recorded::parse(&row).filter(is_within)?;
-                Some((Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label()))))
-            };
-            rows.extend(self.client().sift(&old_keys::records(self.broker_name()), None, at, keep).await?.0);
-        }
+        let keep = |old: Recorded| {
+            let is_within = first <= old.span.pages()[1] && old.span.pages()[0] <= last;
+            is_within.then(|| (Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label()))))
+        };
+        rows.extend(self.old_records(height, keep).await?);
         let edits =
             BTreeSet::from_iter(rows.iter().filter(|(_, claim)| claim.is_none()).map(|(target, _)| *target));
         let mut ids = BTreeMap::new();

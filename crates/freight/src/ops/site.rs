@@ -1,23 +1,20 @@
-//! Finding a facility: its owner, its plan and the lanes of its doors.
-
-use std::collections::BTreeMap;
-use std::sync::Arc;
+//! Showing facilities.
 
 use async_recursion::async_recursion as boxed;
-use client::{At, KeyRange, Snapshot};
+use client::At;
 use futures::future::try_join;
-use proofs::claims::{Kind, Listing, Page};
+use proofs::claims::{Kind, Page};
 use proofs::row::Row;
-use proofs::{BrokerId, Folder, Height};
+use proofs::{Folder, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::fetch::site::line_of;
 use crate::json::from_row;
 use crate::model::name::Name;
 use crate::model::old_keys;
 use crate::model::plan::is_title;
-use crate::model::site::{Published, Site, Terms};
-use crate::model::title::Title;
+use crate::model::site::{Published, Site, StoredEntry, Terms, no_facility};
 use crate::{Closure, Error, Freight, Holding, Hours, Plan};
 
 /// A facility's plan, with its id and its owner.
@@ -60,14 +57,6 @@ pub struct Facilities {
     pub facilities: Vec<FacilityEntry>,
 }
 
-/// What is stored for the list of all facilities.
-#[derive(Serialize, Deserialize)]
-pub struct StoredEntry {
-    pub id: String,
-    pub name: String,
-    pub time_zone: String,
-}
-
 impl Facility {
     pub(crate) fn new(Terms { schedule, earlier_clocks, .. }: &Terms, owner: String, version: u64) -> Self {
         let Plan { name, time_zone, slot_minutes, doors, hours, closures, .. } = schedule.plan.clone();
@@ -90,19 +79,6 @@ impl Facility {
     }
 }
 
-/// What `parse` makes of a row in a list of facilities or runs, and the broker that listed it.
-pub fn line_of<T>(row: &Row, parse: impl Fn(&Row) -> Option<(Name, T)>) -> Option<(Name, BrokerId, T)> {
-    let (label, broker) = match Listing::parse(row) {
-        Some(Listing { resource, .. }) => (resource.name.label.as_str().to_owned(), resource.owner),
-        None => (row.key.name().to_owned(), row.writer.broker),
-    };
-    parse(row).filter(|(id, _)| id.folded() == label).map(|(id, rest)| (id, broker, rest))
-}
-
-pub fn no_facility(id: &Name) -> Error {
-    Error::NotFound(format!("there is no facility {id}"))
-}
-
 impl Freight {
     /// A facility, whoever owns it.
     #[boxed]
@@ -115,7 +91,11 @@ impl Freight {
     pub(crate) async fn show_facility(&self, site: &Site) -> Result<Facility, Error> {
         let published @ Published { schedule, row, .. } = &self.published(site).await?;
         let owner = self.name_of(site.resource().owner).await?;
-        Ok(Facility::new(&published.terms(), owner, self.version_of(row.position.height, &schedule.plan)))
+        Ok(Facility::new(
+            &published.terms(),
+            owner,
+            self.lineage().version_of(row.position.height, &schedule.plan),
+        ))
     }
 
     /// Every facility, whoever owns it.
@@ -147,83 +127,5 @@ impl Freight {
             try_join(client.sift(old, None, at, &line), client.sift(&new, None, at, &line)).await?;
         lines.extend(later);
         Ok((self.owned(&snapshot, lines, run).await?, first.min(second)))
-    }
-
-    /// Those `lines` that their names' owners wrote, each with the owner's name.
-    pub(crate) async fn owned<T>(
-        &self,
-        snapshot: &Snapshot,
-        lines: Vec<(Name, BrokerId, T)>,
-        run: Option<Page>,
-    ) -> Result<Vec<(String, String, T)>, Error> {
-        let ids = Vec::from_iter(lines.iter().map(|(id, ..)| id.clone()));
-        let mut owned = BTreeMap::new();
-        for (title, (id, broker, rest)) in self.titles(snapshot, &ids, run).await?.into_iter().zip(lines) {
-            if title.is_some_and(|title| title.resource.owner == broker) {
-                owned.insert(id.label(), (id.to_string(), self.name_of(broker).await?, rest));
-            }
-        }
-        Ok(owned.into_values().collect())
-    }
-
-    /// A snapshot that is fresh, unless this handle names a height.
-    pub(crate) async fn snapshot(&self) -> Result<Snapshot, Error> {
-        Ok(self.client().snapshot(self.floor()).await?)
-    }
-
-    pub(crate) async fn name_of(&self, broker: BrokerId) -> Result<String, Error> {
-        Ok(self.client().broker_name(broker).await?.to_string())
-    }
-
-    /// There is none if no one owns the name.
-    pub(crate) async fn site(&self, snapshot: &Snapshot, id: &Name) -> Result<Option<Arc<Site>>, Error> {
-        let title = self.title(snapshot, id, None).await?;
-        Ok(self.sites(snapshot, title.as_slice()).await?.pop())
-    }
-
-    /// One round of reads gives them all.
-    pub(crate) async fn sites(&self, snapshot: &Snapshot, titles: &[Title]) -> Result<Vec<Arc<Site>>, Error> {
-        Ok(self.sites_and(snapshot, titles, Vec::new()).await?.0)
-    }
-
-    /// The same, and the rows of more `ranges`, which share a proof with the plan in their folder.
-    pub(crate) async fn sites_and(
-        &self,
-        snapshot: &Snapshot,
-        titles: &[Title],
-        mut ranges: Vec<KeyRange>,
-    ) -> Result<(Vec<Arc<Site>>, Vec<Arc<[Row]>>), Error> {
-        let asked = ranges.len();
-        ranges.extend(titles.iter().flat_map(|title| Site::ranges(&title.resource)));
-        let mut more = snapshot.scan(&ranges).await?;
-        let rows = more.split_off(asked);
-        let site = |(title, [namings, plan]): (&Title, &[Arc<[Row]>; 2])| {
-            let is_same = |site: &Arc<Site>| {
-                (site.resource(), site.namings) == (&title.resource, namings.len())
-                    && site.plan.as_ref() == plan.first().or(title.old_plan.as_ref())
-                    && site.published.is_some()
-            };
-            self.known().sites.get(&title.resource.name).filter(is_same).unwrap_or_else(|| {
-                let site = Arc::new(Site::new(title.clone(), namings, plan.first()));
-                self.known().sites.put(title.resource.name.clone(), site.clone());
-                site
-            })
-        };
-        Ok((titles.iter().zip(rows.as_chunks().0).map(site).collect(), more))
-    }
-
-    /// The site's plan, or why it has none that can be booked.
-    pub(crate) async fn published(&self, site: &Site) -> Result<Published, Error> {
-        self.check_uncontested(&site.title, site.plan.as_ref(), || format!("facility {}", site.id())).await?;
-        match (&site.published, &site.plan) {
-            (Some(published), _) => Ok(published.clone()),
-            (None, None) => Err(no_facility(site.id())),
-            (None, Some(_)) => {
-                let (owner, id) = (self.name_of(site.resource().owner).await?, site.id());
-                Err(Error::Conflict(format!(
-                    "{owner} holds facility {id}, and has not given it a usable plan"
-                )))
-            }
-        }
     }
 }

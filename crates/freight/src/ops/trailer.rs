@@ -1,34 +1,26 @@
-//! Offering a trailer's run, and booking and giving back its pallets. A booking of pallets is one claim on as many lanes.
-
-use std::sync::Arc;
+//! Offering a trailer's run, and booking and giving back its pallets.
 
 use async_recursion::async_recursion as boxed;
 use client::{Evidence, Snapshot, Tx};
 use futures::future::try_join;
-use proofs::claims::{
-    self, Against, Amendment, Change, Claim, Claims, Edit, Guard, Kind, Publication, View, Wish,
-};
-use proofs::codec::List;
+use proofs::claims::{self, Kind};
 use proofs::row::Row;
 use proofs::{Height, Position};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::{quoted, require};
-use crate::freight::to_value;
+use crate::model::ask::{Ask, Decision, Parsing};
 use crate::model::booked::Booked;
+use crate::model::load::Load;
 use crate::model::name::Id;
-use crate::model::time::Span;
-use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::ops::abandoned::why_evicted;
-use crate::ops::load::Load;
-use crate::ops::pallets::{Lot, lanes_of_run, sold, sold_on, unsold};
-use crate::ops::repeat::Dated;
-use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, end_of_run};
-use crate::ops::taking::{amend, list};
-use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
+use crate::ops::write::{BY_CLAIMS, Written};
+use crate::replay::pallets::{Lot, sold};
+use crate::replay::run::{PALLETS_MAX, Run, RunSurvey, Which, is_of};
+use crate::rules::attempt::Decide;
+use crate::rules::space::Resized;
 use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun};
 
 /// What an owner offers.
@@ -55,33 +47,6 @@ pub struct SpaceRequest {
     pub details: Option<Details>,
 }
 
-/// What a request key's marker keeps of a change to a run's size.
-#[derive(Clone, Serialize, Deserialize)]
-struct Resized {
-    trailer: String,
-    /// Version 1 kept each booking's id, holder and pallets, unless they were too many for a row.
-    #[serde(deserialize_with = "if_listed")]
-    bookings: Option<Vec<(Option<String>, String, u16)>>,
-    #[serde(default)]
-    dated: Option<Dated>,
-}
-
-/// Some of version 1's markers have only a number where the bookings are.
-fn if_listed<'de, D: Deserializer<'de>, T: DeserializeOwned>(stored: D) -> Result<Option<T>, D::Error> {
-    Ok(serde_json::from_value(Deserialize::deserialize(stored)?).ok())
-}
-
-impl Which {
-    /// What a request key knows the run by.
-    pub(crate) fn canonical(&self) -> String {
-        old_keys::run_key(&self.trailer, self.page).to_string()
-    }
-
-    fn past(&self) -> Error {
-        Error::Invalid(format!("{} is in the past", self.day))
-    }
-}
-
 impl Freight {
     /// Offers a run of a trailer, or changes the run's size. The broker that first offers a trailer owns its name on all
     /// days. A run cannot shrink below what is sold.
@@ -106,63 +71,13 @@ impl Freight {
             places: &|_| places.to_vec(),
             is_borne_out: &|_, writes| Some(writes.iter().any(is_saved)),
         };
-        let body =
-            |tx: Tx| Box::pin(async move { self.decide_size(&tx, ask, which, pallets, replaces).await });
+        let rule: Decide<_> = &|attempt| attempt.resize(which, pallets, replaces);
+        let body = |tx: Tx| async move { self.loader(&tx).decide(ask, rule).await };
         let (saved, position) = self.write_as_owner(resource, ask, &evidence, body).await?.stored(ask)?;
         let run =
             Box::pin(self.at_least(position.height).run_as_left(which, pallets, &saved.value, position))
                 .await;
         Ok(saved.with(run.map_err(|_| Error::unfinished("the run's bookings could not be listed"))?))
-    }
-
-    async fn decide_size(
-        &self,
-        tx: &Tx,
-        ask: &Ask<'_>,
-        which: &Which,
-        pallets: u16,
-        replaces: Replaces,
-    ) -> Result<Decision<Resized>, Error> {
-        let (snapshot, resource) = (&tx.snapshot(), self.own_resource(&which.trailer, Kind::Trailer));
-        let (title, mut claims) =
-            (self.title(snapshot, &which.trailer, Some(which.page)).await?, Claims::default());
-        match &title {
-            Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
-            None => {
-                Box::pin(self.check_old_runs(tx, ask, which)).await?;
-                claims.deeds = Box::pin(self.deeds_for(tx, &which.trailer, Some(which.page))).await?;
-            }
-        }
-        if title.as_ref().is_none_or(|title| !title.is_old || title.contested_by.is_some()) {
-            self.check_no_other_maker(snapshot, &which.trailer, Some(which.page), which.title()).await?;
-        }
-        self.check_to_come(which)?;
-        let title = title.unwrap_or_else(|| Title::unrecorded(which.trailer.clone(), resource.clone()));
-        let survey = self.run_survey_under(snapshot, which, title).await?;
-        let old = survey.run.as_ref();
-        let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| old.pallets));
-        replaces.check(survey.plan.as_ref().map(version), &which.title())?;
-
-        let view = self.without_expelled(&survey, survey.view.clone()).await?;
-        let lanes = sold_on(&view, old.map(Run::extent));
-        let (count, title) = (lanes.len(), which.title());
-        if count > pallets.into() {
-            return Err(Error::Conflict(format!(
-                "{count} pallets are sold on {title}. Have some given back first"
-            )));
-        }
-        // Views show every claim that is earlier than the run's row, so none may slip in uncounted.
-        claims.guards =
-            list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
-        let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
-        let stored = |sold| to_value(&StoredRun { trailer: trailer.clone(), pallets, sold });
-        let plan = stored((count < sold(&view)).then(|| lanes.iter().map(|lane| lane.number()).collect()))?;
-        let (page, listing) = (Some(which.page), Some(stored(None)?));
-        claims.plans =
-            list([Publication { name: resource.name, page, plan, listing, lanes: List::default() }])?;
-        tx.claim(claims);
-        let resized = Resized { trailer, bookings: None, dated: Some(self.date(tx)) };
-        Ok(Decision::storing(resized.clone(), &resized))
     }
 
     /// The run as the change at `position` left it.
@@ -178,7 +93,7 @@ impl Freight {
         let present = self.run(which, &survey).await?;
         let is_unchanged = present.written.height == position.height;
         let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
-        let view = self.without_expelled(&survey, survey.sheet.replay(moment)).await?;
+        let view = survey.without_expelled(survey.sheet.replay(moment));
         let after = moment.position.map(|at| claims::Position { row: u16::MAX, ..at });
         let sold = present.sold.filter(|_| is_unchanged);
         let run = Run { pallets, written: position, after, sold, ..present };
@@ -216,7 +131,7 @@ impl Freight {
         request_key: Option<&str>,
     ) -> Result<Saved<Space>, Error> {
         let (which, pallets) = (&Which::new(trailer, day)?, request.pallets);
-        let mut parsing = self.parsing(request_key);
+        let mut parsing = Parsing::under(request_key);
         let load = &parsing.load(&request.load, request.details.as_ref())?;
         require!(pallets > 0, "book at least one pallet");
         let parsed = ("book space", which.canonical(), pallets, load);
@@ -237,11 +152,25 @@ impl Freight {
                 Some(old_id(stored).is_none_or(|id| count(id) == usize::from(pallets)))
             },
         };
-        let body =
-            |tx: Tx| Box::pin(async move { Ok(self.decide_space(&tx, ask, which, pallets, load).await?.0) });
+        let body = |tx: Tx| async move {
+            let (snapshot, random, mut loader) = (&tx.snapshot(), Id::random(), self.loader(&tx));
+            let title = self
+                .title(snapshot, &which.trailer, Some(which.page))
+                .await?
+                .ok_or_else(|| which.not_offered())?;
+            let record = self.prepare_record(&tx, ask, title.resource.owner, Some(random));
+            let (secret, run) = try_join(record, self.run_survey_under(snapshot, which, title)).await?;
+            (loader.facts.secret, loader.facts.run) = (Some(secret), Some(run));
+            let space =
+                loader.decide(ask, &|attempt| attempt.book_space(which, pallets, load, random)).await?;
+            Ok(Decision {
+                value: space.0,
+                stored: loader.record_space(ask, which, load, &space).await?.to_result(),
+            })
+        };
         match self.write(ask, &evidence, body).await? {
             Written::Now(id, receipt) => {
-                Ok(Saved::now(self.own_space(id, pallets, load), receipt.as_deref()))
+                Ok(Saved::now(Space::new(id, self.broker_name(), pallets, load), receipt.as_deref()))
             }
             Written::Earlier(stored, marker) => {
                 let old =
@@ -250,18 +179,6 @@ impl Freight {
                 let id = id.ok_or_else(|| ask.planted())?;
                 self.space_earlier(ask, (which, pallets, load), (id, old.is_some()), marker.height).await
             }
-        }
-    }
-
-    pub(crate) fn own_space(&self, id: Id, pallets: u16, load: &Load) -> Space {
-        let (load, details) = Load::split(Some(load.clone()));
-        Space {
-            id: Some(id.to_string()),
-            holder: self.broker_name().into(),
-            pallets,
-            load,
-            details,
-            stranded: None,
         }
     }
 
@@ -279,13 +196,12 @@ impl Freight {
             Ok::<_, Error>((self.was_evicted(snapshot, &survey, id).await?, survey))
         };
         let (was_evicted, survey) = Box::pin(read).await.map_err(|trouble| trouble.under_key(ask.key()))?;
-        let lots = Box::pin(self.own_lots(&survey)).await.map_err(|trouble| trouble.under_key(ask.key()))?;
-        let loss = lots.get(&(self.broker_id(), Some(id))).and_then(Lot::loss);
-        let view = survey.view.without(|claim| !self.is_own(claim, id));
+        let loss = survey.lots_of(self.broker_id()).get(&(self.broker_id(), Some(id))).and_then(Lot::loss);
+        let view = survey.view.without(|claim| !is_of(claim, self.broker_id(), id));
         if !is_of_version_1 && view.claims().is_empty() && survey.sheet.evicted(self.broker_id()).is_none() {
             return Err(ask.planted());
         }
-        let space = |pallets| self.own_space(id, pallets, load);
+        let space = |pallets| Space::new(id, self.broker_name(), pallets, load);
         let (left, trailer) =
             (sold(&view) as u16, survey.run.as_ref().map_or(&which.trailer, |run| &run.trailer));
         let stranded = self.why_stranded(trailer, which.page, survey.title.resource.owner).await;
@@ -294,54 +210,6 @@ impl Freight {
         let stranded = stranded.or_else(|| was_evicted.then(|| why_evicted(trailer)));
         let current = (left != pallets || stranded.is_some()).then(|| Space { stranded, ..space(left) });
         Ok(Saved { current, ..Saved::earlier(space(pallets), height) })
-    }
-
-    /// Also gives the claims that it has set.
-    pub(crate) async fn decide_space(
-        &self,
-        tx: &Tx,
-        ask: &Ask<'_>,
-        which: &Which,
-        pallets: u16,
-        load: &Load,
-    ) -> Result<(Decision<Id>, Arc<Claims>), Error> {
-        let (snapshot, random) = (&tx.snapshot(), Id::random());
-        let title = self.title(snapshot, &which.trailer, Some(which.page)).await?;
-        let title = title.ok_or_else(|| which.not_offered())?;
-        let secret = self.prepare_record(tx, ask, &title, Some(random));
-        let (secret, survey) =
-            try_join(secret, self.run_survey_under(snapshot, which, title.clone())).await?;
-        let id = ask.naming_key().map_or(random, |request_key| secret.id_for(request_key));
-        let (run, resource, span) =
-            (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
-        if self.had_booked(std::slice::from_ref(&survey.view), Span::of_claim(span)) {
-            let is_alike = |claim: &Claim| claim.area.lanes.iter().count() == usize::from(pallets);
-            let views = std::slice::from_ref(&survey.view);
-            Box::pin(self.check_not_booked_by_version_1(ask, views, &is_alike, load)).await?;
-        }
-        self.check_to_come(which)?;
-        tx.depend_on_key(&resource.plan_key(Some(which.page)));
-        Box::pin(self.check_first_pallets(tx, ask, (which, resource), load)).await?;
-
-        // All clients wish for the same lanes, so those that race cannot together take more than is left.
-        let page = (std::slice::from_ref(&survey.sheet), std::slice::from_ref(&survey.view));
-        let mut space = self.free_space(&survey.header, resource, page, Span::of_claim(span), &[]).await?;
-        // An answer of "taken" says how many are left.
-        space.rest_on([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }]);
-        let lanes = unsold(&space.views()[0], &lanes_of_run(&space.views()[0], run.extent()));
-        let (left, wanted) = (lanes.len(), Wish::new(span, lanes.into_iter().collect(), pallets.into()));
-        let Some(claims) = space.take_best(tx, id, wanted.as_slice())? else {
-            let why = format!("{} has {left} of its {} pallets left", which.title(), run.pallets);
-            let holders = Vec::from_iter(space.views()[0].live().map(|claim| claim.holder));
-            return Err(Error::Taken(self.taken(why, holders).await?));
-        };
-        if !title.is_old {
-            Box::pin(self.check_deed_against_old_runs(tx, ask, which, resource.owner)).await?;
-        }
-        let claims = Arc::new(claims);
-        tx.claim(claims.clone());
-        let stored = self.record(tx, ask, id, load, (&survey.title, &claims)).await?;
-        Ok((Decision { value: id, stored }, claims))
     }
 
     /// Gives back all the pallets of this broker's booking `id`, unless the run's day is past.
@@ -363,20 +231,7 @@ impl Freight {
         let id = Id::parse(id).ok_or_else(none)?;
         let request = ("release space", which.canonical(), id.to_string());
         let ask = &Ask::new(request_key, &request, &request)?;
-        let body = |tx: Tx| async move {
-            let survey = Box::pin(self.offered(&tx.snapshot(), which)).await?;
-            let own = survey.view.live().filter(|claim| self.is_own(claim, id));
-            let amendments =
-                list(own.map(|claim| amend(&survey.title.resource, claim, Edit::Release(None))))?;
-            if amendments.is_empty() {
-                return Err(none());
-            }
-            self.check_to_come(which)?;
-            let deadline = Some(end_of_run(which.page).time());
-            tx.claim(survey.admit(self.broker_id(), Claims { amendments, deadline, ..Claims::default() })?);
-            Ok(Decision::storing((), &()))
-        };
-        let written = self.write(ask, &BY_CLAIMS, body).await;
+        let written = self.submit(ask, &BY_CLAIMS, &|attempt| attempt.release_space(which, id, none())).await;
         let written =
             written.map_err(|trouble| if trouble.is_past_deadline() { which.past() } else { trouble });
         let (saved, Position { height, .. }) = written?.stored(ask)?;
@@ -399,64 +254,15 @@ impl Freight {
     ) -> Result<Saved<()>, Error> {
         let which = &Which::new(trailer, day)?;
         let ask = &Ask::of(request_key, &("evict space", which.canonical(), broker.trim()))?;
-        let body = |tx: Tx| Box::pin(async move { self.decide_eviction(&tx, which, broker).await });
-        Ok(self.write(ask, &BY_CLAIMS, body).await?.stored(ask)?.0)
-    }
-
-    async fn decide_eviction(&self, tx: &Tx, which: &Which, broker: &str) -> Result<Decision<()>, Error> {
-        let survey = self.offered(&tx.snapshot(), which).await?;
-        let (resource, page) = (&survey.title.resource, which.page);
-        self.check_owner(which.title(), resource.owner).await?;
-        self.check_no_other_maker(&tx.snapshot(), &which.trailer, Some(page), which.title()).await?;
-        self.check_to_come(which)?;
-        let holder = self.broker_named(broker).await?;
-        let claims = survey.view.live().filter(|claim| claim.holder == holder);
-        if claims.clone().any(|claim| claim.is_inherited) {
-            return Err(Error::Conflict(format!(
-                "{} may have booked with an earlier owner, so only it can give its pallets back",
-                quoted(broker)
-            )));
-        }
-        // Under version 2, only releases count beside an inherited booking.
-        let is_sweepable = survey.view.sweepable(survey.header.protocol);
-        let releases =
-            claims.filter(|claim| !is_sweepable(claim)).map(|it| amend(resource, it, Edit::Release(None)));
-        let sweep =
-            Amendment { resource: resource.clone(), page, holder, change: Change::Evict, is_guarded: false };
-        let mut amendments = Vec::from_iter(releases);
-        if amendments.is_empty() {
-            amendments.push(sweep);
-        }
-        let guard = Guard { resource: resource.clone(), page, against: Against::RowsOf(holder) };
-        let guards = list((!survey.view.can_be_swept(survey.header.protocol)).then_some(guard))?;
-        tx.claim(survey.admit(
-            self.broker_id(),
-            Claims { amendments: list(amendments)?, guards, ..Claims::default() },
-        )?);
-        Ok(Decision::storing((), &()))
+        Ok(self.submit(ask, &BY_CLAIMS, &|attempt| attempt.evict_space(which, broker)).await?.stored(ask)?.0)
     }
 
     async fn holds_space(&self, which: &Which, id: Id, since: Height) -> Result<bool, Error> {
         let survey = self.offered(&self.at_least(since).snapshot().await?, which).await?;
-        Ok(survey.view.live().any(|claim| self.is_own(claim, id)))
-    }
-
-    pub(crate) fn is_own(&self, claim: &Claim, id: Id) -> bool {
-        (claim.holder, claim.tag) == (self.broker_id(), id.tag())
+        Ok(survey.view.live().any(|claim| is_of(claim, self.broker_id(), id)))
     }
 
     async fn offered(&self, snapshot: &Snapshot, which: &Which) -> Result<RunSurvey, Error> {
         self.run_survey(snapshot, which).await?.ok_or_else(|| which.not_offered())
-    }
-
-    /// A view of the surveyed run, less the claims of brokers that have been expelled.
-    pub(crate) async fn without_expelled(&self, survey: &RunSurvey, view: View) -> Result<View, Error> {
-        let expelled = self.expelled(&survey.header, view.live().map(|claim| claim.holder).collect()).await?;
-        let is_sweepable = view.sweepable(survey.header.protocol);
-        Ok(view.without(|claim| is_sweepable(claim) && expelled.contains(&claim.holder)))
-    }
-
-    fn check_to_come(&self, which: &Which) -> Result<(), Error> {
-        if self.now() < end_of_run(which.page) { Ok(()) } else { Err(which.past()) }
     }
 }

@@ -1,184 +1,32 @@
 //! How every freight write is made. The client owns each retry: a body reads, and gives its claims or a refusal.
 
-use std::sync::OnceLock;
-
 use async_recursion::async_recursion as boxed;
-use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
+use client::{Evidence, MarkerPlace, RequestKey, Tx};
 use futures::future::{BoxFuture, try_join};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use proofs::claims::Refusal;
 use proofs::outcome::Receipt;
-use proofs::{Height, Position, Protocol, Rule, Time};
-use serde::Serialize;
+use proofs::{Position, Protocol, Rule, Time};
 use serde::de::DeserializeOwned;
 
 use crate::json::json;
-use crate::ops::same::respell_numbers;
-use crate::{Error, Freight};
+use crate::model::ask::{Ask, Decision};
+use crate::rules::attempt::Decide;
+use crate::{Error, Freight, Saved};
 
 const NOT_UPGRADED: &str = "the federation still runs a protocol version below 3, under which this program only reads freight. \
     Finish the upgrade by running `harborline upgrade ready` for each peer, and then send the same request again";
 
-/// How a request key starts that no caller chose.
-const GENERATED: &str = "harborline-generated:";
-/// How the key starts of a request that [must be its load's first](Ask::must_be_first).
-const FIRST: &str = "harborline-first:";
-
 /// For a result that the caller holds to the claims itself.
 pub const BY_CLAIMS: Evidence<Vec<u8>> =
     Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| Some(true) };
-
-/// What a write came to.
-#[derive(Clone, Debug)]
-pub struct Saved<T> {
-    pub value: T,
-    /// The certified block that holds the write. There is none if nothing needed writing.
-    pub height: Option<Height>,
-    /// Whether an earlier call had made the write: one with the same request key, or else one that made the very same
-    /// appointment.
-    pub is_repeat: bool,
-    /// For a repeated booking or move, the booking as it is now, unless that is still `value`. It may have been moved,
-    /// cancelled or stranded. Space that has been given back has no pallets.
-    pub current: Option<T>,
-}
-
-/// A request, as its key knows it. Rivals see only digests of these, which are keyed with the broker's secret.
-pub struct Ask<'a> {
-    pub key: Option<RequestKey<'a>>,
-    /// Another key under which the same request may have been made. Any other request under that one is ignored.
-    pub alias: Option<RequestKey<'a>>,
-    /// The same for every spelling of the request's names and times.
-    pub parsed: String,
-    /// The same for every spelling of its numbers too, if that differs.
-    respelled: Option<String>,
-    /// What its marker knows it by, if that is not `parsed`.
-    pub misread: Option<String>,
-    /// What protocol version 1 digested.
-    pub as_typed: String,
-    /// Whether the request seals a load, or names a marker, under the sealing key.
-    pub uses_sealing_key: bool,
-    /// Whether it makes several bookings, whose records then lie apart from its marker.
-    books_several: bool,
-    /// The key with the white space that version 1 saved around it, once that has been searched for.
-    pub padded_key: OnceLock<Option<String>>,
-    /// The answer, unless the request turns out to be a repeat.
-    pub refusal: Option<Error>,
-}
-
-/// What a body has decided.
-pub struct Decision<T> {
-    pub value: T,
-    /// What a request key's marker keeps for a repeat. Rivals can read it.
-    pub stored: Vec<u8>,
-}
 
 pub enum Written<T> {
     /// There is no receipt if nothing needed writing.
     Now(T, Option<Box<Receipt>>),
     /// What an earlier call with the same request key stored, and where.
     Earlier(Vec<u8>, Position),
-}
-
-impl<T> Saved<T> {
-    pub(crate) fn now(value: T, receipt: Option<&Receipt>) -> Self {
-        Self { value, height: receipt.map(|it| it.position().height), is_repeat: false, current: None }
-    }
-
-    pub(crate) fn earlier(value: T, height: Height) -> Self {
-        Self { value, height: Some(height), is_repeat: true, current: None }
-    }
-
-    pub(crate) fn with<U>(self, value: U) -> Saved<U> {
-        Saved { value, height: self.height, is_repeat: self.is_repeat, current: None }
-    }
-}
-
-impl<'a> Ask<'a> {
-    pub fn new(
-        request_key: Option<&'a str>,
-        parsed: &impl Serialize,
-        as_typed: &impl Serialize,
-    ) -> Result<Self, Error> {
-        let mut parsed = serde_json::json!(parsed);
-        parsed.sort_all_objects();
-        let text = parsed.to_string();
-        let key = request_key.map(RequestKey::parse).transpose()?;
-        let uses_sealing_key = key.is_some();
-        Ok(Self {
-            key,
-            alias: None,
-            parsed: text,
-            respelled: respell_numbers(&mut parsed).then(|| parsed.to_string()),
-            misread: None,
-            as_typed: json(as_typed),
-            uses_sealing_key,
-            books_several: false,
-            padded_key: OnceLock::new(),
-            refusal: None,
-        })
-    }
-
-    /// A request of a kind that protocol version 1 did not have.
-    pub fn of(request_key: Option<&'a str>, parsed: &impl Serialize) -> Result<Self, Error> {
-        Self::new(request_key, parsed, parsed)
-    }
-
-    /// For a request that seals a load. An old announcement may name a stolen key, and even a transaction that conflicts
-    /// is seen. So the sealing keys must be proved fresh, unless their brokers allow a [`client::Lease`].
-    pub fn sealing(self) -> Self {
-        Self { uses_sealing_key: true, ..self }
-    }
-
-    pub fn booking_several(self) -> Self {
-        Self { books_several: true, ..self.sealing() }
-    }
-
-    /// The key whose hash is the id of the request's one booking.
-    pub fn naming_key(&self) -> Option<&RequestKey<'a>> {
-        self.key.as_ref().filter(|_| !self.books_several)
-    }
-
-    /// Whether it may repeat a request that had no key, or another key. A key that a library has made up covers only that
-    /// library's own retries.
-    pub fn looks_for_twins(&self) -> bool {
-        self.key().is_none_or(|key| key.starts_with(GENERATED))
-    }
-
-    /// Whether it is refused if its load has a door at that facility already, or pallets on that run. The key says so, and
-    /// not the body, so that a gateway of any release can answer a repeat.
-    pub fn must_be_first(&self) -> bool {
-        self.key().is_some_and(|key| key.starts_with(FIRST))
-    }
-
-    pub fn as_marked(&self) -> &String {
-        self.misread.as_ref().unwrap_or(&self.parsed)
-    }
-
-    /// Each text by which its marker may know it. A new marker has the first.
-    pub fn forms(&self, respells_numbers: bool) -> Vec<&String> {
-        let mut forms = Vec::from_iter(
-            [self.as_marked()].into_iter().chain(self.respelled.iter().filter(|_| self.misread.is_none())),
-        );
-        if respells_numbers {
-            forms.reverse();
-        }
-        forms
-    }
-
-    pub fn key(&self) -> Option<&str> {
-        self.key.as_ref().map(RequestKey::as_str)
-    }
-
-    /// The ending of a repeat whose stored result the claims do not bear out. A stolen key has planted it, or has hidden
-    /// the booking that it tells of.
-    pub fn planted(&self) -> Error {
-        client::Error::key_reused(self.key(), FirstUse::Unknown).into()
-    }
-
-    /// The ending of a repeat that met `trouble` while it looked up its stored result.
-    pub fn unverified(&self, trouble: Error) -> Error {
-        if matches!(trouble, Error::NotFound(_)) { self.planted() } else { trouble.under_key(self.key()) }
-    }
 }
 
 /// Whether this program writes freight to a log that runs `protocol`. It reads that of every version.
@@ -191,19 +39,6 @@ impl Error {
     pub(crate) fn awaits_upgrade(&self) -> bool {
         let refusal = client::Error::unsettled(Self::Conflict(NOT_UPGRADED.into()));
         matches!(self, Self::Client(trouble) if *trouble == refusal)
-    }
-}
-
-/// The request key of transaction `nth` of a request that takes several.
-pub fn key_of_part(request_key: Option<&str>, nth: usize) -> Result<Option<String>, Error> {
-    let Some(key) = request_key.map(RequestKey::parse).transpose()? else { return Ok(None) };
-    let derived = || proofs::Hash::of("part of a request", &(key.as_str(), nth as u64)).to_string();
-    Ok(Some(if nth == 0 { key.as_typed().into() } else { derived() }))
-}
-
-impl<T> Decision<T> {
-    pub fn storing(value: T, stored: &impl Serialize) -> Self {
-        Self { value, stored: json(stored).into() }
     }
 }
 
@@ -230,25 +65,56 @@ impl Freight {
         &self,
         ask: &Ask<'_>,
         evidence: &Evidence<'_, Vec<u8>>,
-        body: impl Fn(Tx) -> F,
+        body: impl Fn(Tx) -> F + Sync,
     ) -> Result<Written<T>, Error>
     where
-        F: Future<Output = Result<Decision<T>, Error>>,
+        T: Send,
+        F: Future<Output = Result<Decision<T>, Error>> + Send,
     {
+        let (body, decided) = (&body, &Mutex::new(None));
+        let body = move |tx| {
+            let keep = move |Decision { value, stored }| {
+                *decided.lock() = Some(value);
+                stored
+            };
+            body(tx).map_ok(keep).boxed()
+        };
+        Ok(match self.write_stored(ask, evidence, &body).await? {
+            Written::Now((), receipt) => {
+                Written::Now(decided.lock().take().expect("the last attempt decided"), receipt)
+            }
+            Written::Earlier(stored, position) => Written::Earlier(stored, position),
+        })
+    }
+
+    /// The same for a request that one `rule` decides.
+    pub(crate) async fn submit<T: Send>(
+        &self,
+        ask: &Ask<'_>,
+        evidence: &Evidence<'_, Vec<u8>>,
+        rule: Decide<'_, Decision<T>>,
+    ) -> Result<Written<T>, Error> {
+        self.write(ask, evidence, |tx| async move { self.loader(&tx).decide(ask, rule).await }).await
+    }
+
+    /// The same for a `body` that gives only what a marker stores. The client's loop is then compiled once.
+    #[boxed]
+    async fn write_stored<'a>(
+        &self,
+        ask: &Ask<'_>,
+        evidence: &Evidence<'_, Vec<u8>>,
+        body: &(dyn Fn(Tx) -> BoxFuture<'a, Result<Vec<u8>, Error>> + Sync),
+    ) -> Result<Written<()>, Error> {
         let is_upgraded = self.is_upgraded().await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let refusal =
             &ask.refusal.clone().or_else(|| (!is_upgraded).then(|| Error::Conflict(NOT_UPGRADED.into())));
-        let (body, decided) = (&body, &Mutex::new(None));
         let attempt = |tx: Tx| async move {
             // A request key that is stored already is still answered, and this refusal is never stored.
             if let Some(refusal) = refusal {
                 return Err(client::Error::unsettled(refusal));
             }
             match body(tx.clone()).await {
-                Ok(Decision { value, stored }) => {
-                    *decided.lock() = Some(value);
-                    Ok(vec![stored])
-                }
+                Ok(stored) => Ok(vec![stored]),
                 Err(Error::Client(trouble)) => Err(trouble),
                 Err(refusal) if ask.key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
                 Err(refusal) => {
@@ -276,15 +142,12 @@ impl Freight {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
                 Ok(Written::Earlier(value, position))
             }
-            Ok(done) => {
-                let value = decided.lock().take().expect("the last attempt decided");
-                Ok(Written::Now(value, done.receipt.map(Box::new)))
-            }
+            Ok(done) => Ok(Written::Now((), done.receipt.map(Box::new))),
             Err(client::Error::Declined(stored)) => {
                 Err(serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into()))
             }
             Err(trouble @ client::Error::ClaimDenied(Refusal::Lapsed)) => {
-                let closing = self.closing_before(Time(u64::MAX)).await;
+                let closing = Box::pin(self.closing_before(Time(u64::MAX))).await;
                 let closing = closing.map_err(|trouble| trouble.under_key(ask.key()))?;
                 Err(closing.map_or(trouble, |_| client::Error::Closed).into())
             }
@@ -313,10 +176,11 @@ impl Freight {
     pub(crate) async fn rehearse<T, F>(
         &self,
         ask: &Ask<'_>,
-        body: impl Fn(Tx) -> F,
+        body: impl Fn(Tx) -> F + Sync,
     ) -> Result<Written<T>, Error>
     where
-        F: Future<Output = Result<Decision<T>, Error>>,
+        T: Send,
+        F: Future<Output = Result<Decision<T>, Error>> + Send,
     {
         let (body, decided, unsent) =
             (&body, &Mutex::new(None), &client::Error::unsettled("nothing has been sent"));
@@ -342,7 +206,7 @@ impl Freight {
     /// answers on a log that takes no freight too.
     #[boxed]
     pub(crate) async fn recall(&self, ask: &Ask<'_>) -> Result<Option<(Vec<u8>, Position)>, Error> {
-        let body = |_: Tx| std::future::ready(Ok(Decision::storing((), &())));
+        let body = |_: Tx| std::future::ready(Ok(Decision::of(())));
         match Box::pin(self.rehearse(ask, body)).await {
             Ok(Written::Earlier(stored, position)) => Ok(Some((stored, position))),
             Ok(Written::Now(..)) => Ok(None),
@@ -357,5 +221,18 @@ impl Freight {
             self.client().fresh_height().await?;
         }
         Ok(is_upgraded())
+    }
+}
+
+impl Freight {
+    /// Whether the log holds an ending for `request_key`. If so, a request under it can only be told that ending, or that
+    /// the key was for another request.
+    #[boxed]
+    pub async fn has_used(&self, request_key: &str) -> Result<bool, Error> {
+        match self.recall(&Ask::of(Some(request_key), &"no request")?).await {
+            Ok(stored) => Ok(stored.is_some()),
+            Err(Error::Client(client::Error::KeyReused { .. })) => Ok(true),
+            Err(trouble) => Err(trouble.under_key(Some(request_key))),
+        }
     }
 }

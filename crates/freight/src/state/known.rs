@@ -16,6 +16,9 @@ use crate::model::name::Id;
 use crate::model::pair::PairKeys;
 use crate::model::site::Site;
 use crate::model::title::Title;
+use crate::replay::filing::Retold;
+use crate::replay::survey::Expelled;
+use crate::rules::attempt::{LoadAt, OtherDoors};
 use crate::state::loads::LoadIndex;
 use crate::state::pages::Pages;
 use crate::{Error, SealingKey};
@@ -62,7 +65,13 @@ pub struct Known {
     /// A hash of the load that each of this broker's appointments was booked with.
     pub load_fingerprints: Cache<claims::Tag, u64, 262_144>,
     /// Each weighs as much as its claims, of which one takes about 130 bytes.
-    pub load_indexes: Cache<claims::Resource, Arc<SharedIndex>, 131_072>,
+    pub load_indexes: Cache<claims::Resource, Arc<tokio::sync::Mutex<LoadIndex>>, 131_072>,
+    /// A holder's part of a page that has been swept, at one height. Each weighs as much as its claims.
+    pub swept: Cache<(claims::Resource, Page, BrokerId, proofs::Height), Arc<OnceCell<Arc<Retold>>>, 32_768>,
+    /// Every broker that is known to have left the federation, or been expelled.
+    pub expelled: tokio::sync::Mutex<Expelled>,
+    /// Each broker's name, and the keys of its [sealing terms](crate::model::keys::sealing_terms).
+    pub brokers: Cache<BrokerId, Arc<(String, [proofs::Key; 2])>, 4096>,
     /// The last page of each appointment that version 1 booked for this broker, by facility.
     pub old_bookings: OnceCell<BTreeMap<claims::Label, Vec<(Page, Id)>>>,
     /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
@@ -70,11 +79,22 @@ pub struct Known {
     pub batches: Batches,
 }
 
-#[derive(Default)]
-pub struct SharedIndex {
-    pub index: Mutex<LoadIndex>,
-    /// Held while loads are opened, so that requests which come together open each once.
-    pub opening: tokio::sync::Mutex<()>,
+/// One request's search for its loads' other doors.
+pub struct Upcoming {
+    /// What the request writes to the locks that it takes.
+    pub name: [u8; 8],
+    /// The height at which it first read a lock, and the sealing key that named that lock.
+    pub began: Mutex<Option<(proofs::PeerKey, proofs::Height)>>,
+    /// What it has found for each load, under which key and as of which height.
+    pub found: Mutex<BTreeMap<LoadAt, Arc<tokio::sync::Mutex<Option<Found>>>>>,
+}
+
+pub type Found = (proofs::PeerKey, proofs::Height, Arc<OtherDoors>);
+
+impl Default for Upcoming {
+    fn default() -> Self {
+        Self { name: client::entropy(), began: Mutex::default(), found: Mutex::default() }
+    }
 }
 
 /// By the next step of a batch: which of its facilities were usable at its first, and when the latest began.

@@ -18,6 +18,8 @@ pub struct LoadIndex {
     pages: BTreeMap<Page, Filed>,
     /// Whether it has the appointments that have no copies.
     pub is_seeded: bool,
+    /// It has every row up to here, from this page on.
+    pub covers: Option<(Height, Page)>,
 }
 
 #[derive(Default)]
@@ -45,12 +47,11 @@ impl LoadIndex {
         self.pages.get(&page)?.last.as_ref()
     }
 
-    /// Takes in all the copies that the broker signed in `page`, in order, from no later than the [last](Self::last) on.
+    /// Takes in all the copies that the broker signed in `page`, in order, after the [last](Self::last).
     pub fn extend(&mut self, page: Page, copies: &[Row]) {
-        let known = copies.partition_point(|row| Some(&row.key) <= self.last(page));
-        let Some(last) = copies[known..].last() else { return };
+        let Some(last) = copies.last() else { return };
         let filed = self.pages.entry(page).or_default();
-        for row in &copies[known..] {
+        for row in copies {
             let Some((_, entry)) = Entry::parse_copy(row) else { continue };
             let id = match (&entry.fact, Remark::in_entry(&entry)) {
                 (Fact::Claim { tag, .. }, _) => {
@@ -84,12 +85,10 @@ impl LoadIndex {
     }
 
     /// Files an appointment that has been opened under the `fingerprints` of its loads.
-    pub fn file(&mut self, Unread { page, id, since }: Unread, fingerprints: &BTreeSet<u64>) {
+    pub fn file(&mut self, Unread { page, id, .. }: Unread, fingerprints: &BTreeSet<u64>) {
         let Some(filed) = self.pages.get_mut(&page) else { return };
         fingerprints.iter().for_each(|it| filed.by_load.entry(*it).or_default().push(id));
-        if filed.unread.get(&id) == Some(&since) {
-            filed.unread.remove(&id);
-        }
+        filed.unread.remove(&id);
     }
 
     /// The appointments that have been filed under any of `fingerprints`.

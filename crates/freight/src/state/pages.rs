@@ -13,8 +13,10 @@ use crate::cache::Cache;
 
 /// A row takes about 600 bytes here. When the newer half has this many, the older half is dropped.
 const HALF_ROWS_MAX: usize = 32 << 10;
-/// A page costs as much as this many rows, and one that has fewer is quicker to replay afresh.
+/// A page costs as much as this many rows.
 const PAGE_ROWS: usize = 16;
+/// A page that has fewer rows is quicker to replay afresh.
+const KEPT_ROWS_MIN: usize = 4;
 
 #[derive(Default)]
 pub struct Pages(Cache<(Resource, Page), Slot, HALF_ROWS_MAX>);
@@ -39,7 +41,7 @@ impl Pages {
     /// The replay at `time` of `rows`, which are those of one page with no claim of version 1.
     pub fn replay(&self, resource: &Resource, page: Page, rows: &Arc<[Row]>, time: Time) -> Replayed {
         let afresh = || Replayed::new(Sheet::new(resource.owner, page, entries(rows.iter()), []), time);
-        if !(PAGE_ROWS..HALF_ROWS_MAX).contains(&rows.len()) {
+        if !(KEPT_ROWS_MIN..HALF_ROWS_MAX).contains(&rows.len()) {
             return afresh();
         }
         let slot = self.0.weigh((resource.clone(), page), |_| PAGE_ROWS + rows.len());

@@ -8,14 +8,19 @@ use client::Tx;
 use futures::{FutureExt, StreamExt, stream};
 use proofs::registry::Topic;
 
-use crate::model::name::{Id, Name};
+use crate::model::ask::{Ask, Decision};
+use crate::model::name::Name;
 use crate::model::time::Minute;
-use crate::ops::batch_row::{AT_ONCE, Outcome, outwait_overload};
-use crate::ops::booking::{Booking, Forecast, Order, Source};
-use crate::ops::doors::Placing;
-use crate::ops::survey::Doors;
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::limited::{AT_ONCE, Outcome, outwait_overload};
+use crate::ops::write::Written;
+use crate::rules::attempt::Decide;
+use crate::rules::booking::Booking;
+use crate::rules::doors::{Placing, Spot};
+use crate::rules::order::{Forecast, Order, Source};
 use crate::{Appointment, Error, Freight, Saved};
+
+/// So many rows of one day are placed on one read of that day.
+const PLACED_AT_ONCE: usize = 512;
 
 /// Which step of a batch a row belongs to.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,7 +64,7 @@ impl Freight {
                     order.forecast = Some(Forecast::Gets(order.wanted.exactly(start, Some(door)).into()));
                 }
                 (Step::Other, Ok(Booking::New(placing))) => {
-                    reserved.entry(order.facility.label()).or_default().push(*placing);
+                    reserved.entry(order.facility.label()).or_default().push(placing.spot());
                 }
                 (Step::This, Err(_)) => refused.push(order),
                 _ => {}
@@ -88,23 +93,32 @@ impl Freight {
         let mut all: Vec<_> = stream::iter(looks).buffered(AT_ONCE).collect().await;
 
         // What is free by itself may be wanted by an earlier row.
-        let (mut planned, mut trouble) = (BTreeMap::<_, Vec<_>>::new(), None);
-        for (order, foreseen) in orders.iter().zip(&mut all).filter(|(it, _)| it.source == Source::DryRun) {
-            let Ok(Booking::New(placing)) = foreseen else { continue };
-            let planned = planned.entry(order.facility.label()).or_default();
-            let look = || recent.place_after(order, planned).boxed();
-            let placed = match trouble.clone() {
-                Some(trouble) => Err(trouble),
-                None => outwait_overload(gives_up_at, look).await,
-            };
-            // Each of the other rows would wait as long for the same failure.
-            trouble = placed.as_ref().err().cloned();
-            match placed.and_then(|decided| decided) {
-                Ok(placed) => {
-                    planned.push(placed.clone());
-                    **placing = placed;
+        let (mut by_facility, mut trouble) = (BTreeMap::<_, Vec<_>>::new(), None);
+        for (nth, order) in orders.iter().enumerate() {
+            if order.source == Source::DryRun && matches!(all[nth], Ok(Booking::New(_))) {
+                by_facility.entry(order.facility.label()).or_default().push((nth, *order));
+            }
+        }
+        for here in by_facility.into_values() {
+            let mut planned = Vec::new();
+            let by_page = here.chunk_by(|(_, one), (_, next)| {
+                one.wanted.span().start.page() == next.wanted.span().start.page()
+            });
+            for some in Vec::from_iter(by_page.flat_map(|rows| rows.chunks(PLACED_AT_ONCE))) {
+                let placed = match trouble.clone() {
+                    Some(trouble) => Err(trouble),
+                    None => {
+                        outwait_overload(gives_up_at, || recent.place_after(some, &planned).boxed()).await
+                    }
+                };
+                // Each of the other rows would wait as long for the same failure.
+                trouble = placed.as_ref().err().cloned();
+                for ((nth, _), placed) in
+                    some.iter().zip(placed.unwrap_or_else(|why| vec![Err(why); some.len()]))
+                {
+                    planned.extend(placed.iter().map(Placing::spot));
+                    all[*nth] = placed.map(|it| Booking::New(it.into()));
                 }
-                Err(why) => *foreseen = Err(why),
             }
         }
         Ok(all)
@@ -139,24 +153,35 @@ impl Freight {
 
     /// Decides `order` as if it were the only row, and sends nothing.
     pub(super) async fn foresee(&self, order: &Order, request_key: Option<&str>) -> Result<Booking, Error> {
-        let ask = &Ask::of(request_key, &order.canonical())?.sealing();
-        let body = |tx: Tx| async move { unstored(self.decide_booking(&tx, ask, order, &[]).await) }.boxed();
+        let ask = &order.ask(request_key)?.sealing();
+        let body =
+            |tx: Tx| async move { unstored(self.loader(&tx).book(ask, order, &[]).await).map(Decision::of) };
         match self.rehearse(ask, body).boxed().await? {
-            Written::Now(decided, _) => Ok(decided?.value),
+            Written::Now(decided, _) => Ok(decided?.value.0),
             // A repeat sends nothing.
             Written::Earlier(..) => Ok(Booking::Found(self.book_order(ask, order).boxed().await?.into())),
         }
     }
 
-    /// The place or the refusal of `order`, which has no twin, after those that are `planned`.
-    async fn place_after(&self, order: &Order, planned: &[Placing]) -> Result<Result<Placing, Error>, Error> {
-        let place = |tx: Tx| async move {
-            let survey =
-                self.survey(&tx.snapshot(), &order.facility, order.wanted.span(), Doors::Named).await?;
-            self.place(&tx, survey, (Id::random(), order), planned, Vec::new()).await
-        };
+    /// The place or the refusal of each of `rows` in turn, after those that are `planned`. None has a twin.
+    async fn place_after(
+        &self,
+        rows: &[(usize, &Order)],
+        planned: &[Spot],
+    ) -> Result<Vec<Result<Placing, Error>>, Error> {
         let ask = &Ask::of(None, &())?.sealing();
-        match self.rehearse(ask, |tx| place(tx).map(unstored).boxed()).boxed().await? {
+        let body = |tx: Tx| async move {
+            let (mut loader, mut planned, mut all) = (self.loader(&tx), planned.to_vec(), Vec::new());
+            for (_, order) in rows {
+                let rule: Decide<_> =
+                    &|it| it.foresee(it.survey(&order.facility, order.wanted.span())?, order, &planned);
+                let placed = unstored(loader.decide(ask, rule).await)?;
+                planned.extend(placed.iter().map(Placing::spot));
+                all.push(placed);
+            }
+            Ok(Decision::of(all))
+        };
+        match self.rehearse(ask, body).await? {
             Written::Now(decided, _) => Ok(decided),
             Written::Earlier(..) => unreachable!("a request with no key has no marker"),
         }
@@ -164,9 +189,9 @@ impl Freight {
 }
 
 /// Makes a result of a refusal, so that no request key stores it.
-fn unstored<T>(decided: Result<T, Error>) -> Result<Decision<Result<T, Error>>, Error> {
+fn unstored<T>(decided: Result<T, Error>) -> Result<Result<T, Error>, Error> {
     match decided {
         Err(trouble @ Error::Client(_)) => Err(trouble),
-        decided => Ok(Decision::storing(decided, &())),
+        decided => Ok(decided),
     }
 }

@@ -9,13 +9,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::tz::TimeZone;
 use proofs::Hash;
 
-use super::Spelling;
-use super::key::{BatchKey, digest_of};
 use crate::model::name::Name;
 use crate::model::zone;
-use crate::ops::batch_row::{AT_ONCE, Row, Typed};
-use crate::ops::booking::{Booking, Order, Source};
-use crate::ops::sheet::Sheet;
+use crate::ops::batch::Spelling;
+use crate::ops::batch::key::{BatchKey, digest_of};
+use crate::ops::limited::AT_ONCE;
+use crate::rules::booking::Booking;
+use crate::rules::order::{Order, Source};
+use crate::sheet::reader::Sheet;
+use crate::sheet::row::{Row, Typed};
 use crate::typed::{Reading, TypedTime};
 use crate::{BatchRequest, Error, Freight};
 

@@ -14,12 +14,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use super::Facilities;
+use crate::model::ask::{Ask, Decision};
 use crate::model::name::Name;
 use crate::model::zone;
-use crate::ops::batch_row::{AT_ONCE, Row, Typed, key_of_row, outwait_overload, weeks_later};
-use crate::ops::booking::{Order, ask_of_row};
-use crate::ops::write::{Ask, BY_CLAIMS, Decision};
+use crate::ops::batch::Facilities;
+use crate::ops::limited::{AT_ONCE, outwait_overload};
+use crate::ops::write::BY_CLAIMS;
+use crate::rules::order::{Order, ask_of_row};
+use crate::sheet::row::{Row, Typed, key_of_row, weeks_later};
 use crate::{Error, Freight};
 
 /// A facility's time zones by name, of which the last is the present one, or else why it has none.

@@ -12,11 +12,11 @@ use jiff::tz::TimeZone;
 use proofs::{Hash, Time};
 use tokio::time::Instant;
 
-use super::{Facilities, Origin, each_week, present_zone};
-use crate::freight::to_value;
 use crate::model::keys;
-use crate::ops::batch_row::{Row, Typed};
-use crate::ops::site::no_facility;
+use crate::model::site::no_facility;
+use crate::ops::batch::{Facilities, Origin, each_week, present_zone};
+use crate::rules::room::to_value;
+use crate::sheet::row::{Row, Typed};
 use crate::state::known::Batches;
 use crate::typed::Reading;
 use crate::{BatchRequest, Error, Freight};

@@ -4,19 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use proofs::claims::{Copies, Entry, Fact, Kind};
+use proofs::claims::{Copies, Fact, Kind};
 
-use super::Facilities;
-use super::key::BatchKey;
 use crate::Error;
+use crate::fetch::copies::{copies_in, unsieved};
+use crate::fetch::survey::header_of;
 use crate::model::name::Id;
 use crate::model::time::{DAY_MINUTES, Span};
 use crate::model::zone;
-use crate::ops::batch_row::{AT_ONCE, Row, key_of_row};
-use crate::ops::booking::{Order, unnamed_ids};
-use crate::ops::lookup::unsieved;
-use crate::ops::survey::header_of;
-use crate::ops::write::Ask;
+use crate::ops::batch::Facilities;
+use crate::ops::batch::key::BatchKey;
+use crate::ops::limited::AT_ONCE;
+use crate::rules::order::{Order, unnamed_ids};
+use crate::sheet::row::{Row, key_of_row};
 
 /// How far from a row's start an appointment is looked at, and how many of the nearest are.
 const REACH_MINUTES: u32 = 8 * DAY_MINUTES;
@@ -28,7 +28,7 @@ impl BatchKey<'_> {
         let (freight, keyring) = (self.freight, self.freight.keyring());
         let (mut starts, mut own_ids, mut own_keys) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
         for order in self.readings(rows, facilities).into_iter().flatten() {
-            let ask = &Ask::of(None, &order.canonical())?;
+            let ask = &order.ask(None)?;
             own_ids.extend(keyring.keys().iter().flat_map(|key| unnamed_ids(ask, key).next()));
             own_keys.insert(key_of_row(&order, Some(self.key))?);
             starts.insert((order.facility.label(), order.wanted.span().start), order);
@@ -37,10 +37,10 @@ impl BatchKey<'_> {
         let Some((first, last)) = times().min().zip(times().max()) else { return Ok(false) };
         let pages = first.minus(REACH_MINUTES).page()..=last.plus(REACH_MINUTES).page();
         let snapshot = &freight.at_tip().snapshot().await?;
-        let copies = snapshot.scan(&[unsieved(Copies(freight.broker_id()).own(pages))]).await?.remove(0);
+        let copies = copies_in(snapshot, vec![unsieved(Copies(freight.broker_id()).own(pages))]).await?;
 
         let mut nearest = BTreeMap::new();
-        for (resource, entry) in copies.iter().filter_map(Entry::parse_copy) {
+        for (resource, entry) in copies {
             if let Fact::Claim { tag, area, .. } = entry.fact
                 && resource.name.kind == Kind::Facility
                 && let Some(id) = Id::in_tag(tag).filter(|id| !own_ids.contains(id))
@@ -68,7 +68,7 @@ impl BatchKey<'_> {
             let maker = nearest[&placed.id]
                 .1
                 .iter()
-                .find_map(|like| freight.request_that_made(&placed, load.as_ref()?, like));
+                .find_map(|like| like.like_one_that_made(&placed, load.as_ref()?, &keyring));
             if let Some(order) = maker
                 && !own_keys.contains(&key_of_row(&order, Some(self.key))?)
             {

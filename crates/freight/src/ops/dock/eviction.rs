@@ -5,7 +5,8 @@
 //! the rows that were committed.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_recursion::async_recursion as boxed;
 use client::{Snapshot, Tx};
@@ -14,15 +15,17 @@ use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::hoard::{Hoard, around};
-use super::visits::Dock;
+use crate::fetch::copies::unsieved;
+use crate::fetch::survey::Doors;
+use crate::model::ask::{Ask, Decision, key_of_part};
+use crate::model::load::Load;
 use crate::model::remark::Remark;
 use crate::model::time::DAY_MINUTES;
-use crate::ops::load::Load;
-use crate::ops::lookup::unsieved;
-use crate::ops::survey::{Doors, Survey};
-use crate::ops::swept::was_finished;
-use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written, key_of_part};
+use crate::ops::dock::visits::Dock;
+use crate::ops::write::{BY_CLAIMS, Written};
+use crate::replay::survey::Survey;
+use crate::replay::swept::was_finished;
+use crate::rules::hoard::{Hoard, around};
 use crate::{Error, Saved, State};
 
 /// So many attempts at each transaction conflict with the holder's changes, and so follow an appointment that moves.
@@ -131,7 +134,12 @@ impl Dock {
             Box::pin(async move {
                 let hoard = hoard.as_ref().map_err(Error::clone)?;
                 let (holder, horizon) = (hoard.holder, hoard.horizon(from));
-                let reason = self.seal_reason(&tx, ask, holder, reason).await?;
+                let reason = match reason {
+                    Some(reason) => {
+                        Some(self.freight.seal_reason(&tx, ask, (holder, &self.id), reason).await?)
+                    }
+                    None => None,
+                };
                 // An owner marks its own appointments by rows that it signs as their holder.
                 let follows =
                     attempts.fetch_add(1, Relaxed) < FOLLOWING_ATTEMPTS || holder == hoard.resource.owner;
@@ -174,7 +182,7 @@ impl Dock {
         let (mut swept, mut ended, mut live) = (swept.iter(), BTreeSet::new(), BTreeSet::new());
         let is_ours = |entry @ Entry { position: at, .. }: &Entry| {
             // An imported row has a height of an earlier log.
-            self.freight.height_of(entry.moment()).is_some()
+            self.freight.lineage().height_of(entry.moment()).is_some()
                 && committed.positions.contains(&Position { height: at.height, index: at.index })
         };
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
@@ -208,7 +216,8 @@ impl Dock {
         let (freight, snapshot) = (&self.freight, &self.freight.snapshot().await?);
         self.owned(snapshot).await?;
         let holder = freight.broker_named(broker).await?;
-        self.check_may_evict(snapshot).await?;
+        Box::pin(freight.check_no_other_maker(snapshot, &self.id, None, format!("facility {}", self.id)))
+            .await?;
         Ok(Hoard::new(&self.pages(snapshot, [self.yesterday(), Page::LAST]).await?, holder, freight.now()))
     }
 

@@ -9,16 +9,16 @@ use proofs::row::Row;
 use proofs::{BrokerId, Height};
 use tokio::time::{Instant, sleep_until};
 
-use super::visits::{Dock, by_appointment};
+use crate::fetch::former_plans::name_of_plans;
+use crate::fetch::stories::Sighted;
 use crate::model::old_keys;
+use crate::ops::dock::visits::{Dock, by_appointment};
 use crate::ops::follow::facility::Passed;
-use crate::ops::follow::former_plans::name_of_plans;
 use crate::ops::follow::lapses::Lapse;
 use crate::ops::follow::recall::RETRY_PAUSE;
 use crate::ops::follow::tags::Tags;
-use crate::ops::frozen::Recorded;
-use crate::ops::lookup::Sighted;
-use crate::ops::story::Story;
+use crate::replay::frozen::Recorded;
+use crate::replay::story::Story;
 use crate::{Appointment, AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
 
 /// A place in the changes to a facility's appointments. An error or a cancelled call loses no change.

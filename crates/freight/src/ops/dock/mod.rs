@@ -2,8 +2,6 @@
 
 mod eviction;
 mod feed;
-mod hoard;
-mod parts;
 mod report;
 mod ruling;
 mod unnoted;

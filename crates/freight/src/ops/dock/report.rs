@@ -8,10 +8,10 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::parts;
-use super::visits::{Dock, by_appointment, pages_of};
 use crate::error::require;
 use crate::model::day::parse_day;
+use crate::ops::dock::visits::{Dock, by_appointment, pages_of};
+use crate::replay::parts;
 use crate::{Error, State};
 
 const DAYS_MAX: i32 = 366;

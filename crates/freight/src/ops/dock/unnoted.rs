@@ -6,10 +6,10 @@ use client::At;
 use proofs::claims::{Entry, Fact, Limits, Page, Resource};
 use proofs::{BrokerId, Height};
 
-use super::visits::{Dock, by_appointment};
 use crate::model::site::{Published, Site};
-use crate::ops::story::{Placed, Story};
-use crate::ops::stranding::NOTES_PER_PAGE_MAX;
+use crate::ops::dock::visits::{Dock, by_appointment};
+use crate::replay::story::{Placed, Story};
+use crate::rules::notes::NOTES_PER_PAGE_MAX;
 use crate::state::plans::archive_deadline;
 use crate::{Appointment, AppointmentChange, Error};
 
@@ -36,7 +36,8 @@ impl Dock {
             let edited = survey.site.plan.as_ref().map(|row| row.position.height);
             let mut found = Vec::from_iter(stories.iter().map(Story::newest));
             found.retain(|it: &Placed| {
-                let (revised, is_stranded) = (freight.height_of(it.moment), it.stranding(now).is_some());
+                let (revised, is_stranded) =
+                    (freight.lineage().height_of(it.moment), it.stranding(now).is_some());
                 let differs =
                     |plan: &Option<Published>| it.was_stranded_by(plan.as_ref(), now) != is_stranded;
                 it.is_subject_to_edits(now)

@@ -12,18 +12,19 @@ use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
-use super::parts;
 use crate::error::quoted;
+use crate::fetch::copies::rows_ever;
+use crate::fetch::stories::Sighted;
+use crate::fetch::survey::Doors;
 use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
+use crate::model::site::no_facility;
 use crate::model::time::{DAY_MINUTES, Span};
 use crate::model::title::Title;
-use crate::ops::holding::page_of;
-use crate::ops::lookup::Sighted;
-use crate::ops::site::no_facility;
-use crate::ops::story::Story;
-use crate::ops::survey::{Doors, Survey, counted};
-use crate::ops::swept::rows_ever;
+use crate::replay::parts;
+use crate::replay::story::Story;
+use crate::replay::stretch::page_of;
+use crate::replay::survey::{Survey, counted};
 use crate::{Appointment, Appointments, Error, Freight, Search};
 
 /// One facility, as its owner works with it. Every method fails with [`Error::NotOwner`] for any other broker.
@@ -51,7 +52,7 @@ pub(super) struct Sighting {
     pub target: Target,
 }
 
-pub(super) fn by_appointment(sightings: impl IntoIterator<Item = Sighting>) -> Sighted {
+pub fn by_appointment(sightings: impl IntoIterator<Item = Sighting>) -> Sighted {
     let mut sighted = Sighted::new();
     for Sighting { holder, id, page, .. } in sightings {
         sighted.entry((holder, id)).or_default().insert(page);
@@ -60,7 +61,7 @@ pub(super) fn by_appointment(sightings: impl IntoIterator<Item = Sighting>) -> S
 }
 
 /// The first and the last page that those days touch, by any clocks.
-pub(super) fn pages_of(days: [Date; 2]) -> [Page; 2] {
+pub fn pages_of(days: [Date; 2]) -> [Page; 2] {
     let [first, last] = days.map(|day| Span::of_day(day, &TimeZone::UTC));
     Span { start: first.start.minus(14 * 60), end: last.end.plus(12 * 60) }.pages()
 }

@@ -9,9 +9,9 @@ use proofs::Height;
 use tokio::time::Instant;
 
 use crate::Freight;
+use crate::fetch::former_plans::SavedAt;
 use crate::model::name::Id;
-use crate::ops::follow::former_plans::SavedAt;
-use crate::ops::story::Placed;
+use crate::replay::story::Placed;
 use crate::state::plans::archive_deadline;
 
 /// How long until the plans that could not be read are tried again.
@@ -48,7 +48,7 @@ impl Recall {
             (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         self.paused_until = Some(Instant::now() + RETRY_PAUSE);
         for placed in found {
-            let made = freight.height_of(placed.moment).unwrap_or_default();
+            let made = freight.lineage().height_of(placed.moment).unwrap_or_default();
             if from < made || !placed.is_subject_to_edits(now) {
                 continue;
             }

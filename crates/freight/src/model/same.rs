@@ -1,0 +1,195 @@
+//! When two spellings mean one thing. Every comparison of loads and of requests goes by these functions.
+//!
+//! | two loads are | if | which makes |
+//! | --- | --- | --- |
+//! | [alike](Load::likeness) | their names differ at most in case, and their details only in spelling | a request a repeat |
+//! | [the same](Load::is_same) | their names share a [reading](Load::readings) | another door a second one |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::Hash;
+use serde_json::Value;
+use unicode_normalization::UnicodeNormalization;
+
+use crate::model::load::Load;
+
+/// Case does not count in the name of a column, and a space may stand for `_`.
+pub fn folded_column(name: &str) -> String {
+    name.trim().replace(' ', "_").to_lowercase()
+}
+
+/// Spells each whole number in `value` with no fraction, as JavaScript does. Says whether any had one.
+pub fn respell_numbers(value: &mut Value) -> bool {
+    match value {
+        Value::Array(items) => items.iter_mut().fold(false, |any, item| respell_numbers(item) | any),
+        Value::Object(fields) => fields.values_mut().fold(false, |any, field| respell_numbers(field) | any),
+        _ => {
+            let is_whole = |number: &f64| number.fract() == 0.0 && number.abs() < 2f64.powi(63);
+            let whole = value.as_f64().filter(|number| value.is_f64() && is_whole(number));
+            whole.map(|number| *value = (number as i64).into()).is_some()
+        }
+    }
+}
+
+/// The letters and digits of `name`, without the zeros that then lead a number.
+fn joined(name: &str) -> String {
+    let kept = Vec::from_iter(name.chars().filter(|each| each.is_alphanumeric()));
+    let runs = kept.chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit());
+    runs.flat_map(|run| &run[run.iter().position(|each| *each != '0').unwrap_or(run.len() - 1)..]).collect()
+}
+
+/// `name` without the zeros that end its fraction, if it has a fraction and no letter.
+fn decimal(name: &str) -> Option<String> {
+    let (whole, fraction) = name.rsplit_once(['.', ',']).filter(|_| !name.contains(char::is_alphabetic))?;
+    let (whole, fraction) = (joined(whole), fraction.trim_end_matches(|each: char| !each.is_ascii_digit()));
+    (!whole.is_empty()).then(|| match fraction.trim_end_matches('0') {
+        "" => whole,
+        fraction => format!("{whole}.{fraction}"),
+    })
+}
+
+/// Splits `items` into the smallest groups that keep every two of the same load at the same place together, each in order.
+pub fn by_load<T, P: Ord + Clone>(items: Vec<T>, key: impl Fn(&T) -> (P, &Load)) -> Vec<Vec<T>> {
+    fn root(parents: &[usize], nth: usize) -> usize {
+        std::iter::successors(Some(nth), |at| Some(parents[*at]).filter(|up| up != at)).last().unwrap_or(nth)
+    }
+    let (mut parents, mut firsts) = (Vec::from_iter(0..items.len()), BTreeMap::new());
+    for (nth, (place, load)) in items.iter().map(&key).enumerate() {
+        for reading in load.readings() {
+            let first = *firsts.entry((place.clone(), reading)).or_insert(nth);
+            let [one, other] = [first, nth].map(|it| root(&parents, it));
+            parents[one.max(other)] = one.min(other);
+        }
+    }
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    items
+        .into_iter()
+        .enumerate()
+        .for_each(|(nth, item)| groups.entry(root(&parents, nth)).or_default().push(item));
+    groups.into_values().collect()
+}
+
+impl Load {
+    /// What a search compares of a load's `name`. Case, the spaces around it and how an accent is encoded do not count.
+    pub fn folded(name: &str) -> String {
+        name.trim().to_lowercase().nfc().collect()
+    }
+
+    /// What the load's name may stand for, however a dispatcher has typed it or a spreadsheet has saved it. Most names have one
+    /// reading, and none has more than three.
+    ///
+    /// | reading | the same by that |
+    /// | --- | --- |
+    /// | its letters and numbers, where a separator joins two numbers | `L-0048` and `l 48`; `48,213` and `48213.0` |
+    /// | the same, where a separator starts a new number | `48213-01` and `48213-1` |
+    /// | its value, if it is a decimal number | `48213.000` and `48213`; `48213.10` and `48213.1` |
+    ///
+    /// No single form would do. One that joined all of these pairs could count no zero, and would take `L10` for `L100`.
+    pub fn readings(&self) -> BTreeSet<String> {
+        let name = String::from_iter(self.load.trim().to_lowercase().nfkd());
+        let is_number = |text: &str| text.chars().all(|each| each.is_ascii_digit() || ",. '".contains(each));
+        // Three zeros may be thousands.
+        let whole = match name.rsplit_once(['.', ',']) {
+            Some((whole, "0" | "00")) if is_number(whole) => whole,
+            _ => &name,
+        };
+        let apart = whole.split(|each: char| !each.is_alphanumeric()).map(joined);
+        BTreeSet::from_iter(
+            [joined(whole), joined(&String::from_iter(apart))].into_iter().chain(decimal(&name)),
+        )
+    }
+
+    /// A short hash of each reading.
+    pub fn fingerprints(&self) -> BTreeSet<u64> {
+        self.readings().iter().map(|reading| Hash::of("reading of a load", reading).number()).collect()
+    }
+
+    /// What release 0.2.0 has for a reading.
+    pub fn letters_and_digits(&self) -> String {
+        self.load.to_lowercase().nfd().filter(|each| each.is_alphanumeric()).collect()
+    }
+
+    pub fn is_same(&self, other: &Self) -> bool {
+        !self.readings().is_disjoint(&other.readings())
+    }
+
+    /// The same for loads that differ only in the spelling of their names, of the names of their details, or of numbers.
+    pub fn likeness(&self) -> Hash {
+        self.likeness_without(&BTreeSet::new())
+    }
+
+    /// The same, if the details that have these [folded](folded_column) `names` are left out.
+    pub fn likeness_without(&self, names: &BTreeSet<String>) -> Hash {
+        let mut details = serde_json::json!(self.details);
+        details.sort_all_objects();
+        respell_numbers(&mut details);
+        let details = details.as_object().into_iter().flatten();
+        let details = details.map(|(name, value)| (folded_column(name), value.to_string()));
+        let details = BTreeSet::from_iter(details.filter(|(name, _)| !names.contains(name)));
+        Hash::of("likeness", &(Self::folded(&self.load), Vec::from_iter(details), &self.load_type))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(name: &str, details: &str) -> Load {
+        Load::new(name, Some(&serde_json::from_str(details).unwrap())).unwrap()
+    }
+
+    #[test]
+    fn a_load_is_the_same_however_it_is_typed_or_saved() {
+        let are_same = |one, other| load(one, "{}").is_same(&load(other, "{}"));
+        for other in
+            ["48213", " 48,213 ", "48213.0", "48,213.00", "48213,00", "４８２１３", "#0048213", "004-8213"]
+        {
+            assert!(are_same("0048213", other), "{other}");
+        }
+        assert!(are_same("L-0048/Ä", "l 48 a") && are_same("L000", "L0"));
+        for (one, other) in [("48213", "482130"), ("L100", "L10"), ("L0", "L"), ("L1.0", "L1"), ("A1", "B1")]
+        {
+            assert!(!are_same(one, other), "{one} and {other}");
+        }
+    }
+
+    #[test]
+    fn zeros_that_a_spreadsheet_adds_or_drops_make_no_other_load() {
+        let are_same = |one, other| load(one, "{}").is_same(&load(other, "{}"));
+        for (one, other) in [
+            ("48213-01", "48213-1"),
+            ("48213-01", "4821301"),
+            ("PO 7/001/02", "po7-1-2"),
+            ("48213", "48213.000"),
+            ("48213", "48,213.000000"),
+            ("48213", "$48,213.00"),
+            ("48213000", "48213.000"),
+            ("48213.10", "48213,1"),
+        ] {
+            assert!(are_same(one, other), "{one} and {other}");
+        }
+        for (one, other) in [("48213-10", "48213-1"), ("48,021", "48,210"), ("48201", "48021"), ("1000", "1")]
+        {
+            assert!(!are_same(one, other), "{one} and {other}");
+        }
+    }
+
+    #[test]
+    fn a_name_with_several_readings_joins_their_groups() {
+        let loads = Vec::from(["4821301", "L1", "48213-1", "48213-01", "l-01"].map(|name| load(name, "{}")));
+        let groups = by_load(loads, |load| ((), load));
+        let names = groups.iter().map(|group| Vec::from_iter(group.iter().map(|it| &*it.load)));
+        assert_eq!(Vec::from_iter(names), [vec!["4821301", "48213-1", "48213-01"], vec!["L1", "l-01"]]);
+    }
+
+    #[test]
+    fn numbers_are_alike_if_they_are_equal() {
+        let likeness = |number: &str| load("L", &format!(r#"{{"a": [{{"lbs": {number}}}]}}"#)).likeness();
+        for (one, other) in [("1200", "1200.0"), ("1200", "1.2e3"), ("0", "-0.0"), ("0.5", "0.50")] {
+            assert_eq!(likeness(one), likeness(other), "{one} and {other}");
+        }
+        for other in ["1200.5", "-1200", "\"1200\""] {
+            assert_ne!(likeness("1200"), likeness(other), "{other}");
+        }
+    }
+}

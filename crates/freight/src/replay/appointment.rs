@@ -1,0 +1,256 @@
+//! An appointment as callers see it, and whether its facility's plan still allows it.
+
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use proofs::claims::{Edit, Party};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::error::quoted;
+use crate::holding::State;
+use crate::model::load::Load;
+use crate::model::notice::Notice;
+use crate::model::site::Published;
+use crate::model::time::Minute;
+use crate::model::version;
+use crate::replay::frozen::Record;
+use crate::replay::story::{ChangeKind, Placed};
+use crate::{DetailsText, Error};
+
+/// One of this broker's appointments, or a visitor's at one of its facilities.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Appointment {
+    pub id: String,
+    pub facility: String,
+    pub door: String,
+    /// With the offset of the facility's clocks.
+    pub start: String,
+    pub minutes: u32,
+    /// Null, as are the details, only if the sealed load cannot be read.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<DetailsText>,
+    pub state: State,
+    /// The change that left the appointment as it is.
+    #[serde(default)]
+    pub change: ChangeKind,
+    /// 0 when it is booked, and one more with each change, whether its holder, its facility's owner or a lapse made that. Its
+    /// first change after a recovery or a restore leaps further, past the numbers of any changes that were lost.
+    pub sequence: u32,
+    /// What a move or a cancellation of this revision `replaces`.
+    pub version: u64,
+    /// Why the appointment cannot be kept: its facility's plan no longer allows it, or it lacks some or all of its time.
+    pub stranded: Option<String>,
+    /// The broker that booked it. Only the views of its facility's owner have this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<String>,
+    /// The type that it was booked with, in lower case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_type: Option<String>,
+    /// What the facility's owner said when it evicted, approved or marked the appointment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// When it lapses or has lapsed, unless it is confirmed or approved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lapses_at: Option<String>,
+    /// When it was marked as arrived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub arrived_at: Option<String>,
+    /// When it was marked as completed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub completed_at: Option<String>,
+}
+
+/// RFC 3339, to the second. A modified client can give a hold a time that has no date.
+pub fn in_zone(time: proofs::Time, zone: &TimeZone) -> Option<String> {
+    let instant = jiff::Timestamp::from_second((time.0 / 1000) as i64).ok()?;
+    Some(instant.display_with_offset(zone.to_offset(instant)).to_string())
+}
+
+impl Appointment {
+    /// What a hold or a request still needs to be firm, in words for its holder.
+    pub fn condition(&self) -> Option<String> {
+        let who = if self.state == State::Held { "you confirm it" } else { "the facility approves it" };
+        Some(format!("{} until {} unless {who}", self.state, self.lapses_at.as_ref()?))
+    }
+
+    /// One that has only what `load` says.
+    pub(crate) fn carrying(load: Option<Load>) -> Self {
+        let load_type = load.as_ref().and_then(|load| load.load_type.clone());
+        let (load, details) = Load::split(load);
+        Self { load, details, load_type, ..Self::default() }
+    }
+}
+
+impl Record {
+    pub fn show(self, load: Option<Load>) -> Appointment {
+        let version = version::digest(&self);
+        let Self { id, facility, door, start, minutes, state, sequence, .. } = self;
+        let change = match (state, sequence) {
+            (State::Cancelled, _) => ChangeKind::Cancelled,
+            (_, 0) => ChangeKind::Booked,
+            _ => ChangeKind::Moved,
+        };
+        Appointment {
+            id,
+            facility,
+            door,
+            start,
+            minutes,
+            state,
+            change,
+            sequence,
+            version,
+            ..Appointment::carrying(load)
+        }
+    }
+}
+
+impl Placed {
+    /// The facility's present clocks, or else those of version 1's record, or else UTC.
+    fn zone(&self) -> TimeZone {
+        let recorded = || {
+            let start = jiff::fmt::temporal::Pieces::parse(&self.old.as_ref()?.record.start).ok()?;
+            Some(start.to_numeric_offset()?.to_time_zone())
+        };
+        let planned = self.site.published.as_ref().map(|published| published.schedule.zone.clone());
+        planned.or_else(recorded).unwrap_or(TimeZone::UTC)
+    }
+
+    pub fn day(&self) -> Date {
+        self.span.start.wall_clock(&self.zone()).date()
+    }
+
+    /// As its own transaction left it. It is stranded only if the owner had said so by then.
+    pub fn show(&self, load: Option<Load>) -> Appointment {
+        let zone = self.zone();
+        Appointment {
+            id: self.id.to_string(),
+            facility: self.site.id().to_string(),
+            door: self.door.to_string(),
+            start: self.span.start.in_zone(&zone),
+            minutes: self.span.minutes(),
+            state: self.state,
+            change: self.change,
+            sequence: self.sequence,
+            version: self.version,
+            stranded: match self.state {
+                State::Evicted if self.is_declined => {
+                    Some("the facility's owner has declined the request".into())
+                }
+                State::Evicted => Some(format!("the facility's owner has taken door {} back", self.door)),
+                State::Lapsed if self.is_listed() => {
+                    Some("the facility's owner did not approve it in time".into())
+                }
+                State::Queued => {
+                    Some(format!("an earlier claim has door {} for some of its time", self.door))
+                }
+                state => self.loss.clone().or_else(|| self.notice.clone()).filter(|_| state.holds_door()),
+            },
+            reason: self.reason.clone(),
+            lapses_at: self.hold.and_then(|hold| in_zone(hold.lapse, &zone)),
+            arrived_at: self.remarks.arrived.and_then(|time| in_zone(time, &zone)),
+            completed_at: self.remarks.completed.and_then(|time| in_zone(time, &zone)),
+            ..Appointment::carrying(load)
+        }
+    }
+
+    /// Whether a list shows it. A list shows every loss that the holder did not choose.
+    pub fn is_listed(&self) -> bool {
+        match self.state {
+            State::Lapsed => self.hold.is_some_and(|hold| hold.confirmer == Party::Owner),
+            state => state != State::Cancelled,
+        }
+    }
+
+    pub fn lacks_plan(&self) -> String {
+        format!("{} no longer has a usable plan", self.site.id())
+    }
+
+    /// Why no one will keep it, if its facility's owner is no longer a member.
+    pub fn lacks_owner(&self) -> Option<String> {
+        self.is_owner_gone.then(|| self.site.why_abandoned())
+    }
+
+    /// Held to the facility's plan, since an owner may strand an appointment and not say so.
+    pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
+        let by_plan = || match &self.site.published {
+            Some(_) if self.state.is_mark() => None,
+            Some(published) => {
+                let terms = published.terms();
+                let accepted = terms.clocks_accepted_since(&self.claims, self.changed);
+                terms.strands(&self.door, self.span, self.claims.first()?.holder, accepted, now)
+            }
+            None => Some(self.lacks_plan()),
+        };
+        if !self.state.holds_door() {
+            return self.show(load);
+        }
+        let is_to_come = self.span.end > now;
+        Appointment {
+            stranded: is_to_come
+                .then(|| self.loss.clone().or_else(|| self.lacks_owner()).or_else(by_plan))
+                .flatten(),
+            ..self.show(load)
+        }
+    }
+}
+
+impl Placed {
+    /// Why the plan in force does not allow this newest revision. The owner's time zone rules decide, so that all of the
+    /// holder's programs agree, unless the plan has broken with this program's rules since the booking.
+    pub fn stranding(&self, now: Minute) -> Option<String> {
+        if self.is_owner_gone {
+            return self.lacks_owner();
+        }
+        self.stranding_by(self.site.published.as_ref(), now)
+    }
+
+    /// Whether a former `plan` did not allow it, whatever that admitted of the clocks that it was booked by.
+    pub fn was_stranded_by(&self, plan: Option<&Published>, now: Minute) -> bool {
+        let Some(plan) = plan else { return true };
+        let mut clocks = (*plan.earlier_clocks).clone();
+        let booked_under = self.site.published.as_ref().and_then(|it| it.earlier_clocks.proven(self.changed));
+        booked_under.into_iter().for_each(|schedule| clocks.prove(schedule, self.changed));
+        self.stranding_by(Some(&plan.clone().with_clocks(clocks)), now).is_some()
+    }
+
+    fn stranding_by(&self, plan: Option<&Published>, now: Minute) -> Option<String> {
+        let Some(published) = plan else { return Some(self.lacks_plan()) };
+        if self.state.is_mark() {
+            return None;
+        }
+        // The passing of time restores nothing.
+        let now = if self.notice.is_some() { now.min(self.span.start.minus(1)) } else { now };
+        let terms = published.terms();
+        let accepted = terms.clocks_accepted_since(&self.claims, self.changed);
+        terms.strands_by_own_rules(&self.door, self.span, self.claims.first()?.holder, accepted, now)
+    }
+
+    /// Whether a plan can still strand this newest revision.
+    pub fn is_subject_to_edits(&self, now: Minute) -> bool {
+        self.state.holds_door() && self.span.end > now
+    }
+
+    /// Whether a note is due. Version 1's edits made no revisions, so feeds tell of those as unsaved.
+    pub fn is_untold(&self, now: Minute) -> bool {
+        let is_edited =
+            self.site.plan.as_ref().is_some_and(|row| Some(row) != self.site.title.old_plan.as_ref());
+        (is_edited || self.is_owner_gone) && self.is_outdated(now)
+    }
+
+    /// The note that would tell of this newest revision's stranding or of its end, if that is untold.
+    pub fn notice_due(&self, now: Minute) -> Option<Edit> {
+        let notice = || self.stranding(now).map_or(Notice::Restored, Notice::Stranded);
+        self.is_untold(now).then(|| Edit::Note(notice().encode()))
+    }
+
+    /// Whether this newest revision and the plan in force disagree on whether the appointment is stranded.
+    pub fn is_outdated(&self, now: Minute) -> bool {
+        self.is_subject_to_edits(now) && self.stranding(now).is_some() != self.notice.is_some()
+    }
+}
+
+pub fn no_appointment(holder: &str, id: &str) -> Error {
+    Error::NotFound(format!("{holder} has no appointment {}", quoted(id)))
+}

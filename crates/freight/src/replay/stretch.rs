@@ -1,0 +1,380 @@
+//! Who holds which door and when: the claims of some pages, joined where one appointment has several.
+
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, Party, Sheet, Target};
+use proofs::{BrokerId, Time};
+
+use crate::State;
+use crate::holding::Holding;
+use crate::model::name::{Id, Name};
+use crate::model::notice::Notice;
+use crate::model::remark::Remark;
+use crate::model::site::Terms;
+use crate::model::time::{Minute, Span};
+use crate::replay::survey::Survey;
+
+/// One holder's claims in a page are shown at this many doors besides the first of each piece. An honest claim has one door,
+/// but a modified client's can have every door in each of 1,440 pieces.
+const FURTHER_DOORS_MAX: usize = 2048;
+
+/// Consecutive time at one door, with one holder, one id and one state.
+pub struct Stretch {
+    pub door: Name,
+    pub lane: Lane,
+    pub span: Span,
+    pub holder: BrokerId,
+    pub id: Option<Id>,
+    pub state: State,
+    /// The claims that it is made of, [abridged].
+    pub claims: Vec<Arc<Claim>>,
+}
+
+/// A claim lies within one page.
+pub fn page_of(claim: &Claim) -> Page {
+    Page::of(claim.area.span.start())
+}
+
+pub fn is_confirmation(entry: &Entry) -> bool {
+    matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. })
+}
+
+/// Whether `entry` is the note with which `owner` evicts.
+pub fn is_eviction_ruling(entry: &Entry, owner: BrokerId) -> bool {
+    matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Evicted, _)))
+}
+
+/// Whether `entry` is part of its holder's own booking, move or cancellation. Only those accept the plan in force.
+pub fn is_holders(entry: &Entry) -> bool {
+    entry.party() == Party::Holder
+        && Notice::in_entry(entry).is_none()
+        && Remark::in_entry(entry).is_none()
+        && !is_confirmation(entry)
+}
+
+/// When the holder last changed any of `claims`. That is time 0 if it has not since version 1.
+pub fn last_changed(claims: &[Arc<Claim>]) -> Time {
+    let amended = claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| is_holders(entry));
+    amended
+        .map(|entry| entry.time)
+        .chain(claims.iter().filter_map(|claim| claim.time))
+        .max()
+        .unwrap_or_default()
+}
+
+/// The mark that `owner` has left on an appointment's `claims`, and where.
+pub fn mark_of(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(State, claims::Position)> {
+    let ruled = |entry: &Entry| match Remark::valid_in(entry, owner)? {
+        Remark::Ruling(state, _) => Some((state, entry.position)),
+        _ => None,
+    };
+    let rulings = || claims.iter().flat_map(|claim| &claim.borrow().amendments).filter_map(ruled);
+    let (state, last) = rulings().filter(|(state, _)| *state != State::Evicted).max_by_key(|(_, at)| *at)?;
+    // A history shows one ruling of each transaction, so the holder may never have been told of this one.
+    let is_contradicted =
+        rulings().any(|(other, at)| other != state && claims::Position { row: last.row, ..at } == last);
+    (state != State::Booked && !is_contradicted).then_some((state, last))
+}
+
+/// The last notice that bears on the clocks by which `claims` were booked. One that the appointment is restored says that those
+/// were back, unless it came with a mark. Only the holder can deny that.
+fn word_on_clocks(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(&Entry, Notice)> {
+    let entries = || claims.iter().flat_map(|claim| &claim.borrow().amendments);
+    let is_mark = |it: &&Entry| matches!(Remark::valid_in(it, owner), Some(Remark::Ruling(state, _)) if state.is_mark());
+    let marks = BTreeSet::from_iter(entries().filter(is_mark).map(Entry::moment));
+    Notice::last_in(entries().filter(|it| {
+        it.party() == Party::Holder
+            || Notice::in_entry(it) == Some(Notice::Restored) && !marks.contains(&it.moment())
+    }))
+}
+
+/// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.
+pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a Entry>) -> Vec<Area> {
+    let retargeted = |entry: &Entry| match &entry.fact {
+        Fact::Amendment { by, edit: edit @ Edit::Release(_), .. } => {
+            let fact = Fact::Amendment { by: *by, target: Target::Old(claim.tag), edit: edit.clone() };
+            Some(Entry { fact, ..*entry })
+        }
+        fact => (*fact == Fact::Eviction).then(|| entry.clone()),
+    };
+    let releases = Vec::from_iter(amendments.into_iter().filter_map(retargeted));
+    if releases.is_empty() {
+        return vec![claim.area.clone()];
+    }
+    let alone = Old { holder: claim.holder, tag: claim.tag, area: claim.area.clone(), is_inherited: false };
+    Sheet::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
+}
+
+/// Whether one id's live `claims` hold anything but one stretch of time at one door, in one state. Version 1's are held to their record.
+pub fn are_scattered<'a>(claims: impl IntoIterator<Item = &'a Claim> + Clone) -> bool {
+    let mut areas = Vec::from_iter(claims.clone().into_iter().flat_map(|claim| &claim.live));
+    areas.sort_by_key(|area| area.span.start());
+    let states = BTreeSet::from_iter(claims.clone().into_iter().map(State::of));
+    let is_whole = states.len() == 1
+        && areas.iter().all(|area| area.lanes.len() == 1)
+        && areas.is_sorted_by(|one, next| one.lanes == next.lanes && one.span.end() == next.span.start());
+    !is_whole && claims.into_iter().any(|claim| claim.time.is_some())
+}
+
+/// The parts of `span` before and after `other`.
+pub fn outside(span: claims::Span, other: claims::Span) -> impl Iterator<Item = claims::Span> {
+    let before = claims::Span::between(span.start(), other.start().min(span.end()));
+    before.into_iter().chain(claims::Span::between(other.end().max(span.start()), span.end()))
+}
+
+/// The releases by which the holder has freed any time at the first lane of `claim`, each with that time.
+fn released(claim: &Claim) -> Vec<(&Entry, Area)> {
+    let (mut left, mut freed) = (vec![claim.area.span], Vec::new());
+    let Some(lane) = claim.area.lanes.iter().next() else { return freed };
+    for entry in &claim.amendments {
+        let cut = match &entry.fact {
+            Fact::Amendment { edit: Edit::Release(None), .. } => claim.area.span,
+            Fact::Amendment { edit: Edit::Release(Some(area)), .. } if area.lanes.contains(lane) => area.span,
+            _ => continue,
+        };
+        let spans =
+            left.iter().filter_map(|span| span.intersection(cut)).filter(|_| entry.party() == Party::Holder);
+        freed.extend(spans.map(|span| (entry, Area { span, lanes: lane.into() })));
+        left = left.into_iter().flat_map(|span| outside(span, cut)).collect();
+    }
+    freed
+}
+
+/// `claim` without its live areas, and with only its confirmation, its holder's last change, its last notice, the last word on
+/// its clocks and its last mark. A claim may have thousands of stretches, and as many amendments.
+fn abridged(claim: &Claim, owner: BrokerId) -> Claim {
+    let mark = mark_of(&[claim], owner).map(|(_, at)| at);
+    let word = word_on_clocks(std::slice::from_ref(claim), owner).map(|(entry, _)| entry.position);
+    let kinds: [&dyn Fn(&Entry) -> bool; 6] = [
+        &is_confirmation,
+        &is_holders,
+        &|entry| Notice::in_entry(entry).is_some(),
+        &|entry| Some(entry.position) == mark,
+        &|entry| Some(entry.position) == word,
+        &|entry| matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Booked, _))),
+    ];
+    let last = kinds.iter().filter_map(|is_of_kind| claim.amendments.iter().rfind(|entry| is_of_kind(entry)));
+    let mut amendments = Vec::from_iter(last.cloned());
+    amendments.sort_by_key(|entry| entry.position);
+    Claim { area: claim.area.clone(), live: Vec::new(), amendments, ..*claim }
+}
+
+/// The holders whose claims in `view` are too wide to be shown at every door.
+pub fn sprawlers(view: &claims::View) -> BTreeSet<BrokerId> {
+    let mut further = BTreeMap::<_, usize>::new();
+    for claim in view.standing().filter(|claim| claim.area.lanes.len() > 1) {
+        *further.entry(claim.holder).or_default() +=
+            claim.live.iter().map(|it| it.lanes.len().saturating_sub(1)).sum::<usize>();
+    }
+    further.into_iter().filter(|(_, doors)| *doors > FURTHER_DOORS_MAX).map(|(holder, _)| holder).collect()
+}
+
+impl Stretch {
+    pub fn is_marked_by(&self, owner: BrokerId) -> bool {
+        self.state == State::Booked && mark_of(&self.claims, owner).is_some()
+    }
+
+    /// As the broker `reader` is shown it, held to `terms` as of `now`, and without its load. `holder` is its holder's name.
+    pub fn show(&self, holder: String, reader: BrokerId, terms: &Terms, now: Minute) -> Holding {
+        let is_party = [terms.owner, self.holder].contains(&reader);
+        let mark = mark_of(&self.claims, terms.owner).filter(|_| is_party && self.state == State::Booked);
+        Holding {
+            door: self.door.to_string(),
+            start: self.span.start.in_zone(&terms.schedule.zone),
+            minutes: self.span.minutes(),
+            holder,
+            id: self.id.map(|id| id.to_string()),
+            load: None,
+            details: None,
+            state: mark.map_or(self.state, |(mark, _)| mark),
+            breaks: None,
+            stranded: terms.strands_stretch(self, now),
+            disputed: self.claims.iter().any(|claim| claim.state == claims::State::Disputed),
+        }
+    }
+
+    /// What the holder was last told about it, unless the holder has changed it since.
+    pub fn notice(&self) -> Option<Notice> {
+        let entries = self.claims.iter().flat_map(|claim| &claim.amendments);
+        let telling = entries.filter(|entry| is_holders(entry) || Notice::in_entry(entry).is_some());
+        telling.max_by_key(|entry| entry.position).and_then(Notice::in_entry)
+    }
+}
+
+impl Survey {
+    /// Every live claim at a door, queued ones included, in order of start.
+    pub fn stretches(&self) -> Vec<Stretch> {
+        self.stretches_in(&self.views, |_| true)
+    }
+
+    /// The same, less those that have no id or are of brokers that have been expelled.
+    pub fn members_stretches(&self) -> Vec<Stretch> {
+        let mut stretches = self.stretches_in(&self.views, |claim| !self.expelled.contains(&claim.holder));
+        stretches.retain(|each| each.id.is_some());
+        stretches
+    }
+
+    /// The same in other `views` of these pages, for the claims that are wanted.
+    pub fn stretches_in(&self, views: &[claims::View], is_wanted: impl Fn(&Claim) -> bool) -> Vec<Stretch> {
+        let mut areas = Vec::new();
+        for view in views {
+            let sprawlers = sprawlers(view);
+            for claim in view.live().filter(|claim| is_wanted(claim)) {
+                // Claims that hold nothing may overlap without bound.
+                let is_whole = State::of(claim).holds_door() && !sprawlers.contains(&claim.holder);
+                areas.extend(claim.live.iter().map(|Area { span, lanes }| {
+                    let lanes = if is_whole { lanes.clone() } else { lanes.iter().take(1).collect() };
+                    ((), State::of(claim), claim, Area { span: *span, lanes })
+                }));
+            }
+        }
+        self.join(areas.into_iter()).into_iter().map(|((), stretch)| stretch).collect()
+    }
+
+    /// The time that holders gave up only once it had begun, in order of start.
+    pub fn late_cancellations(&self) -> Vec<Stretch> {
+        let all = self.views.iter().flat_map(|view| view.claims());
+        // An owner evicts its own appointment by releases that it signs as the holder.
+        let rulings = self
+            .sheets
+            .iter()
+            .flat_map(Sheet::counted)
+            .filter(|it| is_eviction_ruling(it, self.site.resource().owner));
+        let evictions = BTreeSet::from_iter(rulings.map(Entry::moment));
+        let areas = all
+            .flat_map(|claim| released(claim).into_iter().map(move |(entry, area)| (entry, claim, area)))
+            .filter(|(entry, ..)| !evictions.contains(&entry.moment()))
+            .map(|(entry, claim, area)| (entry.time, State::Cancelled, claim, area));
+        let is_late = |(time, stretch): &(Time, Stretch)| stretch.span.start <= Minute::of_block(*time);
+        self.join(areas).into_iter().filter(is_late).map(|(_, stretch)| stretch).collect()
+    }
+
+    /// Joins the areas that follow each other at one door, and have one holder, one id, one state and one `K`.
+    fn join<'a, K: Copy + Ord>(
+        &self,
+        areas: impl Iterator<Item = (K, State, &'a Claim, Area)>,
+    ) -> Vec<(K, Stretch)> {
+        let (mut pieces, mut shared) = (Vec::new(), None::<(&Claim, Arc<Claim>)>);
+        for (key, state, claim, area) in areas {
+            // One claim's areas come together.
+            shared.take_if(|(last, _)| !std::ptr::eq(*last, claim));
+            let (_, short) =
+                shared.get_or_insert_with(|| (claim, abridged(claim, self.site.resource().owner).into()));
+            // Only version 1's cells can be at a door that has a borrowed lane.
+            let lanes = area
+                .lanes
+                .iter()
+                .filter(|lane| claim.time.is_none() || self.site.lanes.label(*lane).is_some());
+            pieces.extend(lanes.map(|lane| {
+                ((claim.holder, claim.tag, lane, state, key), Span::of_claim(area.span), short.clone())
+            }));
+        }
+        pieces.sort_by_key(|(whose, span, _)| (*whose, span.start));
+        let (mut doors, mut stretches) = (BTreeMap::new(), Vec::new());
+        for some in pieces.chunk_by(|a, b| a.0 == b.0 && a.1.end == b.1.start) {
+            let ((holder, tag, lane, state, key), first, _) = some[0];
+            let Some(door) = doors.entry(lane).or_insert_with(|| self.door(lane)).clone() else { continue };
+            let (span, claims) =
+                (Span { end: some[some.len() - 1].1.end, ..first }, some.iter().map(|it| it.2.clone()));
+            let id = some.iter().find_map(|it| Id::of_claim(tag, it.2.target));
+            stretches.push((key, Stretch { door, lane, span, holder, id, state, claims: claims.collect() }));
+        }
+        stretches
+            .sort_by(|(_, a), (_, b)| (a.span.start, a.door.folded()).cmp(&(b.span.start, b.door.folded())));
+        stretches
+    }
+}
+
+impl Terms {
+    /// Why they do not allow what is left `now` of an appointment that its holder last `changed` then.
+    pub fn strands(
+        &self,
+        door: &Name,
+        span: Span,
+        holder: BrokerId,
+        changed: Time,
+        now: Minute,
+    ) -> Option<String> {
+        self.schedule.strands_rest(door, span, now).or_else(|| self.shift(span, holder, changed, now))
+    }
+
+    /// An owner that changes its clocks knows what that does to its own appointments.
+    fn shift(&self, span: Span, holder: BrokerId, changed: Time, now: Minute) -> Option<String> {
+        let is_affected = holder != self.owner && span.start > now;
+        is_affected.then(|| self.earlier_clocks.shift(&self.schedule, span.start, changed)).flatten()
+    }
+
+    /// A time with the clocks that the holder of `claims` went by when it last `changed` them. Once a plan has dropped those, only
+    /// the holder looks them up in the log, and others go by the [last word](word_on_clocks) on them.
+    pub fn clocks_accepted_since(&self, claims: &[impl Borrow<Claim>], changed: Time) -> Time {
+        if !self.earlier_clocks.lacks(changed) {
+            return changed;
+        }
+        match word_on_clocks(claims, self.owner) {
+            Some((entry, Notice::Restored)) => changed.max(entry.time),
+            _ => changed,
+        }
+    }
+
+    fn clocks_accepted(&self, claims: &[Arc<Claim>]) -> Time {
+        self.clocks_accepted_since(claims, last_changed(claims))
+    }
+
+    /// The earliest time whose clocks they must keep, to say whether a later change has moved any of `stretches`.
+    pub fn clocks_needed_since(&self, stretches: &[Stretch], now: Minute) -> Option<Time> {
+        let visits = stretches.iter().filter(|it| it.holder != self.owner && it.span.start > now);
+        visits
+            .map(|it| self.clocks_accepted(&it.claims))
+            .filter(|time| !self.earlier_clocks.lacks(*time))
+            .min()
+    }
+
+    pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
+        let Stretch { door, span, holder, state, claims, .. } = stretch;
+        (state.holds_door() && !stretch.is_marked_by(self.owner))
+            .then(|| self.strands(door, *span, *holder, self.clocks_accepted(claims), now))
+            .flatten()
+    }
+
+    /// The same as [`Self::strands`], by the time zone rules that they were saved with, whatever this program's are.
+    /// A conflict between the two counts only if a later plan than the appointment's has brought it, as a false record does.
+    pub fn strands_by_own_rules(
+        &self,
+        door: &Name,
+        span: Span,
+        holder: BrokerId,
+        changed: Time,
+        now: Minute,
+    ) -> Option<String> {
+        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..span };
+        let new_conflict = || {
+            let booked_under = self.earlier_clocks.proven(changed)?;
+            self.schedule.rules_conflict(rest).filter(|_| booked_under.rules_conflict(rest).is_none())
+        };
+        self.schedule
+            .strands(door, rest)
+            .or_else(|| self.shift(span, holder, changed, now))
+            .or_else(new_conflict)
+    }
+
+    pub fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
+        self.strands_by_own_rules(door, *span, *holder, self.clocks_accepted(claims), now).is_some()
+    }
+
+    /// What the holder of `stretch` has yet to be told. Clocks that the plan has dropped are left for the holder to judge.
+    pub fn notice_due(&self, stretch: &Stretch, now: Minute) -> Option<Notice> {
+        let is_guess = || {
+            self.earlier_clocks.lacks(self.clocks_accepted(&stretch.claims))
+                && self.schedule.strands_rest(&stretch.door, stretch.span, now).is_none()
+        };
+        match (self.strands_stretch(stretch, now), stretch.notice()) {
+            (Some(_), Some(Notice::Stranded(_))) => None,
+            (Some(_), _) if is_guess() => None,
+            (Some(why), _) => Some(Notice::Stranded(why)),
+            (None, Some(Notice::Stranded(_))) if stretch.span.end > now => Some(Notice::Restored),
+            (None, _) => None,
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Which appointments a plan strands, and the notes that tell their holders.
+//!
+//! An edit puts a note beside each claim whose appointment it strands, or allows again. Seats copy the note to the
+//! holder's folder, so it reaches the holder's feed and raises the appointment's sequence.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::claims::{Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Party};
+use proofs::codec::List;
+
+use crate::model::ask::Decision;
+use crate::model::name::Id;
+use crate::model::notice::Notice;
+use crate::model::site::Terms;
+use crate::model::time::{DAY_MINUTES, Minute, Span};
+use crate::replay::story::{Placed, Story};
+use crate::replay::stretch::{Stretch, page_of};
+use crate::replay::survey::Survey;
+use crate::rules::attempt::{Attempt, Stop};
+use crate::rules::room::{list, party_of};
+use crate::rules::taking::amend;
+
+/// How many notes go in one transaction at most. The first of them commit with the plan itself.
+const NOTES_AT_ONCE: usize = 512;
+
+/// How many notes one edit writes for one holder in one page, and how many in all. Only a flood needs more, and its
+/// holder's lists are still held to the plan.
+pub const NOTES_PER_PAGE_MAX: usize = 1024;
+
+const NOTES_MAX: usize = 128 * NOTES_AT_ONCE;
+
+/// Every appointment that has not ended by `now` lies within this.
+pub fn ahead(now: Minute) -> Span {
+    Span { start: now.minus(DAY_MINUTES), end: Minute::NEVER }
+}
+
+/// What conflicts with every row that bears on an appointment during what is left of the `closed` times, unless that takes too
+/// many guards.
+pub fn guards_on(survey: &Survey, closed: &[Span], now: Minute) -> Option<List<Guard, GUARDS_MAX>> {
+    let booked = survey.stretches().into_iter().map(|stretch| stretch.span);
+    let booked = booked.filter(|span| closed.iter().any(|closed| closed.overlaps(*span)));
+    let pages = BTreeSet::from_iter(closed.iter().copied().chain(booked).flat_map(|span| {
+        let [first, last] = span.pages();
+        first.max(ahead(now).start.page()).through(last).take(GUARDS_MAX + 1)
+    }));
+    let guard = |page| Guard { resource: survey.site.resource().clone(), page, against: Against::AnyRow };
+    list(pages.into_iter().map(guard)).ok()
+}
+
+pub fn says_stranded(note: &Amendment) -> bool {
+    matches!(&note.change, Change::Of(_, Edit::Note(it)) if matches!(Notice::parse(it), Some(Notice::Stranded(_))))
+}
+
+/// As many of the first `notes` as fit in a transaction that has `guards`. No plan strands a marked visit, so the transaction
+/// conflicts with any mark that overtakes it. Only the owner can cause that, and no holder by amending its own claim.
+pub fn first_notes(notes: &[Amendment], mut guards: List<Guard, GUARDS_MAX>) -> Claims {
+    let mut amendments = Vec::new();
+    for note in notes.iter().take(NOTES_AT_ONCE) {
+        let (Amendment { resource, page, holder, .. }, is_stranding) = (note, says_stranded(note));
+        // An owner signs as the holder of its own appointments.
+        let is_own = *holder == resource.owner;
+        let guard =
+            Guard { resource: resource.clone(), page: *page, against: Against::OwnersRowsOn(*holder) };
+        if is_stranding && !is_own && !guards.contains(&guard) {
+            let Ok(more) = list(guards.iter().cloned().chain([guard])) else { break };
+            guards = more;
+        }
+        amendments.push(Amendment { is_guarded: is_stranding && is_own, ..note.clone() });
+    }
+    Claims { amendments: List::first_of(amendments), guards, ..Claims::default() }
+}
+
+/// A holder pays for its own notes, so an owner that keeps changing its plan gets only this many from it for each claim.
+const OWN_NOTES_MAX: usize = 8;
+
+impl Story {
+    /// The note that its holder is to write, if one is due and may be written.
+    fn own_note(&self, now: Minute) -> Option<Amendment> {
+        let placed = self.newest();
+        let note = placed.notice_due(now)?;
+        let claim = placed.claims.iter().rfind(|claim| !claim.live.is_empty())?;
+        let own = claim.amendments.iter().filter(|entry| entry.party() == Party::Holder);
+        let has_room = own.filter_map(Notice::in_entry).count() < OWN_NOTES_MAX
+            && self.survey.page(page_of(claim))?.0.has_room(claim.holder, Party::Holder);
+        has_room.then(|| amend(placed.site.resource(), claim, note))
+    }
+}
+
+impl Attempt<'_> {
+    /// Has the holder note those of the appointments `ids` that are untold. If it `is_guarded`, any edit meanwhile is a conflict.
+    pub fn note_untold(&self, ids: &BTreeSet<Id>, is_guarded: bool) -> Result<Decision<()>, Stop> {
+        let stories = self.stories(ids)?;
+        let open = stories.iter().filter(|story| !self.would_be_contradicted(&story.newest(), self.now));
+        let notes = open.filter_map(|story| story.own_note(self.now));
+        let amendments = list(notes.map(|note| Amendment { is_guarded, ..note }))?;
+        if let Some(Amendment { resource, .. }) = amendments.first() {
+            if is_guarded {
+                self.depend_on_key(resource.plan_key(None));
+            }
+            self.claim(Claims { amendments, ..Claims::default() });
+        }
+        Ok(Decision::of(()))
+    }
+    /// Whether the plan in force allows `placed`, though one of its holder's programs has noted by other rules that it does not.
+    /// That program would answer each `restored` with another `stranded`.
+    fn would_be_contradicted(&self, placed: &Placed, now: Minute) -> bool {
+        Notice::last_in(placed.claims.iter().flat_map(|claim| &claim.amendments)).is_some_and(|(last, _)| {
+            last.party() == Party::Holder
+                && Notice::is_by_other_rules(last)
+                && self.lineage.height_of(last.moment()) > placed.site.saved_at()
+                && placed.stranding(now).is_none()
+        })
+    }
+}
+
+impl Survey {
+    /// The appointments that `new` strands as of `now`, but for any that `old` had stranded already.
+    pub fn stranded(&self, new: &Terms, old: Option<&Terms>, now: Minute) -> Vec<Stretch> {
+        let mut all = self.members_stretches();
+        all.retain(|it| {
+            new.strands_stretch(it, now).is_some() && !old.is_some_and(|old| old.had_stranded(it, now))
+        });
+        all
+    }
+
+    /// The owner's notes that bring what each holder has been told into line with `terms`, earliest first. [`first_notes`]
+    /// guards them.
+    pub fn notes_due(&self, terms: &Terms, now: Minute) -> Vec<Amendment> {
+        let (resource, mut notes, mut noted) =
+            (self.site.resource(), Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for stretch in self.members_stretches() {
+            let Some(notice) = terms.notice_due(&stretch, now) else { continue };
+            let party = party_of(resource.owner, stretch.holder);
+            for claim in &stretch.claims {
+                let has_room =
+                    self.page(page_of(claim)).is_some_and(|(sheet, _)| sheet.has_room(claim.holder, party));
+                let noted = noted.entry((page_of(claim), claim.holder)).or_default();
+                if has_room
+                    && notes.len() < NOTES_MAX
+                    && noted.len() < NOTES_PER_PAGE_MAX
+                    && noted.insert(claim.target)
+                {
+                    notes.push(amend(resource, claim, Edit::Note(notice.encode())));
+                }
+            }
+        }
+        notes
+    }
+}

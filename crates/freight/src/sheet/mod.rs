@@ -1,0 +1,6 @@
+//! From a spreadsheet to requests. Nothing here reads or writes the store.
+
+pub mod columns;
+pub mod meaning;
+pub mod reader;
+pub mod row;
