@@ -13,7 +13,7 @@
 
 Each earlier fix had added a device for one pair of requests ([two consoles](../bugs/gateway/two-consoles-one-load.md), [two kinds](../bugs/freight/twins-of-two-kinds.md)).
 
-**The rule.** A row or a form that has no twin is refused if its load has any appointment at the facility that is still to be kept, and that no other row describes. `ops/same.rs` compares loads, and `ops/booking/twin.rs` applies the rule.
+**The rule.** A row or a form that has no twin is refused if its load has any appointment at the facility that is still to be kept, and that no other row describes. `model/same.rs` compares loads, and `rules/twin.rs` applies the rule.
 That replaced four special cases about windows and overlaps. A stranded appointment now counts, since a later plan may restore it. A program's own booking is exempt: programs book many trucks under one name, and the manual promises them that.
 
 **Finding the other appointment.** The keyed booking must not write an index, so nothing leads from a load to its appointments.
@@ -26,7 +26,7 @@ That replaced four special cases about windows and overlaps. A stranded appointm
 
 With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.40 s in 0.2.0. That was two peers on a busy machine, one run, with the loads remembered. A broker with hundreds of thousands would notice the listing, and that was not measured.
 
-**The lock** is in `ops/booking/lock.rs`.
+**The lock** is in `rules/lock.rs`.
 
 | option | a series of 260 weeks | why or why not |
 | --- | --- | --- |

@@ -98,6 +98,20 @@ fn protocol_and_proofs_touch_no_clock_socket_disk_or_thread() {
 }
 
 #[test]
+fn freights_rules_and_revisions_wait_for_nothing_and_read_no_clock() {
+    for path in ["rules", "replay"].iter().flat_map(|name| sources(&crates().join("freight/src").join(name)))
+    {
+        let text = fs::read_to_string(&path).unwrap();
+        let shipped = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+        let code: Vec<_> = shipped.lines().filter(|line| !line.trim_start().starts_with("//")).collect();
+        let code = spelled_out(&code.join("\n"));
+        for word in IMPURE.into_iter().chain(["async ", "Freight", "Tx", "Snapshot", "random()", "entropy"]) {
+            assert!(!code.contains(word), "{} uses {word}", path.display());
+        }
+    }
+}
+
+#[test]
 fn only_the_system_crate_names_an_operating_system() {
     let mut found = Vec::new();
     for name in LAYERS.concat().into_iter().filter(|name| *name != "system" && crates().join(name).exists()) {

@@ -14,6 +14,7 @@ use freight::{
 use futures::future::join_all;
 use proofs::claims::Copies;
 use proofs::{BrokerId, Height};
+use protocol::wire::{Query, keeper};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -190,6 +191,43 @@ async fn a_form_reads_only_what_is_new_at_its_own_facility() {
     dock.desks[1].book(&stop(900, 8, "far"), Some("far")).await.unwrap();
     let (again, is_refused) = bytes_of_form("F", "far").await;
     assert!(is_refused && again < listing / 2, "{again} bytes, and a listing has {listing}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_in_a_crowded_day_find_their_twins_and_are_booked_again_after_an_eviction() {
+    let dock = dock().await;
+    let doors = Vec::from_iter((0..40).map(|nth| format!("D{nth}")));
+    dock.edit(&Vec::from_iter(doors.iter().map(|it| &**it)), 30, Stranding::Refuse).await.unwrap();
+    let row = |nth: usize| AppointmentRequest {
+        door: Some(doors[nth % 40].clone()),
+        ..stop(0, nth as u32 / 40, &format!("L{nth}"))
+    };
+    let (client, wire) = dock.federation.client();
+    let (desk, rows) = (&desk_of(&client, 1).await, Vec::from_iter((0..400).map(row)));
+    let first = desk.book_batch(&sheet(&rows), None).await.unwrap().rows;
+    let id = |nth: usize| first[nth].appointment.clone().unwrap().id;
+    dock.desks[1].move_to(&id(1), &to(at(9, 8)), None).await.unwrap();
+    dock.desks[1].edit_load(&id(2), &renaming("renamed"), None).await.unwrap();
+    dock.desks[1].cancel(&id(3), None, None).await.unwrap();
+    let renamed = AppointmentRequest { load: "renamed".into(), ..row(2) };
+    assert_eq!(
+        run(desk, sheet(&[row(0), row(1), row(2), row(3)])).await,
+        [Already, Already, Invalid, Booked]
+    );
+    assert_eq!(run(desk, BatchRequest { second_door: true, ..sheet(&[renamed]) }).await, [Already]);
+
+    let all = freight::EvictionRequest { broker: "b1".into(), reason: None };
+    dock.desks[0].dock("F").unwrap().evict_all(&all, None).await.unwrap();
+    let queries = wire.queries();
+    assert_eq!(run(desk, sheet(&rows)).await, [Booked; 400]);
+    let keys = |query: &Query| {
+        if let Query::Keeper(keeper::Query::Read { keys, .. }) = query { keys.len() } else { 0 }
+    };
+    let keys: usize = queries.lock().iter().map(keys).sum();
+    assert!(
+        keys < 400 * 40,
+        "{keys} keys were read, as if each row had opened every appointment at its time"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
-use proofs::claims::{Party, Resource, Sheet};
+use proofs::claims::{Entry, Party, Resource, Sheet};
 use proofs::{Height, Time};
 use tokio::time::Instant;
 
@@ -106,12 +106,13 @@ impl Freight {
             return site.clone();
         };
         let today = self.now().page();
-        let to_come = sheets.iter().filter(|sheet| sheet.page() >= today).flat_map(Sheet::counted);
-        let own = to_come.filter(|it| it.holder == self.broker_id() && it.party() == Party::Holder);
+        let height_of = |it: &Entry| self.lineage().height_of(it.moment());
+        let is_earlier = |it: &&Entry| height_of(it) <= Some(published.row.position.height);
+        let to_come = sheets.iter().filter(|sheet| sheet.page() >= today);
+        let earlier = to_come.flat_map(|sheet| sheet.counted().iter().take_while(is_earlier));
+        let own = earlier.filter(|it| it.holder == self.broker_id() && it.party() == Party::Holder);
         // An imported row was written under a plan that this log may never have had.
-        let written = own.filter_map(|it| Some((it.time, self.lineage().height_of(it.moment())?)));
-        let written =
-            BTreeMap::from_iter(written.filter(|(_, height)| *height <= published.row.position.height));
+        let written = BTreeMap::from_iter(own.filter_map(|it| Some((it.time, height_of(it)?))));
         if written.is_empty() {
             return site.clone();
         }

@@ -187,8 +187,11 @@ impl Freight {
     ) -> Survey {
         let replay = |(page, rows)| self.known().pages.replay(site.resource(), page, rows, header.time);
         let pages = BTreeMap::from_iter(pages.iter().map(|pages| pages[0]).zip(rows)).into_iter().map(replay);
-        let (sheets, views) = pages.map(|page| (page.sheet().clone(), page.view().clone())).unzip();
-        Survey::of_replays(site, header, sheets, views)
+        let (sheets, views, by_tag) =
+            pages.map(|(page, by_tag)| (page.sheet().clone(), page.view().clone(), by_tag)).collect();
+        let mut survey = Survey::of_replays(site, header, sheets, views);
+        survey.by_tag = by_tag;
+        survey
     }
 
     /// Each of a holder's `old` claims lets one more of its rows count, and an inherited one outlasts bulk evictions. So

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{Area, Claim, Entry, Fact, Lane, Old, Page, Position, Sheet, Target, View};
+use proofs::claims::{Area, Claim, Entry, Fact, Lane, Old, Page, Position, Sheet, Tag, Target, View};
 use proofs::{BrokerId, Time};
 
 use crate::State;
 use crate::model::booked::Booked;
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
+use crate::replay::by_tag::ByTag;
 use crate::replay::frozen::Recorded;
 use crate::replay::generation::Generation;
 use crate::replay::story::{Claimed, Story};
@@ -35,6 +36,7 @@ pub struct Retold {
     /// By position, whether or not they count. A holder's copy follows the page's row.
     entries: Vec<Entry>,
     pub view: View,
+    by_tag: ByTag,
 }
 
 impl Retold {
@@ -43,7 +45,12 @@ impl Retold {
         let mut entries =
             Vec::from_iter(sheet.counted().iter().filter(|it| it.holder == holder).cloned().chain(swept));
         entries.sort_by_key(|entry| entry.position);
-        Self { view: sheet.retold(entries.iter().cloned(), old.iter().cloned()).at(time), entries }
+        let view = sheet.retold(entries.iter().cloned(), old.iter().cloned()).at(time);
+        Self { by_tag: ByTag::of(&view), view, entries }
+    }
+
+    pub fn tagged(&self, tags: &BTreeSet<Tag>) -> Vec<&Claim> {
+        self.by_tag.find(&self.view, tags)
     }
 }
 
@@ -75,15 +82,17 @@ pub fn claims_of(
     filed: &BTreeMap<Whose, Filed>,
     retold: &BTreeMap<(Page, BrokerId), Arc<Retold>>,
 ) -> BTreeMap<Whose, Claimed> {
-    let mut all = BTreeMap::<_, Claimed>::new();
-    for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
+    let (mut all, tags) = (BTreeMap::<_, Claimed>::new(), &filed.keys().map(|(_, id)| id.tag()).collect());
+    for (nth, sheet) in survey.sheets.iter().enumerate() {
         let page = sheet.page();
         let is_in_page = |claim: &Claim| {
             claim.time.is_some() && Some(claim.target) > sheet.evicted(claim.holder).map(Target::Claim)
         };
         let apart = retold.range((page, BrokerId(0))..=(page, BrokerId(u32::MAX)));
-        let apart = apart.flat_map(|(_, it)| it.view.claims()).map(|claim| (claim, false));
-        for (claim, is_surveyed) in apart.chain(view.claims().iter().map(|claim| (claim, true))) {
+        let apart = apart.flat_map(|(_, it)| it.tagged(tags)).map(|claim| (claim, false));
+        for (claim, is_surveyed) in
+            apart.chain(survey.tagged(nth, tags).into_iter().map(|claim| (claim, true)))
+        {
             let whose = (claim.holder, Id::of_tag(claim.tag));
             if !filed.contains_key(&whose) || is_in_page(claim) != is_surveyed {
                 continue;

@@ -5,6 +5,7 @@
 
 pub mod appointment;
 pub mod breaches;
+pub mod by_tag;
 pub mod filing;
 pub mod frozen;
 pub mod generation;

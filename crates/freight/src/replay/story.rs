@@ -35,6 +35,7 @@ pub const LEAP: u32 = 100_000;
 type Standing = (State, Option<Hold>);
 
 /// All that has happened to one appointment.
+#[derive(Clone)]
 pub struct Story {
     holder: BrokerId,
     id: Id,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use client::KeyRange;
-use proofs::claims::{Entry, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
+use proofs::claims::{Claim, Entry, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, Tag, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Time};
@@ -13,6 +13,7 @@ use crate::model::cells::Cells;
 use crate::model::name::Name;
 use crate::model::site::Site;
 use crate::model::time::Span;
+use crate::replay::by_tag::ByTag;
 use crate::replay::frozen;
 
 /// The brokers that have left the federation or been expelled. Their claims count as free, and any booking may evict them.
@@ -26,6 +27,8 @@ pub struct Survey {
     pub sheets: Vec<Sheet>,
     /// One for each sheet, at `time`.
     pub views: Vec<View>,
+    /// For the first views, or for none.
+    pub by_tag: Vec<ByTag>,
     /// That of the header that was read, unless the log was closed before a hold here could lapse.
     pub time: Time,
     pub header: CertifiedHeader,
@@ -81,7 +84,21 @@ impl Survey {
         sheets: Vec<Sheet>,
         views: Vec<View>,
     ) -> Self {
-        Self { site, sheets, views, time: header.time, header, expelled: no_one(), borrowed: BTreeMap::new() }
+        Self {
+            site,
+            sheets,
+            views,
+            by_tag: Vec::new(),
+            time: header.time,
+            header,
+            expelled: no_one(),
+            borrowed: BTreeMap::new(),
+        }
+    }
+
+    /// The claims of view number `nth` that have any of `tags`.
+    pub fn tagged(&self, nth: usize, tags: &BTreeSet<Tag>) -> Vec<&Claim> {
+        self.by_tag.get(nth).unwrap_or(&ByTag::default()).find(&self.views[nth], tags)
     }
 
     /// Whether it has every page that `span` touches.
@@ -97,7 +114,11 @@ impl Survey {
 
     /// The same pages as they were at `moment`, but for the claims of holders that have been evicted in bulk since.
     pub fn replay(self, moment: Moment) -> Self {
-        Self { views: self.sheets.iter().map(|sheet| sheet.replay(moment)).collect(), ..self }
+        Self {
+            views: self.sheets.iter().map(|sheet| sheet.replay(moment)).collect(),
+            by_tag: Vec::new(),
+            ..self
+        }
     }
 
     /// The door that `lane` stands for. A modified client can claim a lane that stands for none.

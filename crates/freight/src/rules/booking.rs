@@ -1,7 +1,7 @@
 //! Deciding a booking, which is one take.
 
 use proofs::Time;
-use proofs::claims::{Against, Claim, Guard, Hold, Party};
+use proofs::claims::{Against, Claim, Guard, Hold, Page, Party};
 
 use crate::error::require;
 use crate::model::ask::Ask;
@@ -141,10 +141,14 @@ impl Attempt<'_> {
 
     /// An id for the booking `ask` that none of the `planned` has. The transaction depends on the id's record, so no id is used twice.
     pub fn unused_id(&self, survey: &Survey, ask: &Ask, planned: &[Spot]) -> Result<Id, Stop> {
-        let claims = self.own_claims(survey)?;
-        let is_seen =
-            |id: &Id| planned.iter().any(|it| it.id == *id) || claims.clone().any(|it| it.tag == id.tag());
-        for id in unnamed_ids(ask, self.secret()?).filter(|id| !is_seen(id)).take(IDS_TRIED_MAX) {
+        let mut tries = 0..IDS_TRIED_MAX;
+        for id in unnamed_ids(ask, self.secret()?).filter(|id| planned.iter().all(|it| it.id != *id)) {
+            if !self.own_claims(survey, Some((Page::FIRST, &[id.tag()].into())))?.is_empty() {
+                continue;
+            }
+            if tries.next().is_none() {
+                break;
+            }
             if self.row(keys::record(self.name, id))?.is_none() {
                 return Ok(id);
             }

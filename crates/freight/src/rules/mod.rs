@@ -12,7 +12,7 @@
 //! | a holder's note of a stranding | `note_untold` | [`notes`] |
 //! | a run's size, and its pallets | `resize`, `book_space`, `release_space`, `evict_space` | [`space`] |
 //!
-//! A new request is one more such method, and one call of `Freight::submit`. If it must read something new, that is one more
+//! A new request is one more such method, and one call of `submit`. If it must read something new, that is one more
 //! [`Need`](attempt::Need).
 
 pub mod attempt;
@@ -31,3 +31,6 @@ pub mod taking;
 pub mod trip;
 pub mod turns;
 pub mod twin;
+
+#[cfg(test)]
+mod tests;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use proofs::claims::{self, Against, Amendment, Change, Claims, Edit, Guard, Publication, Wish};
+use proofs::claims::{Against, Amendment, Change, Claims, Edit, Guard, Publication, Wish};
 use proofs::codec::List;
 use proofs::row::Row;
 use serde::de::DeserializeOwned;

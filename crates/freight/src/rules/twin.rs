@@ -10,15 +10,17 @@
 //! [`same`](crate::model::same) compares the loads, and [`lock`](super::lock) keeps both answers true until the request is saved.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use proofs::Hash;
-use proofs::claims::{Area, Claim, Position, Resource, Target, View};
+use proofs::claims::{Area, Claim, Limits, Page, Party, Position, Resource, Sheet, Tag, Target};
 
 use crate::model::load::Load;
 use crate::model::name::Id;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
+use crate::replay::filing::Retold;
 use crate::replay::story::{Opened, Placed};
 use crate::replay::survey::Survey;
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
@@ -30,8 +32,8 @@ use crate::{Appointment, Error, Saved, State};
 /// sheet's rows together, and each row would read them all.
 const FREELY_MATCHED_MAX: usize = 32;
 
-/// A row that has more traces than this near it asks which of them may carry its load, and reads only those.
-const TRACES_READ_MAX: usize = 32;
+/// A row in pages where its broker has had more claims than this asks which of them may carry its load, and reads only those.
+const CLAIMS_READ_MAX: usize = 128;
 
 /// How every refusal that names another appointment of the load begins. A request key keeps only the words.
 const ALREADY_HAS: &str = "this load already has appointment ";
@@ -278,19 +280,48 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// All that this broker has claimed in the pages of `survey`. Some claims may come twice.
+    /// This broker's part of a page, if a bulk eviction has swept that. A page is read without the rows that were swept.
+    fn swept(&self, survey: &Survey, sheet: &Sheet) -> Result<Option<&Retold>, Stop> {
+        let page = (survey.site.resource().name.label.clone(), sheet.page());
+        let need = || Need::Swept(page.0.clone(), page.1);
+        sheet
+            .evicted(self.broker)
+            .map(|_| or_need(self.facts.swept.get(&page).map(Arc::as_ref), need))
+            .transpose()
+    }
+
+    /// All that this broker has claimed in the pages of `survey`, or from some page on only under some tags. A claim may come twice.
     pub fn own_claims<'s>(
         &'s self,
         survey: &'s Survey,
-    ) -> Result<impl Iterator<Item = &'s Claim> + Clone, Stop> {
-        let mut views = Vec::from_iter(&survey.views);
-        // A page is read without the rows that a bulk eviction has swept.
-        for sheet in survey.sheets.iter().filter(|sheet| sheet.evicted(self.broker).is_some()) {
-            let page = (survey.site.resource().name.label.clone(), sheet.page());
-            views.push(&or_need(self.facts.swept.get(&page), || Need::Swept(page.0.clone(), page.1))?.view);
+        only: Option<(Page, &BTreeSet<Tag>)>,
+    ) -> Result<Vec<&'s Claim>, Stop> {
+        let mut claims = Vec::new();
+        for (nth, (sheet, view)) in survey.sheets.iter().zip(&survey.views).enumerate() {
+            let swept = self.swept(survey, sheet)?.into_iter();
+            match only.filter(|(first, _)| *first <= sheet.page()) {
+                Some((_, tags)) => claims
+                    .extend(survey.tagged(nth, tags).into_iter().chain(swept.flat_map(|it| it.tagged(tags)))),
+                None => claims.extend(view.claims().iter().chain(swept.flat_map(|it| it.view.claims()))),
+            }
         }
-        let own = self.broker;
-        Ok(views.into_iter().flat_map(View::claims).filter(move |claim| claim.holder == own))
+        claims.retain(|claim| claim.holder == self.broker);
+        Ok(claims)
+    }
+
+    /// This broker's claims in `survey`, less any that a row need not read to find its twin.
+    fn claims_to_read<'s>(&'s self, survey: &'s Survey, order: &Order) -> Result<Vec<&'s Claim>, Stop> {
+        let mut rows = 0;
+        for sheet in survey.sheets.iter().filter(|_| !order.source.is_alone()) {
+            rows += Limits::PROTOCOL.counted_rows.saturating_sub(sheet.rows_left(self.broker, Party::Holder));
+            rows += self.swept(survey, sheet)?.map_or(0, |it| it.view.claims().len());
+        }
+        if rows <= CLAIMS_READ_MAX {
+            return self.own_claims(survey, None);
+        }
+        let load = (survey.site.resource().clone(), order.load.fingerprints());
+        let (first, ids) = or_need(self.facts.carriers.get(&load), || Need::Carriers(load.clone()))?;
+        self.own_claims(survey, Some((*first, &ids.iter().map(|id| id.tag()).collect())))
     }
     /// Each appointment that was `found`, with the one of its claimants among `parts` whose twin it is.
     fn matched(
@@ -403,7 +434,7 @@ impl Attempt<'_> {
             Span { start: all.start.min(start), end: all.end.max(end) }
         };
         let reach = shifts.iter().fold(window, widen);
-        let claims = self.own_claims(self.widened(survey, reach)?)?;
+        let claims = self.claims_to_read(self.widened(survey, reach)?, order)?.into_iter();
         let traces =
             claims.filter(|claim| Span::of_claim(claim.area.span).overlaps(reach)).flat_map(|claim| {
                 let trace = |area: &Area| {
@@ -447,12 +478,7 @@ impl Attempt<'_> {
         order: &Order,
         seen: &mut BTreeSet<Id>,
     ) -> Result<Vec<Standing>, Stop> {
-        let mut near = self.traces_near(survey, order)?;
-        if !order.source.is_alone() && near.len() > TRACES_READ_MAX {
-            let load = (survey.site.resource().clone(), order.load.fingerprints());
-            let (first, ids) = or_need(self.facts.carriers.get(&load), || Need::Carriers(load.clone()))?;
-            near.retain(|it| it.span.start.page() < *first || ids.contains(&it.id));
-        }
+        let near = self.traces_near(survey, order)?;
         let mut stories =
             self.stories(&near.iter().map(|it| it.id).filter(|id| seen.insert(*id)).collect())?;
         stories.retain(|story| story.newest().state.holds_door());

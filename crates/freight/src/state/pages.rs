@@ -10,6 +10,7 @@ use proofs::claims::{Entry, Page, Replayed, Resource, Sheet};
 use proofs::row::Row;
 
 use crate::cache::Cache;
+use crate::replay::by_tag::ByTag;
 
 /// A row takes about 600 bytes here. When the newer half has this many, the older half is dropped.
 const HALF_ROWS_MAX: usize = 32 << 10;
@@ -21,7 +22,7 @@ const KEPT_ROWS_MIN: usize = 4;
 #[derive(Default)]
 pub struct Pages(Cache<(Resource, Page), Slot, HALF_ROWS_MAX>);
 
-type Slot = Arc<Mutex<Option<(Arc<[Row]>, Replayed)>>>;
+type Slot = Arc<Mutex<Option<(Arc<[Row]>, Replayed, ByTag)>>>;
 
 /// What `rows` add to those that are `known`, unless they lack any of those. Both are in order of key.
 fn added(known: &Arc<[Row]>, rows: &Arc<[Row]>) -> Option<Vec<Entry>> {
@@ -39,15 +40,27 @@ fn entries<'a>(rows: impl Iterator<Item = &'a Row>) -> impl Iterator<Item = Entr
 
 impl Pages {
     /// The replay at `time` of `rows`, which are those of one page with no claim of version 1.
-    pub fn replay(&self, resource: &Resource, page: Page, rows: &Arc<[Row]>, time: Time) -> Replayed {
+    pub fn replay(
+        &self,
+        resource: &Resource,
+        page: Page,
+        rows: &Arc<[Row]>,
+        time: Time,
+    ) -> (Replayed, ByTag) {
         let afresh = || Replayed::new(Sheet::new(resource.owner, page, entries(rows.iter()), []), time);
         if !(KEPT_ROWS_MIN..HALF_ROWS_MAX).contains(&rows.len()) {
-            return afresh();
+            return (afresh(), ByTag::default());
         }
         let slot = self.0.weigh((resource.clone(), page), |_| PAGE_ROWS + rows.len());
         let kept = &mut *slot.lock();
-        let extended = kept.take().and_then(|(known, replayed)| replayed.with(added(&known, rows)?, time));
-        kept.insert((rows.clone(), extended.unwrap_or_else(afresh))).1.clone()
+        let by_tag =
+            kept.as_ref().filter(|(known, ..)| known.len() == rows.len()).map(|(.., by_tag)| by_tag.clone());
+        let extended = kept.take().and_then(|(known, replayed, _)| replayed.with(added(&known, rows)?, time));
+        let by_tag = by_tag.filter(|_| extended.is_some());
+        let replayed = extended.unwrap_or_else(afresh);
+        let by_tag = by_tag.unwrap_or_else(|| ByTag::of(replayed.view()));
+        *kept = Some((rows.clone(), replayed.clone(), by_tag.clone()));
+        (replayed, by_tag)
     }
 }
 
@@ -97,7 +110,11 @@ mod tests {
                     (log[..height].to_vec(), Time(height as u64 + random.random_range(0..2)));
                 rows.sort_by(|a, b| a.key.cmp(&b.key));
                 let sheet = Sheet::new(dock().owner, page(0), entries(rows.iter()), []);
-                let kept = pages.replay(&dock(), page(0), &rows.into(), time);
+                let (kept, by_tag) = pages.replay(&dock(), page(0), &rows.into(), time);
+                assert_eq!(
+                    by_tag.find(kept.view(), &[Tag::default()].into()).len(),
+                    kept.view().claims().len()
+                );
                 assert_eq!(
                     (kept.sheet().counted(), kept.view()),
                     (sheet.counted(), &sheet.at(time)),

@@ -3,16 +3,16 @@
 use jiff::tz::TimeZone;
 
 use super::read_sheet;
-use crate::ops::batch_row::Row;
-use crate::ops::booking::{Order, ask_of_row};
-use crate::ops::columns::Choices;
+use crate::rules::order::{Order, ask_of_row};
+use crate::sheet::columns::Choices;
+use crate::sheet::row::Row;
 use crate::typed::Reading;
 
 /// Each row's number and its request or its fault, or else why the sheet is refused. `@` stands for a facility and a day.
 fn sheet_in(zone: &str, text: &str, share: &[&str], ignore: &[&str]) -> String {
     let show = |row: Row| match row.typed.and_then(|typed| typed.order(0, &TimeZone::get(zone).unwrap())) {
         Ok(Order { doubt: Some(doubt), .. }) => format!("{} {doubt:?}\n", row.number),
-        Ok(order) => format!("{} {}\n", row.number, order.canonical()),
+        Ok(order) => format!("{} {}\n", row.number, crate::json::json(&order.canonical())),
         Err(why) => format!("{} invalid: {why}\n", row.number),
     };
     let [share, ignore] = &[share, ignore].map(|names| Vec::from_iter(names.iter().map(ToString::to_string)));

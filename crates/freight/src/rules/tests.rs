@@ -1,0 +1,375 @@
+//! Generated histories of one facility, with real seats and no processes. The requests of one block all read the same state, and race.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use fixtures::Log;
+use fixtures::claims::dock;
+use proofs::claims::{Entry, Page};
+use proofs::codec::List;
+use proofs::outcome::Verdict;
+use proofs::row::Row;
+use proofs::transaction::{Basis, Part, Read, SignedTransaction, Write};
+use proofs::{BrokerId, Height, Key, Value};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+
+use super::attempt::{self, Asker, Decide, Draft, Facts, Need, OtherDoors, Stop};
+use super::booking::Booking;
+use super::doors::{Placing, Wanted};
+use super::order::Order;
+use super::plan::Edit;
+use crate::model::ask::{Ask, Parsing};
+use crate::model::booked::{Booked, MovedTo};
+use crate::model::keys;
+use crate::model::lineage::Lineage;
+use crate::model::load::Load;
+use crate::model::name::{Id, Name};
+use crate::model::site::Site;
+use crate::model::time::Minute;
+use crate::model::title::Title;
+use crate::replay::filing::{self, Filed, Whose};
+use crate::replay::generation::Generation;
+use crate::replay::story::{Opened, Story};
+use crate::replay::survey::Survey;
+use crate::{
+    Appointment, AppointmentRequest, Error, Keyring, LoadChanges, MoveRequest, Plan, SealingKey, State,
+    Stranding,
+};
+
+const OWNER: u32 = 0;
+const LIMIT: usize = 6;
+/// Only forms book these, and they are two loads.
+const FORMS_LOADS: [&str; 4] = ["48213-01", "48213-1", "7.000", "7"];
+
+/// The state at one height. Nothing is encrypted, and a request's record is always a row of its own.
+struct Proved {
+    survey: Arc<Survey>,
+    stories: BTreeMap<Whose, Story>,
+}
+
+#[derive(Default)]
+struct World {
+    log: Log,
+    booked: BTreeSet<Whose>,
+}
+
+/// A transaction, and the booking or the move that it makes.
+type Sent = (SignedTransaction, Option<(u32, Placing)>);
+
+fn facility() -> Name {
+    Name::new("facility", "ord").unwrap()
+}
+
+fn secret(broker: u32) -> SealingKey {
+    SealingKey::from_seed([broker as u8; 32])
+}
+
+fn in_the_clear(load: &Load) -> Value {
+    Value::new(crate::json::json(load)).unwrap()
+}
+
+fn opened(story: &Story, index: usize) -> Opened {
+    let placed = story.revision(index);
+    let load =
+        placed.remarks.load.as_ref().or(placed.sealed.as_ref()).and_then(|it| Load::parse(it.as_bytes()));
+    (placed, load)
+}
+
+/// Evenings and nights, so that many appointments cross midnight.
+pub fn start(random: &mut StdRng) -> Minute {
+    Minute::parse("2027-02-01T21:00:00Z").unwrap().plus(30 * random.random_range(0..10))
+}
+
+fn utc(minute: Minute) -> String {
+    minute.in_zone(&jiff::tz::TimeZone::UTC)
+}
+
+impl World {
+    fn row(&self, key: &Key) -> Option<Row> {
+        self.log.list(&key.folder()).into_iter().find(|row| row.key == *key)
+    }
+
+    fn proved(&self) -> Proved {
+        let (rows, header) = (self.log.list(&dock().folder()), self.log.certified(self.log.tip.id.height.0));
+        let title = Title::new(&facility(), None, &[self.row(&dock().name.deed_key())]).unwrap();
+        let namings = Vec::from_iter(rows.iter().filter(|it| dock().lane_names().contains(&it.key)).cloned());
+        let site = Site::new(title, &namings, rows.iter().find(|it| it.key == dock().plan_key(None)));
+        let first = Minute::parse("2027-01-31T00:00:00Z").unwrap().page();
+        let pages = first.through(Page::LAST).take(4);
+        let survey = Arc::new(Survey::new(site.into(), header, pages, &[rows.into()], []));
+        let file = |&whose @ (holder, id): &Whose| {
+            let holder = format!("b{}", holder.0);
+            let booked = Booked::parse(&self.row(&keys::record(&holder, id)).unwrap()).unwrap();
+            let moved =
+                self.row(&keys::pages(&holder, id)).and_then(|it| MovedTo::parse(&it)).unwrap_or_default();
+            let pages = booked.pages.iter().chain(moved.0.iter()).copied().collect();
+            (whose, Filed { facility: facility(), pages, booked: Some(booked), old: None })
+        };
+        let filed = self.booked.iter().map(file).collect();
+        let claims = filing::claims_of(&survey, &filed, &BTreeMap::new());
+        let generation = &Generation { number: 0, beginnings: Arc::default() };
+        let stories =
+            filing::stories(&survey, filed, claims, generation).map(|it| (it.whose(), it)).collect();
+        Proved { survey, stories }
+    }
+
+    /// What the loader does, with no waiting.
+    fn decide<T>(
+        &self,
+        proved: &Proved,
+        (broker, ask): (u32, &Ask),
+        rule: Decide<T>,
+    ) -> Result<(T, Draft), Error> {
+        let (header, name, mut facts) = (&proved.survey.header, &format!("b{broker}"), Facts::default());
+        let asker = Asker {
+            broker: BrokerId(broker),
+            name,
+            keyring: Keyring { keys: vec![secret(broker)], height: Height(0) }.into(),
+            lineage: Lineage::default(),
+            now: Minute::of_block(header.time),
+            protocol: header.protocol,
+            log_time: header.time,
+            is_fresh: true,
+            is_closed: false,
+        };
+        let own = |id: &Id| proved.stories.get(&(BrokerId(broker), *id));
+        for _ in 0..40 {
+            let need = match attempt::decide(asker.clone(), ask, &facts, rule) {
+                (Ok(answer), draft) => return Ok((answer, draft)),
+                (Err(Stop::Failed(error)), _) => return Err(error),
+                (Err(Stop::Need(need)), _) => *need,
+            };
+            match need {
+                Need::Names(all) => facts.names.extend(all.iter().map(|it| (*it, format!("b{}", it.0)))),
+                Need::Secret => facts.secret = Some(secret(broker)),
+                Need::Rows(keys) => facts.rows.extend(keys.iter().map(|key| (key.clone(), self.row(key)))),
+                Need::Site(_) => {
+                    facts.site = Some((Some(proved.survey.site.clone()), asker.lineage.date(header)))
+                }
+                Need::Pages(id, span) => {
+                    facts.surveys.push((id.label(), span.pages(), Survey::clone(&proved.survey)))
+                }
+                Need::Ahead(..) => facts.ahead = Some((Survey::clone(&proved.survey), true)),
+                Need::Stories(ids) => facts.stories.extend(ids.iter().map(|id| (*id, own(id).cloned()))),
+                Need::Opened(all) => {
+                    facts.opened.extend(all.iter().map(|it| (*it, opened(own(&it.0).unwrap(), it.1))))
+                }
+                Need::OtherDoors(load, _) => {
+                    let live = proved
+                        .stories
+                        .values()
+                        .filter(|it| it.whose().0.0 == broker && it.newest().state.holds_door());
+                    let ends = live.map(|it| [opened(it, 0), opened(it, it.last())]).collect();
+                    let others =
+                        OtherDoors { search: client::entropy(), ends, in_the_way: Default::default() };
+                    facts.other_doors.insert(load, others.into());
+                }
+                Need::SealedLoad(load, ..) => facts.sealed = Some(in_the_clear(&load)),
+                Need::NoOtherMaker(..) => facts.has_no_other_maker = true,
+                _ => panic!("no request here needs that"),
+            }
+        }
+        panic!("a rule keeps asking for what it has been given")
+    }
+
+    fn sign(&self, broker: u32, draft: Draft) -> Option<SignedTransaction> {
+        let mut signing = self.log.claim(broker, Arc::unwrap_or_clone(draft.claims?));
+        let write = |(key, value)| Write { key, value: Some(value), basis: Basis::Unread };
+        let reads = BTreeSet::from_iter(draft.reads)
+            .into_iter()
+            .map(Read::Key)
+            .chain(draft.folder_read.map(Read::Folder));
+        signing.offer.common = Part {
+            reads: List::first_of(reads),
+            writes: List::first_of(draft.writes.into_iter().map(write)),
+        };
+        Some(signing.sign())
+    }
+
+    fn submit<T>(&self, proved: &Proved, broker: u32, rule: Decide<T>) -> Option<Sent> {
+        let (_, draft) = self.decide(proved, (broker, &Ask::of(None, &()).unwrap()), rule).ok()?;
+        Some((self.sign(broker, draft)?, None))
+    }
+
+    fn save_plan(&self, proved: &Proved, doors: &[&str], requires_approval: bool) -> Option<Sent> {
+        let hours = BTreeMap::from(
+            ["mon", "tue", "wed", "thu", "fri", "sat", "sun"].map(|it| (it, ["00:00", "24:00"])),
+        );
+        let plan =
+            json!({"name": "ord", "time_zone": "UTC", "slot_minutes": 30, "doors": doors, "hours": hours});
+        let plan = Plan {
+            limit_per_day: Some(LIMIT as u32),
+            requires_approval,
+            ..serde_json::from_value(plan).unwrap()
+        };
+        let (id, plan, replaces) = (&facility(), &|_: Option<&Plan>| Ok(plan.clone()), Default::default());
+        let edit = &Edit { id, plan, replaces, stranding: Stranding::Allow, is_blind: false };
+        self.submit(proved, OWNER, &|it| it.save_plan(edit))
+    }
+
+    fn book(&self, proved: &Proved, broker: u32, random: &mut StdRng) -> Option<Sent> {
+        let (nonce, first) = (random.random::<u64>(), start(random));
+        let (key, load) = match random.random_range(0..3) {
+            0 => (None, "L"),
+            1 => (Some(nonce.to_string()), "L"),
+            _ => (Some(format!("harborline-first:{nonce}")), *FORMS_LOADS.choose(random).unwrap()),
+        };
+        let request = AppointmentRequest {
+            door: [None, None, Some("A".into())].choose(random).unwrap().clone(),
+            latest_start: random.random_bool(0.3).then(|| utc(first.plus(120))),
+            hold_seconds: random.random_bool(0.3).then(|| random.random_range(1..3)),
+            ..AppointmentRequest::new("ord", &utc(first), 30 * random.random_range(1..4), load)
+        };
+        let order = &Order::parse(&request, &mut Parsing::under(None)).unwrap();
+        let decided =
+            self.decide(proved, (broker, &order.ask(key.as_deref()).unwrap()), &|it| it.book(order, &[]));
+        let (Booking::New(placing), mut draft) = decided.ok()? else { return None };
+        let wishes = placing.claims.takes[0].wishes.iter();
+        let pages = BTreeSet::from_iter(wishes.flat_map(|it| it.span().pages()).map(|(page, _)| page));
+        let (tag, pages, sealed) = (placing.id.tag(), List::first_of(pages), in_the_clear(&order.load));
+        let record = client::unnamed_result(&Booked { tag, name: dock().name, pages, sealed }.to_result());
+        draft.writes.push((keys::record(&format!("b{broker}"), placing.id), record.unwrap()));
+        Some((self.sign(broker, draft)?, Some((broker, *placing))))
+    }
+
+    fn request(&self, proved: &Proved, random: &mut StdRng) -> Option<Sent> {
+        let story = Vec::from_iter(proved.stories.values()).choose(random).copied();
+        let Some(story) = story.filter(|_| random.random_bool(0.6)) else {
+            return self.book(proved, random.random_range(0..3), random);
+        };
+        let (BrokerId(broker), id) = story.whose();
+        match random.random_range(0..12) {
+            0..4 => {
+                let (start, minutes) =
+                    (utc(start(random)), [None, Some(60)].choose(random).copied().unwrap());
+                let wanted = &Wanted::parse(&mut Parsing::under(None), &start, minutes, None).unwrap();
+                let to = &MoveRequest { start, door: None, minutes, replaces: None, give_up_approval: true };
+                let ask = &Ask::of(None, &()).unwrap();
+                let (decision, draft) =
+                    self.decide(proved, (broker, ask), &|it| it.move_to(id, wanted, to)).ok()?;
+                Some((self.sign(broker, draft)?, Some((broker, decision.value.0))))
+            }
+            4 => self.submit(proved, broker, &|it| it.cancel(id, None)),
+            5 | 6 => self.submit(proved, broker, &|it| it.confirm(id)),
+            7 => {
+                let details = json!({"n": random.random::<u8>()}).as_object().cloned();
+                let changes = &LoadChanges { details, ..Default::default() };
+                self.submit(proved, broker, &|it| it.edit_load(id, changes))
+            }
+            8..11 => {
+                let state = *[State::Booked, State::Arrived, State::Completed, State::Evicted]
+                    .choose(random)
+                    .unwrap();
+                self.submit(proved, OWNER, &|it| it.rule((&facility(), story), (state, None), (None, None)))
+            }
+            _ => {
+                self.save_plan(proved, &["A", "B", "C"][random.random_range(0..2)..], random.random_bool(0.3))
+            }
+        }
+    }
+}
+
+/// All that a caller is shown of a revision, but for its load and whether it is stranded.
+fn gist(it: Appointment) -> impl PartialEq + std::fmt::Debug {
+    (it.id, it.door, it.start, it.minutes, it.state, it.sequence, it.version, it.lapses_at)
+}
+
+impl Proved {
+    fn check(&self, before: &Self, seed: u64) {
+        let stretches = self.survey.stretches();
+        assert!(
+            stretches.iter().all(|it| it.state != State::Queued),
+            "seed {seed}: an honest claim is queued"
+        );
+        let (mut days, mut forms) = (BTreeMap::<_, usize>::new(), Vec::<(_, Load)>::new());
+        for (whose, story) in &self.stories {
+            let all = story.revisions();
+            assert!(all.iter().zip(0..).all(|(it, nth)| it.sequence == nth), "seed {seed}");
+            for (earlier, now) in before.stories.get(whose).into_iter().flat_map(Story::revisions).zip(&all) {
+                assert_eq!(
+                    gist(earlier.show(None)),
+                    gist(now.show(None)),
+                    "seed {seed}: history has changed"
+                );
+            }
+            let (newest, load) = opened(story, story.last());
+            let its = stretches.iter().filter(|it| (it.holder, it.id) == (whose.0, Some(whose.1)));
+            assert_eq!(
+                Vec::from_iter(its.map(|it| (&it.door, it.span))),
+                Vec::from_iter(newest.state.holds_door().then_some((&newest.door, newest.span))),
+                "seed {seed}: the facility's day disagrees with an appointment"
+            );
+            if newest.state.holds_door() {
+                *days.entry((whose.0, newest.day())).or_default() += 1;
+                let load = load.unwrap();
+                let is_second =
+                    forms.iter().any(|(holder, other)| *holder == whose.0 && other.is_same(&load));
+                assert!(!is_second, "seed {seed}: load {} has a second door", load.load);
+                forms.extend((load.load != "L").then_some((whose.0, load)));
+            }
+        }
+        assert!(days.values().all(|count| *count <= LIMIT), "seed {seed}: {days:?}");
+    }
+}
+
+#[test]
+fn requests_that_race_keep_every_rule_and_each_answer_is_a_revision() {
+    let (mut changes, mut conflicts) = (BTreeSet::new(), 0);
+    for seed in 0..24 {
+        let (mut world, random) = (World::default(), &mut StdRng::seed_from_u64(seed));
+        world.log.submit(world.log.deed(OWNER, &dock().name).sign());
+        world.log.submit(world.save_plan(&world.proved(), &["A", "B", "C"], false).unwrap().0);
+        let mut proved = world.proved();
+        for _ in 0..20 {
+            let (sent, placed): (Vec<_>, Vec<_>) =
+                (0..8).filter_map(|_| world.request(&proved, random)).unzip();
+            let mut answers = Vec::new();
+            for (verdict, placed) in world.log.add(&sent).into_iter().zip(placed) {
+                let Some(Verdict::Claimed(grants)) = verdict else {
+                    conflicts += 1;
+                    continue;
+                };
+                if let Some((broker, placing)) = placed {
+                    let whose = (BrokerId(broker), placing.id);
+                    world.booked.insert(whose);
+                    answers.push((whose, placing.granted(grants, proved.survey.header.protocol, 0, None)));
+                }
+            }
+            let before = std::mem::replace(&mut proved, world.proved());
+            proved.check(&before, seed);
+            for (whose, answer) in answers {
+                let revision = proved.stories[&whose].revision(answer.sequence as usize);
+                assert_eq!(gist(answer), gist(revision.show(None)), "seed {seed}");
+            }
+        }
+        let rows = world.log.list(&dock().folder());
+        assert!(rows.iter().filter_map(Entry::parse).count() > 20, "seed {seed} has saved little");
+        changes.extend(proved.stories.values().flat_map(Story::revisions).map(|it| it.change.to_string()));
+    }
+    assert!(changes.len() >= 12 && conflicts > 100, "only {changes:?}, and {conflicts} conflicts");
+}
+
+/// Markers keep a digest of this text.
+#[test]
+fn a_bookings_text_is_the_one_that_release_0_2_0_digests() {
+    for details in [json!({}), json!({"z": [{"b": 1.0, "a": "\"é\n"}], "a": 2.5})] {
+        for (load_type, hold_seconds) in [(None, None), (Some("Reefer".to_owned()), Some(60))] {
+            let plain = AppointmentRequest::new("ORD", "2027-02-01T21:00:00Z", 60, "L");
+            let request = AppointmentRequest {
+                details: details.as_object().cloned(),
+                load_type,
+                hold_seconds,
+                ..plain
+            };
+            let order = Order::parse(&request, &mut Parsing::under(None)).unwrap();
+            let plain = json!(("book", "ord", order.wanted.canonical(), &order.load));
+            let form = hold_seconds
+                .map_or(plain.clone(), |it| json!((plain, order.wanted.latest.since_epoch(), it)));
+            assert_eq!(order.ask(None).unwrap().forms(true), Ask::of(None, &form).unwrap().forms(true));
+            assert_eq!(crate::json::json(&order.canonical()), Ask::of(None, &form).unwrap().parsed);
+        }
+    }
+}
