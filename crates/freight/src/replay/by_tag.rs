@@ -8,9 +8,11 @@ use proofs::claims::{Claim, Tag, View};
 /// A page with fewer claims is quicker to search than to index.
 const CLAIMS_MIN: usize = 64;
 
+type Index = HashMap<Tag, Vec<usize>>;
+
 /// Where each tag's claims are in one view. It is made at its first use, and clones share it. The default is no index.
 #[derive(Clone, Default)]
-pub struct ByTag(Option<Arc<OnceLock<HashMap<Tag, Vec<usize>>>>>);
+pub struct ByTag(Option<Arc<OnceLock<Index>>>);
 
 impl ByTag {
     pub fn of(view: &View) -> Self {
@@ -24,7 +26,7 @@ impl ByTag {
             return claims.iter().filter(|claim| tags.contains(&claim.tag)).collect();
         };
         let index = index.get_or_init(|| {
-            let mut index = HashMap::<_, Vec<_>>::new();
+            let mut index = Index::new();
             claims.iter().enumerate().for_each(|(nth, claim)| index.entry(claim.tag).or_default().push(nth));
             index
         });

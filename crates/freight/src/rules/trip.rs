@@ -19,6 +19,9 @@ use crate::rules::taking::joined;
 use crate::rules::twin::Wish;
 use crate::{Appointment, Error, Saved, Space, Taken};
 
+/// Appointments that one transaction booked, and any pallets that came with them.
+type Together = (Vec<Saved<Appointment>>, Option<Space>);
+
 /// What was booked together. From then on each is moved or cancelled by itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Trip {
@@ -158,11 +161,7 @@ impl Attempt<'_> {
 
     /// Twins of all the stops that one transaction booked, with any pallets that came with them. The load's other appointments may
     /// fit some stops too.
-    fn booked_together(
-        &self,
-        legs: &Legs,
-        read: &[&Survey],
-    ) -> Result<Option<(Vec<Saved<Appointment>>, Option<Space>)>, Stop> {
+    fn booked_together(&self, legs: &Legs, read: &[&Survey]) -> Result<Option<Together>, Stop> {
         for at in self.makers_of_twins(read[0], &legs.orders[0])? {
             let twins = match self.twins_of_stops(legs, read, Some(at)) {
                 Err(stop) if !stop.is_refusal() => return Err(stop),

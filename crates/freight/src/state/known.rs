@@ -24,6 +24,7 @@ use crate::state::pages::Pages;
 use crate::{Error, SealingKey};
 
 type CellsRead = (claims::Name, [Page; 2], Option<usize>);
+type Sweep = Arc<OnceCell<Arc<Retold>>>;
 
 #[derive(Default)]
 pub struct Known {
@@ -67,7 +68,7 @@ pub struct Known {
     /// Each weighs as much as its claims, of which one takes about 130 bytes.
     pub load_indexes: Cache<claims::Resource, Arc<tokio::sync::Mutex<LoadIndex>>, 131_072>,
     /// A holder's part of a page that has been swept, at one height. Each weighs as much as its claims.
-    pub swept: Cache<(claims::Resource, Page, BrokerId, proofs::Height), Arc<OnceCell<Arc<Retold>>>, 32_768>,
+    pub swept: Cache<(claims::Resource, Page, BrokerId, proofs::Height), Sweep, 32_768>,
     /// Every broker that is known to have left the federation, or been expelled.
     pub expelled: tokio::sync::Mutex<Expelled>,
     /// Each broker's name, and the keys of its [sealing terms](crate::model::keys::sealing_terms).
