@@ -65,6 +65,6 @@ A handle keeps an index for each facility (`state/loads.rs`), which every attemp
 The first proof asks for 32 days. Beside it, two reads of one row each find the next day on which the broker has any claim, and the next on which the facility has. The listing goes on from the later of those, so a rival's rows can only fail to shorten it.
 `a_form_reads_only_what_is_new_at_its_own_facility` counts the bytes.
 
-**What is left.** A gateway's first form at a facility still opens all that its broker has to come there, once, in order of day.
+## What is left
 
-
+A gateway's first form at a facility still opens all that its broker has to come there, once, in order of day.
