@@ -64,6 +64,7 @@ The first form at a facility with 47,500 of them ended `unknown` after 53 s. App
 A handle keeps an index for each facility (`state/loads.rs`), which every attempt brings up to its own height, so it still sees what a gateway of 0.2.0 has booked.
 The first proof asks for 32 days. Beside it, two reads of one row each find the next day on which the broker has any claim, and the next on which the facility has. The listing goes on from the later of those, so a rival's rows can only fail to shorten it.
 `a_form_reads_only_what_is_new_at_its_own_facility` counts the bytes.
+With 38,000 appointments at another facility, eight forms took 1.2 s before and 0.4 s after, as eight keyed bookings do. That was the best of three, in an optimized build.
 
 ## What is left
 
