@@ -31,6 +31,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
 | [spare-lane](decisions/spare-lane.md) | The archive takes only what a line has left |
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
+| [freights-pure-core](decisions/freights-pure-core.md) | Freight's rules as functions that wait for nothing |
+| [an-owners-move](decisions/an-owners-move.md) | The design by which an owner could move a visitor, which is not built |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |

@@ -13,7 +13,7 @@
 
 Each earlier fix had added a device for one pair of requests ([two consoles](../bugs/gateway/two-consoles-one-load.md), [two kinds](../bugs/freight/twins-of-two-kinds.md)).
 
-**The rule.** A row or a form that has no twin is refused if its load has any appointment at the facility that is still to be kept, and that no other row describes. `ops/same.rs` compares loads, and `ops/booking/twin.rs` applies the rule.
+**The rule.** A row or a form that has no twin is refused if its load has any appointment at the facility that is still to be kept, and that no other row describes. `model/same.rs` compares loads, and `rules/twin.rs` applies the rule.
 That replaced four special cases about windows and overlaps. A stranded appointment now counts, since a later plan may restore it. A program's own booking is exempt: programs book many trucks under one name, and the manual promises them that.
 
 **Finding the other appointment.** The keyed booking must not write an index, so nothing leads from a load to its appointments.
@@ -26,7 +26,7 @@ That replaced four special cases about windows and overlaps. A stranded appointm
 
 With 2,260 appointments to come, a form took 0.35 to 0.41 s, against 0.36 to 0.40 s in 0.2.0. That was two peers on a busy machine, one run, with the loads remembered. A broker with hundreds of thousands would notice the listing, and that was not measured.
 
-**The lock** is in `ops/booking/lock.rs`.
+**The lock** is in `rules/lock.rs`.
 
 | option | a series of 260 weeks | why or why not |
 | --- | --- | --- |
@@ -64,7 +64,8 @@ The first form at a facility with 47,500 of them ended `unknown` after 53 s. App
 A handle keeps an index for each facility (`state/loads.rs`), which every attempt brings up to its own height, so it still sees what a gateway of 0.2.0 has booked.
 The first proof asks for 32 days. Beside it, two reads of one row each find the next day on which the broker has any claim, and the next on which the facility has. The listing goes on from the later of those, so a rival's rows can only fail to shorten it.
 `a_form_reads_only_what_is_new_at_its_own_facility` counts the bytes.
+With 38,000 appointments at another facility, eight forms took 1.2 s before and 0.4 s after, as eight keyed bookings do. That was the best of three, in an optimized build.
 
-**What is left.** A gateway's first form at a facility still opens all that its broker has to come there, once, in order of day.
+## What is left
 
-
+A gateway's first form at a facility still opens all that its broker has to come there, once, in order of day.
