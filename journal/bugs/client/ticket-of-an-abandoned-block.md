@@ -20,4 +20,5 @@ That flag covers the whole lineage, and is never set under protocol version 1. S
 A separate check rolled every disk back past two bookings. The second had read a block that was itself lost, so its read height was above the new log's origin. It was searched for in the new log, and called failed.
 `Ticket::is_inherited` now goes by the ticket's federation. The outside check's case `ticket_read_in_a_lost_block.py` shows it with no race.
 
-The same check saw that `keeps_heights` was set though lying salvages could hide a block. From version 4 it needs salvages for 133 seats, of which 67 are surely honest, and under earlier versions tickets do not rest on it.
+The same check saw that `keeps_heights` was set though lying salvages could hide a block. From version 4 it needs salvages for 67 seats beyond any that liars could hold, and under earlier versions tickets do not rest on it.
+A first try asked for 133 seats. That was too many for three of five equal firms, of which only one can lie, and an existing test caught it.

@@ -17,7 +17,7 @@ use crate::run::RunProof;
 use crate::table::EntryProof;
 use crate::trie::PartialTree;
 use crate::version::EXTENDED;
-use crate::{BrokerId, Hash, Height, Key, PeerId, Position, Value, Writer};
+use crate::{BrokerId, Hash, Height, Key, PeerId, Position, Protocol, Rule, Value, Writer};
 
 // A row's first byte.
 const HAS_VALUE: u8 = 1;
@@ -48,6 +48,10 @@ impl Dense {
         let mut bytes = Vec::with_capacity(2048 + 128 * chain.runs.len());
         put_chain(&mut bytes, chain).and_then(|()| rest(&mut bytes)).expect("a vector takes any bytes");
         Self(Some(bytes))
+    }
+
+    pub fn protocol(&self) -> Protocol {
+        if self.0.is_some() { Rule::DenseProofs.since() } else { Protocol::default() }
     }
 
     /// A plain proof starts with its height, which is never the marker.

@@ -51,6 +51,11 @@ impl ProvenHistory {
 }
 
 impl HistoryProof {
+    /// The oldest protocol version whose programs can decode it.
+    pub fn protocol(&self) -> crate::Protocol {
+        self.chain.protocol()
+    }
+
     pub fn prove(view: View, key: &Key) -> Result<Self, BadRows> {
         let (path, mut past) = (Path::of(key), Some(Past::default()));
         let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&[path.span()])));

@@ -33,7 +33,7 @@ impl HolderProof {
     /// The oldest protocol version whose blocks may carry it.
     pub fn protocol(&self) -> Protocol {
         match self {
-            Self::Whole(proof) => proof.protocol(),
+            Self::Whole(proof) => proof.chain.protocol(),
             Self::Folded { .. } => Protocol::default(),
         }
     }

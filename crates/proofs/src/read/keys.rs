@@ -18,7 +18,7 @@ use crate::{BadProof, CertifiedHeader, Folder, Genesis, Hash, Height, Key, Proto
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadProof {
     /// It may stop short of runs that the reader knows.
-    chain: Chain,
+    pub(super) chain: Chain,
     /// The tries of those of them that admit a key which no newer run holds, newest first.
     opened: List<PartialTree, UNFOLDED_RUNS_MAX>,
     /// Left out when the runs hold every key.
@@ -216,9 +216,8 @@ impl ReadProof {
     }
 
     /// The oldest protocol version whose programs can decode it.
-    pub(super) fn protocol(&self) -> Protocol {
-        let has_pages = self.chain.runs.iter().any(|run| run.filter.is_paged());
-        if has_pages { Rule::PagedFilters.since() } else { Protocol::default() }
+    pub fn protocol(&self) -> Protocol {
+        self.chain.protocol().max(self.dense.protocol())
     }
 
     /// What it claims of its shard, which is true if [`Self::check`] passes.

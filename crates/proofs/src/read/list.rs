@@ -71,6 +71,11 @@ fn bounds(folder: &Folder, after: Option<&Key>, last: Option<&Row>) -> (Path, Pa
 }
 
 impl ListProof {
+    /// The oldest protocol version whose programs can decode it.
+    pub fn protocol(&self) -> crate::Protocol {
+        self.chain.protocol()
+    }
+
     pub const ROWS_MAX: usize = 1000;
     /// A page ends with the row that takes it past this.
     const ROW_BYTES: usize = 1 << 20;

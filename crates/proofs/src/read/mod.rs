@@ -35,7 +35,7 @@ use crate::run::{Link, Run, RunProof};
 use crate::table::EntryProof;
 use crate::tree::{Rows, Tree};
 use crate::trie::{Checked, Hasher, PartialTree};
-use crate::{BadProof, Hash, Height};
+use crate::{BadProof, Hash, Height, Protocol, Rule};
 
 /// How many runs a proof can pass through.
 pub const RUNS_MAX: usize = 1024;
@@ -86,6 +86,12 @@ struct CheckedRun<'a> {
 }
 
 impl Chain {
+    /// The oldest protocol version whose programs can decode it.
+    fn protocol(&self) -> Protocol {
+        let has_pages = self.runs.iter().any(|run| run.filter.is_paged());
+        if has_pages { Rule::PagedFilters.since() } else { Protocol::default() }
+    }
+
     /// Goes back through `runs` for as long as `show` has something to show of them.
     fn prove(
         entry: &EntryProof,

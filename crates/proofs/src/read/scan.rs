@@ -333,6 +333,11 @@ impl ScanProof {
         bytes + LEAF_BYTES * (self.spared.rows + self.rows.len())
     }
 
+    /// The oldest protocol version whose programs can decode it.
+    pub fn protocol(&self) -> crate::Protocol {
+        self.chain.protocol().max(self.dense.protocol())
+    }
+
     /// Encodes it as a keeper's answer.
     pub fn send(&self, writer: &mut impl io::Write) -> io::Result<()> {
         self.dense.send(self, writer)

@@ -142,7 +142,8 @@ fn send_instalment(cx: &mut Context<impl Host>, committee: Committee, draft: &mu
     let transactions = draft.take_instalment();
     cx.out.work(Urgency::Now, move || {
         let (protocol, federation) = (committee.pool().protocol(), committee.pool().federation().id);
-        let bytes = Payload::encode_under(protocol, federation, transactions.iter().map(|each| &**each), Vec::new());
+        let bytes =
+            Payload::encode_under(protocol, federation, transactions.iter().map(|each| &**each), Vec::new());
         Sealed::of_portion((&committee, portion), &secret, bytes, None)
     });
 }

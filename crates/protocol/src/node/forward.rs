@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use proofs::codec::encoded_len;
 use proofs::registry::Registry;
-use proofs::{BrokerId, Hash, Height, PeerKey, Shards};
+use proofs::{BrokerId, Hash, Height, PeerKey, Protocol, Shards};
 
 pub use self::dialer::KeeperDialer;
 use self::ranking::Ranking;
@@ -163,10 +163,10 @@ impl Forwarder {
         }
     }
 
-    /// `table_at` gives the root of the shard table at the heights that this member knows.
+    /// `table_at` gives the root of the shard table at the heights that this member knows. `protocol` is its tip's.
     pub fn handle_answer(
         &mut self,
-        now: Tick,
+        (now, protocol): (Tick, Protocol),
         (from, id): (PeerKey, AskId),
         (advance, answer): (Option<Box<Advance>>, Answer),
         table_at: impl FnOnce(Height) -> Option<Hash>,
@@ -176,7 +176,9 @@ impl Forwarder {
         let (bytes, broker) = (encoded_len(&(&advance, &answer)), read.client.caller.broker());
         let is_too_large = bytes > ANSWER_BYTES_MAX || matches!(answer, Answer::Cannot(Cannot::TooLarge));
         let cost = if let Answer::Keeper(proof) = &answer { proof.cost(bytes) } else { bytes };
-        let is_paid = self.budget.spend(now, broker, if is_too_large { TOO_LARGE_BYTES } else { cost });
+        // The cost is the keeper's word, and a liar must not spend all of a broker's budget with one short answer.
+        let cost = if is_too_large { TOO_LARGE_BYTES } else { cost.min(TOO_LARGE_BYTES) };
+        let is_paid = self.budget.spend(now, broker, cost);
         let mut is_checked = false;
         let table_at = |height| table_at(height).inspect(|_| is_checked = true);
         match &answer {
@@ -184,6 +186,10 @@ impl Forwarder {
             _ if is_too_large => (read.refusal, read.untried) = (Cannot::TooLarge, Vec::new()),
             _ if !is_paid => (read.refusal, read.untried) = (Cannot::Busy, Vec::new()),
             Answer::Cannot(why) => read.refusal = *why,
+            // A gateway of the last release could not decode it, and would blame this member.
+            Answer::Keeper(proof) if proof.protocol().is_none_or(|needed| needed > protocol) => {
+                self.ranking.suspect(now, from)
+            }
             // The keeper has admitted only this member, which may be too far behind to know that the client is revoked.
             Answer::Keeper(proof) if let Err(admitted_at) = read.client.check_readable(proof.height()) => {
                 read.refusal = Cannot::Behind(admitted_at)

@@ -336,7 +336,8 @@ impl Roles {
             }
             Input::Received(origin, Message::Answer { id, advance, answer }) if id.is_forwarded() => {
                 let table_at = |height| Some(cx.chain.recent.get(height)?.table);
-                self.forwarder.handle_answer(cx.now.tick, (origin.link(), id), (advance, answer), table_at);
+                let when = (cx.now.tick, cx.chain.tip().protocol);
+                self.forwarder.handle_answer(when, (origin.link(), id), (advance, answer), table_at);
             }
             Input::Received(origin, message) => self.receive(cx, origin, message),
             Input::LinkDown(peer) => {

@@ -197,7 +197,7 @@ impl Remains {
     pub fn losses(&self, successor: &Genesis) -> Vec<Loss> {
         let surely = self.missing(successor, |_| true);
         let perhaps = &self.missing(successor, |peer| self.trusted.contains(peer)) - &surely;
-        let honest = self.rounds.iter().map(|seats| self.honest_among(seats)).min().unwrap_or(0);
+        let honest = self.honest_heard(|peer| self.trusted.contains(peer));
         let older = self.older_gaps();
         let losses = [
             match self.seats_heard < ONE_HONEST {
@@ -224,13 +224,15 @@ impl Remains {
         Stock::new(claims, std::iter::empty(), |_| SEATS).gaps(Height(1), self.last_unnamed())
     }
 
-    /// The fewest of these seats that are honest, if any peers that are not trusted lie, with up to 66 between them.
-    fn honest_among(&self, seats: &BTreeMap<PeerKey, usize>) -> usize {
-        let others =
-            seats.iter().filter(|(peer, count)| !self.trusted.contains(peer) && **count < ONE_HONEST);
-        // Bit n is set if some of them have just n seats together.
-        let sums = others.fold(1_u128, |sums, (_, count)| (sums | sums << count) % (1 << ONE_HONEST));
-        seats.values().sum::<usize>() - sums.ilog2() as usize
+    /// The fewest honest seats that were heard of any last round, if any peers that are not trusted lie, with up to 66 between them.
+    fn honest_heard(&self, is_trusted: impl Fn(&PeerKey) -> bool) -> usize {
+        let honest_among = |seats: &BTreeMap<PeerKey, usize>| {
+            let others = seats.iter().filter(|(peer, count)| !is_trusted(peer) && **count < ONE_HONEST);
+            // Bit n is set if some of them have just n seats together.
+            let sums = others.fold(1_u128, |sums, (_, count)| (sums | sums << count) % (1 << ONE_HONEST));
+            seats.values().sum::<usize>() - sums.ilog2() as usize
+        };
+        self.rounds.iter().map(honest_among).min().unwrap_or(0)
     }
 
     /// The shards that cannot be had, going by what the peers that are believed say that they hold.
@@ -326,12 +328,11 @@ impl Remains {
             v2: old.founding().v2.clone(),
         };
         // Every drafter must come to the same genesis, so here none trusts its own peer's seats.
-        let (liars, was_whole) = match founding.registry.protocol().has(Rule::ProvedWholeRecoveries) {
-            true => (ONE_HONEST - 1, old.is_proved_whole()),
-            false => (0, old.founding().v2.keeps_heights || !old.may_reuse_heights()),
+        let (heard, was_whole) = match founding.registry.protocol().has(Rule::ProvedWholeRecoveries) {
+            true => (self.honest_heard(|_| false), old.is_proved_whole()),
+            false => (self.seats_heard, old.founding().v2.keeps_heights || !old.may_reuse_heights()),
         };
-        let is_whole =
-            self.seats_heard >= ONE_HONEST + liars && self.abandoned.is_none() && self.unrebuilt.is_empty();
+        let is_whole = heard >= ONE_HONEST && self.abandoned.is_none() && self.unrebuilt.is_empty();
         founding.v2.keeps_heights =
             is_whole && was_whole && founding.registry.protocol().has(Rule::Generations);
         Ok(Genesis::new(founding)?)

@@ -11,7 +11,7 @@ use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Scan, ScanP
 use proofs::row::{Past, Row};
 use proofs::run::{Link, Run};
 use proofs::table::{EntryProof, Table};
-use proofs::{Folder, Hash, Height, Key, Shard, Shards};
+use proofs::{Folder, Hash, Height, Key, Protocol, Shard, Shards};
 
 /// How long a watch is held while nothing changes. It is then answered with the proof that nothing did.
 pub const WATCH_PATIENCE: Duration = Duration::from_secs(4);
@@ -166,6 +166,17 @@ impl Answer {
             Self::Changes(proof) => Some(proof.height()),
             Self::History(proof) => Some(proof.height()),
             Self::Chunk(_) | Self::Runs { .. } | Self::Draft(_) => None,
+        }
+    }
+
+    /// Of an answer that members may forward: the oldest protocol version whose programs can decode it.
+    pub fn protocol(&self) -> Option<Protocol> {
+        match self {
+            Self::Read(proof) => Some(proof.protocol()),
+            Self::List(proof) => Some(proof.protocol()),
+            Self::Scan(proof) => Some(proof.protocol()),
+            Self::History(proof) => Some(proof.protocol()),
+            Self::Changes(_) | Self::Chunk(_) | Self::Runs { .. } | Self::Draft(_) => None,
         }
     }
 

@@ -85,7 +85,7 @@ impl Member {
     fn hear(&mut self, keeper: usize, answer: Answer) {
         let asked = (self.keepers()[keeper], AskId::forwarded(self.forwarder.serial));
         let table_at = |height: Height| Some(self.log.certified(height.0).table);
-        self.forwarder.handle_answer(self.now, asked, (None, answer), table_at);
+        self.forwarder.handle_answer((self.now, Protocol::NEWEST), asked, (None, answer), table_at);
     }
 
     fn reply(&mut self, keeper: usize, answer: Answer) -> Vec<Sent> {
@@ -102,7 +102,12 @@ impl Member {
         let mut other = Log::new(self.genesis.clone());
         other.idle(blocks);
         let asked = (self.keepers()[keeper], AskId::forwarded(self.forwarder.serial));
-        self.forwarder.handle_answer(self.now, asked, (None, answer_of(&other, &keys(1))), |_| None);
+        self.forwarder.handle_answer(
+            (self.now, Protocol::NEWEST),
+            asked,
+            (None, answer_of(&other, &keys(1))),
+            |_| None,
+        );
         self.sent()
     }
 
@@ -155,6 +160,19 @@ fn a_false_answer_is_not_passed_on_and_the_next_keeper_is_asked_at_once() {
         let mut member = Member::new();
         assert_eq!([member.read(0, 0), member.reply(0, lie(&member))], [[Asked(0)], [Asked(1)]]);
         assert_eq!([member.answer(1), member.read(0, 0)], [[Answered], [Asked(1)]]);
+    }
+}
+
+#[test]
+fn a_dense_answer_is_not_passed_on_before_protocol_version_4() {
+    for (protocol, wanted) in [(Protocol::V3, Asked(1)), (Protocol::V4, Answered)] {
+        let mut member = Member::new();
+        assert_eq!(member.read(0, 0), [Asked(0)]);
+        let dense = member.log.view(KEY, |view| ReadProof::prove(view, &keys(1)).unwrap().densely());
+        let asked = (member.keepers()[0], AskId::forwarded(member.forwarder.serial));
+        let answer = Answer::Keeper(keeper::Answer::Read(dense.into()));
+        member.forwarder.handle_answer((member.now, protocol), asked, (None, answer), |_| None);
+        assert_eq!(member.sent(), [wanted]);
     }
 }
 
