@@ -30,7 +30,7 @@ An index's signatures now go through the same tally as votes, which checks them 
 
 A booking crosses the link from client to proxy six times, and that from proxy to batcher four times. Both were drawn at random, and among the four sites a random link takes 15 ms each way. The nearest of three takes about 6, and of four about 4.
 
-Clients and members now time their candidates and prefer the nearest. Candidates are still drawn by stake, and whoever fails is still left. The price is that a liar who is quickest everywhere gets up to three or four times its share of first tries. A member races once in an epoch, so that liar cannot win it again by failing.
+Clients and members now time their candidates and prefer the nearest. Candidates are still drawn by stake, and whoever fails is still left. The price is that a liar who is quickest everywhere gets up to three or four times its share of clients and members, and keeps them for as long as it does not fail them outright. A member races once in an epoch, so that liar cannot win it back.
 A candidate must first prove a nonce, since otherwise each switch would expose a booking to a new liar. That catches liars that fail most requests, and none that waits until it has been chosen.
 
 A client also hedges a nonce after twice the last proof's time, within 400 to 700 ms, where it waited 700. If the late member still answers first, the log was late, and the client goes back to that member.

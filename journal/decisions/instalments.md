@@ -25,6 +25,9 @@ Each cell has the p50/p99 in ms of the last two spells, on seed 1 and then on se
 Over capacity, at 18,000 a second, instalments change nothing that these runs can show: both booked 13,500 to 15,900 a second, with medians of 1.8 to 3.4 s. Deciding is the limit there, and it cannot begin before the seal.
 The simulation prices joining at a tenth of checking, which is a guess. It does not price the smaller batches of signatures.
 
+On four real peers and 16 cores, at 10,000 appointments a second, one run each gave a p50 and p99 of 276 and 457 ms, against 285 and 465 before this and [the shorter path](a-shorter-path.md). From seal to notarization took 36 ms against 41.
+Those cores check a payload in a few milliseconds, so there was little to gain. Seven peers with a liar among them carried 7,000 a second. Every history passed `check`. Instalments have not run on many machines.
+
 ## The design
 
 [mempool.md](../../docs/design/mempool.md#making-a-block) has the rules. The word "slice" was taken, by the thirds of a payload's signatures.
@@ -51,6 +54,19 @@ A lying leader can have a seat hold eight instalments of 1 MiB beside the last p
 - A seat that lacks both the last portion and the whole of an instalment needs two fetches, where a round allows for one.
 - A copy of a transaction is left out only if the earlier payload is whole by then, so a few more copies reach seats.
 - At over half of the hard limit, which is about 27,000 appointments a second, the last portion grows again.
+
+### What was tried against it
+
+A reviewer who had not written it read the code, and found no way to a false block. It found four ways for liars to gain time or room, which are fixed:
+
+| attack | fix |
+| --- | --- |
+| A batcher sends half of the cap first, six rounds ahead. All instalments are cut from that, and seats that are behind drop them | Instalments go at most three rounds ahead, after a third of the batchers have sent, and count each batcher only up to its stake's share |
+| A transaction of 4.3 MiB beside 4 MiB of instalments left no room for any booking | It keeps instalments from being cut, or else waits for the next payload |
+| After one false instalment, each other gave a sample of the time to spread, so a leader could make all others seal early | A round gives one sample. This has no test |
+| Unlisted instalments full of fold certificates cost each seat a core's second | An instalment with any is refused before it is checked |
+
+**Left:** an instalment's weight is known only once it is decoded, within a block's limits. So a lying leader can make a seat unpack 8 MiB for each instalment, and then drop it.
 
 ## Light payloads are not sealed early
 

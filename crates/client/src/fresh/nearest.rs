@@ -2,7 +2,7 @@
 //!
 //! Each proxy is timed once, when a caller has just had a proof and the present one is not near. It must first prove a nonce
 //! that no caller waits for, so a proxy that fails everything costs no booking any time. Proxies are still drawn by stake,
-//! and one that fails is still left, so being near wins a liar one try.
+//! and one that fails is still left, so a liar that is near can have at most three times its share of the clients.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

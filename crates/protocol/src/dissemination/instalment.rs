@@ -37,6 +37,8 @@ pub fn check(
     seats: Seats,
 ) -> Option<(Payload, Vec<PayloadId>)> {
     if portion != Portion::Last {
+        // A payload begins with its count of fold certificates, which every seat would have to check.
+        bytes.first().is_none_or(|folds| *folds == 0).then_some(())?;
         return Some((Payload::check_within(SIZE_MAX, bytes, committee, seats)?, Vec::new()));
     }
     let listed = bytes.strip_prefix(MARK).filter(|_| committee.pool().protocol().has(Rule::Instalments));
@@ -50,6 +52,19 @@ mod tests {
     use proofs::{Hash, Protocol, Round};
 
     use super::*;
+
+    #[test]
+    fn only_the_last_portion_may_have_folds() {
+        let log = fixtures::Log::busy(7);
+        let (pool, opening) = log.opening();
+        let bytes = Bytes::from(log.payload(&[log.folding(log.fold("dock/1", 7))]));
+        let is_taken =
+            |portion| check(bytes.clone(), (&pool.committee(opening.round), portion), Seats::from_iter([0]));
+        assert_eq!(
+            [Portion::Instalment(0), Portion::Last].map(|portion| is_taken(portion).is_some()),
+            [false, true]
+        );
+    }
 
     #[test]
     fn a_log_of_version_3_takes_no_payload_that_names_instalments() {

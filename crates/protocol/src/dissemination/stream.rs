@@ -136,8 +136,11 @@ impl Stream {
             }
         };
         self.join(cx);
-        if is_news && matches!(self.supply(), Supply::Ready(_) | Supply::Invalid) {
-            self.checked_at = Some(cx.now.tick);
+        // A round gives one sample, or its leader could set the time by which all others seal.
+        if is_news
+            && matches!(self.supply(), Supply::Ready(_) | Supply::Invalid)
+            && self.checked_at.replace(cx.now.tick).is_none()
+        {
             // What came before the last portion's first shred was no part of the time from a seal.
             self.last.first_shred_at.inspect(|first| pacemaker.spreading.note(cx.now.tick.since(*first)));
         }

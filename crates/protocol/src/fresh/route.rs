@@ -1,8 +1,8 @@
 //! Which batcher a member hands its roots to, if it is no batcher itself.
 //!
 //! A booking crosses that link four times. So once in an epoch, a member asks a few batchers that it has drawn by stake for
-//! the time, and turns to the first that answers. After any failure it draws by stake alone, so being quick wins a liar one
-//! try. The first batcher to prove a nonce after that race gets the member's transactions too.
+//! the time, and turns to the first that answers. After any failure it draws by stake alone. So a liar that is near can have up
+//! to four times its share of the members, until it fails them. The first batcher to prove a nonce after that race gets the member's transactions too.
 
 use proofs::pool::Pool;
 use proofs::{Epoch, PeerKey};
@@ -25,7 +25,7 @@ pub struct Route {
 enum Race {
     #[default]
     NotRun,
-    Among(Vec<PeerKey>),
+    Among(Vec<PeerKey>, AskId),
     Won,
     /// A batcher has since proved a nonce, and our proxy has yet to be told.
     Vetted(PeerKey),
@@ -43,16 +43,16 @@ impl Route {
             let mut racers = Vec::from_iter((1..RACERS).map(|_| draw_batcher(cx, pool)).chain([batcher]));
             racers.sort_unstable();
             racers.dedup();
-            let ask =
-                Message::Ask { id: AskId::OF_RACE, known: cx.chain.tip().height, query: Query::Fitness };
+            let id = AskId::of_race(cx.random() as u32);
+            let ask = Message::Ask { id, known: cx.chain.tip().height, query: Query::Fitness };
             cx.out.send_all(racers.iter().copied(), ask);
-            self.race = Race::Among(racers);
+            self.race = Race::Among(racers, id);
         }
         batcher
     }
 
-    pub fn handle_racer(&mut self, from: PeerKey) {
-        if matches!(&self.race, Race::Among(racers) if racers.contains(&from)) {
+    pub fn handle_racer(&mut self, from: PeerKey, id: AskId) {
+        if matches!(&self.race, Race::Among(racers, asked) if racers.contains(&from) && *asked == id) {
             (self.batcher, self.race) = (Some(from), Race::Won);
         }
     }
@@ -65,7 +65,7 @@ impl Route {
 
     pub fn leave(&mut self, batcher: PeerKey) {
         self.batcher.take_if(|ours| *ours == batcher);
-        if let Race::Among(racers) = &mut self.race {
+        if let Race::Among(racers, _) = &mut self.race {
             racers.retain(|racer| *racer != batcher);
         }
     }
@@ -75,5 +75,25 @@ impl Route {
         let Race::Vetted(batcher) = self.race else { return None };
         self.race = Race::Over;
         Some((self.epoch, batcher))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_race_is_won_once_and_only_by_a_racer_that_has_heard_the_question() {
+        let ([near, far, other], id) = ([1, 2, 3].map(|byte| PeerKey([byte; 32])), AskId::of_race(7));
+        let mut route = Route { race: Race::Among(vec![near, far], id), ..Route::default() };
+        for (from, id) in [(far, AskId::of_race(8)), (other, id), (near, id), (far, id)] {
+            route.handle_racer(from, id);
+        }
+        assert_eq!((route.batcher, route.take_vetted()), (Some(near), None));
+        let vetted = [far, near, near].map(|from| {
+            route.note_proof(from);
+            route.take_vetted().map(|(_, batcher)| batcher)
+        });
+        assert_eq!(vetted, [None, Some(near), None]);
     }
 }

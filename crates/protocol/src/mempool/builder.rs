@@ -17,7 +17,7 @@ use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
 use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
 use super::{LATE_ROUNDS, is_large};
-use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
+use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, SEALING_ROUNDS_MAX, Schedule, Timing};
 use crate::dissemination::{Payloads, Sealed, Supply, last_portion};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
@@ -335,8 +335,11 @@ impl Builder {
                 && (ahead == 0
                     || !has_unchecked
                     || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind);
-            let may_stream = schedule.pool().protocol().has(Rule::Instalments) && may_fill(round);
-            if !(is_due || may_stream && open.draft.has_instalment(limits)) {
+            // Seats that are a round or two behind would drop the shreds of a round that is further ahead.
+            let may_stream = ahead <= SEALING_ROUNDS_MAX
+                && schedule.pool().protocol().has(Rule::Instalments)
+                && may_fill(round);
+            if !(is_due || may_stream && open.draft.has_instalment(schedule.pool(), limits)) {
                 continue;
             }
             if !may_fill(round) {
@@ -353,7 +356,7 @@ impl Builder {
                     .then(|| pacemaker.forecast(cx.now, timing, ahead));
                 let earlier = payloads.own_instalments(round).take(open.draft.instalments).collect();
                 self.seal(cx, schedule, (round, earliest, earlier), latest, limits);
-            } else if open.draft.has_instalment(limits) {
+            } else if open.draft.has_instalment(schedule.pool(), limits) {
                 send_instalment(cx, schedule.pool().committee(round), &mut open.draft);
             }
         }

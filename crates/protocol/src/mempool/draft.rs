@@ -50,6 +50,8 @@ struct Offer {
     parts: BTreeMap<u8, Vec<(usize, TransactionId)>>,
     /// The weight of each broker's light transactions that this batcher was the first to send.
     brokers: HashMap<Option<BrokerId>, usize>,
+    /// The same for all brokers together.
+    checked: usize,
 }
 
 pub struct Draft {
@@ -83,6 +85,11 @@ fn share(stake: usize, others: impl Iterator<Item = (usize, usize)>, cap: usize)
         (left, stakes) = (left - wanted, stakes - stake);
     }
     left * stake / stakes
+}
+
+/// Whether a block has room for a heavy transaction, beside the instalments that were `sent` and the other half of the cap.
+fn has_room_for_heavy(sent: usize, heavy: usize, limits: Limits) -> bool {
+    sent + heavy + limits.payload / 2 <= BLOCK_WEIGHT_MAX
 }
 
 impl Draft {
@@ -147,6 +154,7 @@ impl Draft {
             account.is_governance() && self.light.weight_of(&(Class::Governance, broker, author)) == 0;
         let class = if governs { Class::Governance } else { Class::Ordinary };
         *offer.brokers.entry(broker).or_default() += if governs { 0 } else { weight };
+        offer.checked += weight;
         for evicted in self.light.push((class, broker, author), id, weight) {
             self.taken.remove(&evicted.item);
         }
@@ -171,14 +179,24 @@ impl Draft {
     }
 
     /// Whether an instalment may be cut off, which cannot be taken back. Instalments fill only half of a payload, so the other half
-    /// is shared among all who come before the seal. And none is cut while a broker has more than it may have at the seal.
-    pub fn has_instalment(&self, limits: Limits) -> bool {
-        let is_due = self.light.weight() >= INSTALMENT_WEIGHT
-            && self.instalments < INSTALMENTS_MAX
-            && 2 * (self.instalments + 1) * INSTALMENT_WEIGHT <= limits.payload;
-        is_due && {
-            let own = self.weight_of(self.heaviest());
-            own <= limits.one_broker.max(self.light.weight() + self.sent_weight() - own)
+    /// is shared among all who come before the seal. No batcher or broker gets more by coming early than it could at the seal.
+    pub fn has_instalment(&self, pool: &Pool, limits: Limits) -> bool {
+        let with_it = (self.instalments + 1) * INSTALMENT_WEIGHT;
+        if self.light.weight() < INSTALMENT_WEIGHT
+            || self.instalments == INSTALMENTS_MAX
+            || 2 * with_it > limits.payload
+        {
+            return false;
+        }
+        let due = |batcher| limits.payload * pool.batcher_stake(batcher) / pool.batchers_by_stake().len();
+        let earned: usize = self.offers.iter().map(|(batcher, offer)| offer.checked.min(due(*batcher))).sum();
+        let leaves_room = |(_, weight): &(_, usize)| has_room_for_heavy(with_it, *weight, limits);
+        earned >= with_it && self.has_honest_part(pool) && self.heavy.values().flatten().all(leaves_room) && {
+            let brokers = self.sent.keys().copied().chain([self.heaviest()]);
+            let (own, heaviest) =
+                brokers.map(|broker| (self.weight_of(broker), broker)).max().unwrap_or_default();
+            let strangers = heaviest.map_or(0, |_| self.weight_of(None));
+            own <= limits.one_broker.max(self.light.weight() + self.sent_weight() - own - strangers)
         }
     }
 
@@ -255,7 +273,9 @@ impl Draft {
         }
         // The cap may have fallen since the instalments were cut.
         let room = limits.payload.saturating_sub(sent).max(limits.payload / 4);
-        evicted.extend(light.resize(room.min(BLOCK_WEIGHT_MAX.saturating_sub(first_heavy + sent))));
+        // A heavy transaction that came too late to keep instalments from being cut waits for the next payload.
+        let kept = if sent == 0 || has_room_for_heavy(sent, first_heavy, limits) { first_heavy } else { 0 };
+        evicted.extend(light.resize(room.min(BLOCK_WEIGHT_MAX.saturating_sub(kept + sent))));
         evicted.iter().for_each(|each| _ = self.taken.remove(&each.item));
 
         let (mut total, mut weights) = (light.weight() + sent, BTreeMap::<_, usize>::new());

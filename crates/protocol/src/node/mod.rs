@@ -458,7 +458,9 @@ impl Roles {
         answer: Answer,
     ) {
         match (id, answer) {
-            (AskId::OF_RACE, _) => self.seat.prover.route.handle_racer(from),
+            (_, Answer::Fitness { may_vote: true, .. }) if id.is_of_race() => {
+                self.seat.prover.route.handle_racer(from, id)
+            }
             (_, answer) if id.is_of_root() => self.seat.prover.handle_answer(cx, (from, id), advance, answer),
             (_, answer) if Archivist::asked(id) => self.archivist.receive(cx, from, id, answer),
             (_, answer) if Manifests::asked(id) => self.joiner.handle_archived(cx, from, id, answer),

@@ -13,8 +13,14 @@ pub(crate) const NONCE_ROOTS_MAX: usize = 32;
 impl AskId {
     const FIRST_OF_ROOTS: u64 = 1 << 59;
 
-    /// The id under which a member asks several batchers the time, to learn which is nearest.
-    pub const OF_RACE: Self = Self(Self::FIRST_OF_ROOTS - 1);
+    /// The id under which a member asks several batchers the time, to learn which is nearest. No one can answer it early.
+    pub(crate) fn of_race(lot: u32) -> Self {
+        Self(Self::FIRST_OF_ROOTS + (1 << u32::BITS) + u64::from(lot))
+    }
+
+    pub(crate) fn is_of_race(self) -> bool {
+        self == Self::of_race(self.0 as u32)
+    }
 
     /// The id under which a member hands a root of nonces to a batcher.
     pub fn of_root(serial: u32) -> Self {

@@ -182,8 +182,10 @@ fn padded(log: &Log, broker: u32, count: usize) -> Vec<SignedTransaction> {
     (0..count).map(|_| log.sign(broker, &format!("dock/a={}", "x".repeat(16_000)))).collect()
 }
 
-fn cut_all(draft: &mut Draft, limits: Limits) -> Vec<SignedTransaction> {
-    std::iter::from_fn(|| draft.has_instalment(limits).then(|| draft.take_instalment())).flatten().collect()
+fn cut_all(draft: &mut Draft, log: &Log, limits: Limits) -> Vec<SignedTransaction> {
+    std::iter::from_fn(|| draft.has_instalment(log.genesis.pool(), limits).then(|| draft.take_instalment()))
+        .flatten()
+        .collect()
 }
 
 #[test]
@@ -192,7 +194,7 @@ fn instalments_leave_half_of_a_payload_for_brokers_that_come_late_and_repeat_not
     for broker in 0..2 {
         offer(&mut draft, &log, (broker, 0), padded(&log, broker.into(), 60), BLOCK_WEIGHT_MAX);
     }
-    let sent = cut_all(&mut draft, Limits { payload: cap, one_broker: cap });
+    let sent = cut_all(&mut draft, &log, Limits { payload: cap, one_broker: cap });
     assert_eq!(draft.instalments, 2);
     offer(&mut draft, &log, (2, 0), padded(&log, 2, 20), BLOCK_WEIGHT_MAX);
     let (told, rest) = seal(draft, &log, [cap; 2], 0);
@@ -206,11 +208,54 @@ fn instalments_leave_half_of_a_payload_for_brokers_that_come_late_and_repeat_not
 fn a_broker_gets_no_more_of_a_payload_by_coming_early() {
     let limits = Limits { payload: BLOCK_WEIGHT_MAX, one_broker: INSTALMENT_WEIGHT * 5 / 4 };
     let (log, mut draft, mut sent) = (Log::default(), Draft::default(), Vec::new());
+    draft.open_part(MemberId(1), 0);
     for part in 0..4 {
         offer(&mut draft, &log, (0, part), padded(&log, 0, 35), BLOCK_WEIGHT_MAX);
-        sent.extend(cut_all(&mut draft, limits));
+        sent.extend(cut_all(&mut draft, &log, limits));
     }
     assert_eq!(draft.instalments, 1);
     let (_, rest) = seal(draft, &log, [limits.payload, limits.one_broker], 0);
     assert!([sent, rest].concat().iter().map(|each| weight(each)).sum::<usize>() <= limits.one_broker);
+}
+
+#[test]
+fn a_batcher_that_sends_first_has_no_more_cut_into_instalments_than_its_stakes_share() {
+    let (log, mut draft, cap) = (Log::default(), Draft::default(), 4 * INSTALMENT_WEIGHT);
+    let limits = Limits { payload: cap, one_broker: cap };
+    for broker in 0..2 {
+        offer(&mut draft, &log, (0, broker), padded(&log, broker.into(), 60), BLOCK_WEIGHT_MAX);
+    }
+    assert!(cut_all(&mut draft, &log, limits).is_empty());
+    offer(&mut draft, &log, (1, 0), padded(&log, 2, 1), cap);
+    cut_all(&mut draft, &log, limits);
+    assert_eq!(draft.instalments, 1);
+}
+
+#[test]
+fn instalments_and_the_heaviest_transaction_do_not_together_shut_bookings_out() {
+    let (log, limits) = (Log::default(), [BLOCK_WEIGHT_MAX; 2]);
+    for comes_first in [true, false] {
+        let (mut draft, huge) = (Draft::default(), log.sign(3, "dock/huge=1"));
+        let add_huge = |draft: &mut Draft| {
+            draft.taken.insert(huge.id(), Some(huge.clone()));
+            draft.heavy.entry(Some(BrokerId(3))).or_default().push((huge.id(), BLOCK_WEIGHT_MAX * 11 / 20));
+        };
+        comes_first.then(|| add_huge(&mut draft));
+        for broker in 0..3 {
+            offer(&mut draft, &log, (broker, 0), padded(&log, broker.into(), 90), BLOCK_WEIGHT_MAX);
+        }
+        cut_all(&mut draft, &log, Limits { payload: limits[0], one_broker: limits[1] });
+        assert_eq!(draft.instalments, if comes_first { 0 } else { 8 });
+        (!comes_first).then(|| add_huge(&mut draft));
+        offer(&mut draft, &log, (3, 0), bookings(&log, 3, 10), BLOCK_WEIGHT_MAX);
+        let has_huge = |draft: &Draft| draft.taken.contains_key(&huge.id());
+        let told = draft.seal(
+            log.genesis.pool(),
+            Round(1),
+            Limits { payload: limits[0], one_broker: limits[1] },
+            0,
+            0,
+        );
+        assert_eq!((taken(&told[3].1, 0), has_huge(&draft)), (10, comes_first));
+    }
 }
