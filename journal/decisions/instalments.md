@@ -52,6 +52,7 @@ A lying leader can have a seat hold eight instalments of 1 MiB beside the last p
 
 - Each instalment has three spare shreds of its own, and lists its signers again.
 - A seat that lacks both the last portion and the whole of an instalment needs two fetches, where a round allows for one.
+- With every shred of every instalment lost until it was asked for, seven simulated peers saved every write, but skipped 2 rounds beside 19 that had instalments. The cause was not found. Our guess is the leader's budget for direct answers.
 - A copy of a transaction is left out only if the earlier payload is whole by then, so a few more copies reach seats.
 - At over half of the hard limit, which is about 27,000 appointments a second, the last portion grows again.
 
@@ -67,6 +68,21 @@ A reviewer who had not written it read the code, and found no way to a false blo
 | Unlisted instalments full of fold certificates cost each seat a core's second | An instalment with any is refused before it is checked |
 
 **Left:** an instalment's weight is known only once it is decoded, within a block's limits. So a lying leader can make a seat unpack 8 MiB for each instalment, and then drop it.
+
+### A test that is near its limit
+
+`one_skipped_round_at_four_fifths_of_capacity_leaves_no_lasting_queue` wants a p99 under 1,000 ms, on machines that are 86% busy. These are its p99s on seeds 1 to 6, of which it runs the first:
+
+| program | p99, ms |
+| --- | --- |
+| before | 914, 906, 1,035, 939, 943, 1,044 |
+| with [the shorter path](a-shorter-path.md) | 904, 946, 900, 924, 927, 1,036 |
+| and no early seal of light payloads | 1,223, 940, 974, 877, 1,068, 990 |
+| and instalments | 1,172, 1,158, 914, 940, 1,228, 1,142 |
+| and the fixes above, and the change below | 972, 985, 1,068, 918, 1,365, 1,011 |
+
+So it passes by luck, before and after, and its tail may be a tenth longer now. What makes that tail was not found.
+**We guessed** that batchers held themselves back whenever a part had crossed a seal on its way, and they now do so only for a second miss. That showed no clear gain, and has no test of its own.
 
 ## Light payloads are not sealed early
 

@@ -190,7 +190,8 @@ impl Draft {
         }
         let due = |batcher| limits.payload * pool.batcher_stake(batcher) / pool.batchers_by_stake().len();
         let earned: usize = self.offers.iter().map(|(batcher, offer)| offer.checked.min(due(*batcher))).sum();
-        let leaves_room = |(_, weight): &(_, usize)| has_room_for_heavy(with_it, *weight, limits);
+        let sent_max = self.sent_weight() + INSTALMENT_WEIGHT + LIGHT_WEIGHT_MAX;
+        let leaves_room = |(_, weight): &(_, usize)| has_room_for_heavy(sent_max, *weight, limits);
         earned >= with_it && self.has_honest_part(pool) && self.heavy.values().flatten().all(leaves_room) && {
             let brokers = self.sent.keys().copied().chain([self.heaviest()]);
             let (own, heaviest) =
