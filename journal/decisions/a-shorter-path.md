@@ -35,7 +35,7 @@ A candidate must first prove a nonce, since otherwise each switch would expose a
 
 A client also hedges a nonce after twice the last proof's time, within 400 to 700 ms, where it waited 700. If the late member still answers first, the log was late, and the client goes back to that member.
 
-**A wrong step.** At first every client tried all three proxies after its first proof. That cost nonces to clients that only renew a lease, and to those whose proxy is near already. Three tests that count a client's questions showed it.
+**A wrong step.** At first every client tried all three proxies after its first proof. That cost nonces to clients that only renew a lease, and to those whose proxy is near already. Five tests that count a client's questions showed it. A client now tries others only after an urgent proof, by a proxy whose round trip is over 15 ms.
 
 ## What it gained
 

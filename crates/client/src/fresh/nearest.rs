@@ -19,6 +19,8 @@ use crate::rpc::remote::Remote;
 use crate::state::demand::Urgency;
 use crate::state::proxies::PROXIES;
 
+/// A proxy whose round trip is this short is in the client's own region, and no other is tried.
+const NEAR: Duration = Duration::from_millis(15);
 /// A smaller difference may be chance, and to follow it would only bring all of a site's clients to its idlest member.
 const MARGIN: Duration = Duration::from_millis(8);
 /// A round trip is the least of so many, since a member's thread is often busy for a moment.
@@ -47,7 +49,7 @@ impl Core {
             None => within_time(self.round_trip(&*self.remotes.get(&present)?)).await,
         };
         timed.insert(present, usual);
-        let usual = usual.filter(|usual| *usual > MARGIN)?;
+        let usual = usual.filter(|usual| *usual > NEAR)?;
 
         // Any other that has been timed is no nearer, or has been left for a reason.
         let mut untimed = proxies.to_vec();
