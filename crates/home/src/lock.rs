@@ -20,7 +20,7 @@ pub fn lock(dir: &Path) -> Result<()> {
 pub fn hold(dir: &Path) -> Result<File> {
     let path = dir.join(LOCK);
     // In a container root may always have run a folder that another user made. The lock is then root's.
-    let is_roots = path.exists() && system::fs::other_owner_for_root(&path).is_none();
+    let is_roots = path.metadata().is_ok() && system::fs::other_owner_for_root(&path).is_none();
     if let Some(user) = crate::user_other_than_root(dir).filter(|_| !is_roots) {
         bail!(
             "nothing changed: {} belongs to user {user}, who could not read the files that root would make there. Run it \

@@ -2,7 +2,7 @@
 //!
 //! Each proxy is timed once, when a caller has just had a proof and the present one is not near. It must first prove a nonce
 //! that no caller waits for, so a proxy that fails everything costs no booking any time. Proxies are still drawn by stake,
-//! and one that fails is still left, so being near wins a liar one try.
+//! and one that fails is still left, so a liar that is near can have at most three times its share of the clients.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +19,8 @@ use crate::rpc::remote::Remote;
 use crate::state::demand::Urgency;
 use crate::state::proxies::PROXIES;
 
+/// A proxy whose round trip is this short is in the client's own region, and no other is tried.
+const NEAR: Duration = Duration::from_millis(15);
 /// A smaller difference may be chance, and to follow it would only bring all of a site's clients to its idlest member.
 const MARGIN: Duration = Duration::from_millis(8);
 /// A round trip is the least of so many, since a member's thread is often busy for a moment.
@@ -47,7 +49,7 @@ impl Core {
             None => within_time(self.round_trip(&*self.remotes.get(&present)?)).await,
         };
         timed.insert(present, usual);
-        let usual = usual.filter(|usual| *usual > MARGIN)?;
+        let usual = usual.filter(|usual| *usual > NEAR)?;
 
         // Any other that has been timed is no nearer, or has been left for a reason.
         let mut untimed = proxies.to_vec();
