@@ -1,5 +1,7 @@
 //! Whether a broker has been expelled, with as few questions to the registry as can show that.
 
+use std::collections::BTreeSet;
+
 use async_recursion::async_recursion as boxed;
 use proofs::registry::Topic;
 use proofs::{BrokerId, Header, Height};
@@ -32,6 +34,11 @@ impl Client {
         let ask = || core.registry_and_header(Topic::Account(broker), deadline);
         let (registry, later) = Box::pin(persist(deadline, ask)).await?;
         Ok(matches!(Membership::of(broker, &registry, &later), Membership::Expelled(_)))
+    }
+
+    /// Every broker that [`Self::is_expelled`] has learned of from a header that counts them.
+    pub fn known_expelled(&self) -> BTreeSet<BrokerId> {
+        self.core.known.expelled.read().keys().copied().collect()
     }
 
     /// The block that removed `broker`, once [`Self::is_expelled`] has said that one has. It is 0 if the broker had gone

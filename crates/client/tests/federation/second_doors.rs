@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use RowResult::{Already, Booked, Invalid};
@@ -12,7 +10,8 @@ use freight::{
     TripRequest, other_appointment,
 };
 use futures::future::join_all;
-use proofs::claims::Copies;
+use parking_lot::Mutex;
+use proofs::claims::{Copies, Entry, Fact};
 use proofs::{BrokerId, Height};
 use protocol::wire::{Query, keeper};
 use rand::seq::IndexedRandom;
@@ -160,6 +159,18 @@ async fn a_form_is_held_to_the_doors_that_its_load_has_now() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_form_cannot_respell_a_load_as_one_that_has_a_door() {
+    let dock = dock().await;
+    let desk = &dock.desks[1];
+    let id = desk.book(&stop(0, 8, "48213-1"), Some("one")).await.unwrap().value.id;
+    let rival = desk.book(&stop(1, 8, "4821301"), Some("another")).await.unwrap().value.id;
+    let respelled = async |key| other(desk.edit_load(&id, &renaming("48213-01"), Some(key)).await);
+    assert_eq!(respelled("harborline-first:1").await, Some(rival.clone()));
+    desk.cancel(&rival, None, None).await.unwrap();
+    assert_eq!(respelled("harborline-first:2").await, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_form_reads_only_what_is_new_at_its_own_facility() {
     let dock = dock().await;
     let plan = dock.desks[0].facility("F").await.unwrap();
@@ -167,30 +178,36 @@ async fn a_form_reads_only_what_is_new_at_its_own_facility() {
     let (plan, refuse) = (serde_json::from_value(plan).unwrap(), Stranding::Refuse);
     dock.desks[0].change_facility("G", &plan, Default::default(), refuse, None).await.unwrap();
     let (client, wire) = dock.federation.client();
-    let (desk, bytes) = (&desk_of(&client, 1).await, Arc::new(AtomicUsize::new(0)));
-    let counted = bytes.clone();
+    let (desk, heard) = (&desk_of(&client, 1).await, Arc::new(Mutex::new(Vec::<u8>::new())));
+    let noted = heard.clone();
     wire.tamper(move |_, message| {
-        counted.fetch_add(proofs::codec::encoded_len(&message), Relaxed);
+        noted.lock().extend(proofs::codec::encode(&message));
         vec![message]
     });
-    let bytes_of_form = async |facility: &str, load: &str| {
+    // A tag is random, so it is on the wire as it is, however densely a proof is written.
+    let tags_read_by_form = async |facility: &str, load: &str, tags: &BTreeSet<[u8; 10]>| {
         let request = AppointmentRequest { facility: facility.into(), ..stop(300, 8, load) };
-        bytes.store(0, Relaxed);
+        heard.lock().clear();
         let ended = desk.book(&request, Some(&format!("harborline-first:{facility} {load}"))).await;
-        (bytes.load(Relaxed), other(ended).is_some())
+        let bytes = heard.lock().clone();
+        let read = BTreeSet::from_iter(bytes.windows(10).filter(|it| tags.contains(*it)));
+        (read.len(), other(ended).is_some())
     };
-    bytes_of_form("G", "first").await;
+    tags_read_by_form("G", "first", &BTreeSet::new()).await;
 
     let rows = Vec::from_iter((0..1440).map(|nth| stop(nth / 72, nth % 24, &format!("L{nth}"))));
     assert_eq!(run(&dock.desks[1], sheet(&rows)).await, [Booked; 1440]);
     let copies = dock.brokers[1].client().list(&Copies(BrokerId(1)).folder(), Height(0)).await.unwrap().rows;
-    let listing = proofs::codec::encoded_len(&copies);
-    let (elsewhere, is_refused) = bytes_of_form("G", "L7").await;
-    assert!(!is_refused && elsewhere < listing / 2, "{elsewhere} bytes, and a listing has {listing}");
-    assert!(bytes_of_form("F", "L1439").await.1);
+    let tag =
+        |(_, entry): (_, Entry)| if let Fact::Claim { tag, .. } = entry.fact { Some(tag.0) } else { None };
+    let tags = &BTreeSet::from_iter(copies.iter().filter_map(Entry::parse_copy).filter_map(tag));
+    // A proof may show the rows on either side of each day's range.
+    let (elsewhere, is_refused) = tags_read_by_form("G", "L7", tags).await;
+    assert!(!is_refused && elsewhere <= 64, "it read {elsewhere} of another facility's appointments");
+    assert_eq!(tags_read_by_form("F", "L1439", tags).await, (1440, true));
     dock.desks[1].book(&stop(900, 8, "far"), Some("far")).await.unwrap();
-    let (again, is_refused) = bytes_of_form("F", "far").await;
-    assert!(is_refused && again < listing / 2, "{again} bytes, and a listing has {listing}");
+    let (again, is_refused) = tags_read_by_form("F", "far", tags).await;
+    assert!(is_refused && again <= 64, "it read {again} appointments again");
 }
 
 #[tokio::test(start_paused = true)]

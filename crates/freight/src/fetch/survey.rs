@@ -255,13 +255,14 @@ impl Freight {
         if count == 0 {
             return Ok(no_one());
         }
-        let known = &mut *self.known().expelled.lock().await;
-        if known.len() < count as usize {
-            // The client then knows when each has left, too.
-            Box::pin(self.client().is_expelled(resource.owner, header)).await?;
-            *known =
-                Arc::new(Box::pin(self.client().known_registry(Topic::Expelled)).await?.expelled().collect());
+        let known = self.known().expelled.lock().clone();
+        if known.len() >= count as usize {
+            return Ok(known);
         }
+        // Requests share this read, and the client then knows when each broker has left, too.
+        Box::pin(self.client().is_expelled(resource.owner, header)).await?;
+        let known = &mut *self.known().expelled.lock();
+        *known = Arc::new(self.client().known_expelled());
         Ok(known.clone())
     }
 

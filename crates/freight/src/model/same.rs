@@ -38,6 +38,20 @@ fn joined(name: &str) -> String {
     runs.flat_map(|run| &run[run.iter().position(|each| *each != '0').unwrap_or(run.len() - 1)..]).collect()
 }
 
+/// The same, where a separator ends a number. One that stands between two numbers is kept, or `1-12` would be `11-2`.
+fn apart(name: &str) -> String {
+    let mut kept = String::new();
+    for part in name.split(|each: char| !each.is_alphanumeric()) {
+        if kept.ends_with(|each: char| each.is_ascii_digit())
+            && part.starts_with(|each: char| each.is_ascii_digit())
+        {
+            kept.push('-');
+        }
+        kept.push_str(&joined(part));
+    }
+    kept
+}
+
 /// `name` without the zeros that end its fraction, if it has a fraction and no letter.
 fn decimal(name: &str) -> Option<String> {
     let (whole, fraction) = name.rsplit_once(['.', ',']).filter(|_| !name.contains(char::is_alphabetic))?;
@@ -93,10 +107,7 @@ impl Load {
             Some((whole, "0" | "00")) if is_number(whole) => whole,
             _ => &name,
         };
-        let apart = whole.split(|each: char| !each.is_alphanumeric()).map(joined);
-        BTreeSet::from_iter(
-            [joined(whole), joined(&String::from_iter(apart))].into_iter().chain(decimal(&name)),
-        )
+        BTreeSet::from_iter([joined(whole), apart(whole)].into_iter().chain(decimal(&name)))
     }
 
     /// A short hash of each reading.
@@ -171,6 +182,15 @@ mod tests {
         for (one, other) in [("48213-10", "48213-1"), ("48,021", "48,210"), ("48201", "48021"), ("1000", "1")]
         {
             assert!(!are_same(one, other), "{one} and {other}");
+        }
+    }
+
+    #[test]
+    fn names_with_other_numbers_are_other_loads() {
+        for (one, other) in
+            [("2027-01-11", "2027-11-01"), ("LD-001-12", "LD-011-02"), ("48,021", "4821"), ("7-01", "71")]
+        {
+            assert!(!load(one, "{}").is_same(&load(other, "{}")), "{one} and {other}");
         }
     }
 

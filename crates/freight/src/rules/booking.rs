@@ -71,7 +71,7 @@ impl Attempt<'_> {
                 self.check_is_new(&survey.views, wanted.span(), load, is_alike)?;
                 self.secret()?.id_for(request_key)
             }
-            None => self.unused_id(survey, self.ask, planned)?,
+            None => self.unused_id(survey, self.ask, &Vec::from_iter(planned.iter().map(|it| it.id)))?,
         };
         let placing = if order.source == Source::Batch {
             self.place_as_forecast(survey, (id, order), planned)?
@@ -139,10 +139,10 @@ impl Attempt<'_> {
         Ok(placing)
     }
 
-    /// An id for the booking `ask` that none of the `planned` has. The transaction depends on the id's record, so no id is used twice.
-    pub fn unused_id(&self, survey: &Survey, ask: &Ask, planned: &[Spot]) -> Result<Id, Stop> {
+    /// An id for the booking `ask` that is none of the `planned`. The transaction depends on the id's record, so no id is used twice.
+    pub fn unused_id(&self, survey: &Survey, ask: &Ask, planned: &[Id]) -> Result<Id, Stop> {
         let mut tries = 0..IDS_TRIED_MAX;
-        for id in unnamed_ids(ask, self.secret()?).filter(|id| planned.iter().all(|it| it.id != *id)) {
+        for id in unnamed_ids(ask, self.secret()?).filter(|id| !planned.contains(id)) {
             if !self.own_claims(survey, Some((Page::FIRST, &[id.tag()].into())))?.is_empty() {
                 continue;
             }

@@ -312,8 +312,10 @@ impl Attempt<'_> {
             self.require_fresh()?;
             return Ok(Decision::of(()));
         }
-        if old.as_ref().is_none_or(|old| !old.is_same(&new)) {
-            self.check_first_change(placed.site.resource(), (&new, placed.span), twin::Wish::Door)?;
+        if old.as_ref().is_none_or(|old| !new.readings().is_subset(&old.readings())) {
+            let wish =
+                old.as_ref().filter(|old| old.is_same(&new)).map_or(twin::Wish::Door, twin::Wish::Respelling);
+            self.check_first_change(placed.site.resource(), (&new, placed.span), wish)?;
         }
         let sealing = || Need::SealedLoad(new, keys::edited_load(self.name, id), placed.site.title.clone());
         let sealed = or_need(self.facts.sealed.as_ref(), sealing)?;

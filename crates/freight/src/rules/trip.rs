@@ -103,14 +103,20 @@ impl Attempt<'_> {
                 lock.take(order.reach(&survey.site), search)?;
             }
         }
-        let (mut placings, mut planned, mut parts) = (BTreeMap::new(), Vec::new(), Vec::new());
-        for (index, narrowed) in self.turns(&stops)? {
+        // To arrange the stops can take a second, and each need has the rule run again. So the ids' needs come first.
+        let mut ids = Vec::new();
+        for (index, (order, survey)) in stops.iter().enumerate() {
             let id = match looks_for_twins {
-                true => self.unused_id(read[index], &legs.orders[index].ask(None)?, &planned)?,
+                true => self.unused_id(survey, &order.ask(None)?, &ids)?,
                 false => drawn[index],
             };
-            let placing =
-                self.place(read[index], (id, &narrowed), &planned, Vec::new()).map_err(at_stop(index))?;
+            ids.push(id);
+        }
+        let (mut placings, mut planned, mut parts) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (index, narrowed) in self.turns(&stops)? {
+            let placing = self
+                .place(read[index], (ids[index], &narrowed), &planned, Vec::new())
+                .map_err(at_stop(index))?;
             planned.push(placing.spot());
             parts.push(placing.claims.clone());
             placings.insert(index, (placings.len(), placing));

@@ -53,6 +53,8 @@ pub enum Wish<'a> {
     Row(&'a Order),
     /// This time for this appointment. A move adds no door, so only another one at that time is in its way.
     Move(Id, Span),
+    /// Another spelling for this load. The doors that it has already are not in its way, but those of a further reading are.
+    Respelling(&'a Load),
 }
 
 /// The id of the other appointment of its load, if that is what a refusal with these `words` is about.
@@ -221,7 +223,7 @@ impl Standing {
                  (`second_door`, `--second-door`)",
                 self.difference(order)
             ),
-            Wish::Door | Wish::Move(..) => format!("at {}", self.as_now(now).facility),
+            Wish::Door | Wish::Move(..) | Wish::Respelling(_) => format!("at {}", self.as_now(now).facility),
         };
         self.refusal(&rest, now)
     }
@@ -248,7 +250,7 @@ impl Attempt<'_> {
         let others = or_need(self.facts.other_doors.get(&load), || Need::OtherDoors(load.clone(), taker))?;
         let (parts, withheld) = match wish {
             Wish::Row(order) => (order.parts().0, &*order.withheld),
-            Wish::Door | Wish::Move(..) => (&[][..], &BTreeSet::new()),
+            Wish::Door | Wish::Move(..) | Wish::Respelling(_) => (&[][..], &BTreeSet::new()),
         };
         let standing = |nth: usize| Standing::new(others.ends[nth].each_ref(), withheld);
         let in_the_way = others.in_the_way.get_or_init(|| {
@@ -256,6 +258,9 @@ impl Attempt<'_> {
                 Vec::from_iter((0..others.ends.len()).map(standing).filter(|it| it.awaits(lock.load, now)));
             if let Wish::Move(id, span) = wish {
                 all.retain(|it| it.newest.placed.id != id && it.newest.placed.span.overlaps(span));
+            }
+            if let Wish::Respelling(old) = wish {
+                all.retain(|it| !it.newest.has_same(old));
             }
             let found = all.into_iter().map(|it| (self.claimants(&it, parts, now), it)).collect();
             let unmatched = self.matched(found, parts, now).into_iter().filter(|(part, _)| part.is_none());

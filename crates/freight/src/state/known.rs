@@ -70,7 +70,7 @@ pub struct Known {
     /// A holder's part of a page that has been swept, at one height. Each weighs as much as its claims.
     pub swept: Cache<(claims::Resource, Page, BrokerId, proofs::Height), Sweep, 32_768>,
     /// Every broker that is known to have left the federation, or been expelled.
-    pub expelled: tokio::sync::Mutex<Expelled>,
+    pub expelled: Mutex<Expelled>,
     /// Each broker's name, and the keys of its [sealing terms](crate::model::keys::sealing_terms).
     pub brokers: Cache<BrokerId, Arc<(String, [proofs::Key; 2])>, 4096>,
     /// The last page of each appointment that version 1 booked for this broker, by facility.
