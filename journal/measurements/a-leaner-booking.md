@@ -25,9 +25,9 @@ At 12,000 a second the peers sent 3,300 bytes a booking, down from 6,000, and a 
 bytes of details the median rose from 272 to 295 ms, which is why a held read no longer waits out its 8 ms.
 
 On a day crowded with a rival's claims, a booking's median stayed at 200 ms, and races for a door ended in 659 ms against
-655, with 13 KB sent for each request against 34. **Listing a day of 5,000 was slower** in the one run that compared it:
-a median of 178 ms against 157 over HTTP, and 416 against 346 by the command. That was not repeated or profiled, so it
-may be the busy machine, or the price of writing out implied nodes.
+655, with 13 KB sent for each request against 34. **Listing a day of 5,000 is probably slower:** medians of 178 and 185 ms
+over HTTP in two runs, against 157 in one, and 416 and 413 by the command, against 346. It was not profiled. The suspects
+are the hold of 8 ms, which has since been cut, and writing out implied nodes.
 
 ## What was removed
 
