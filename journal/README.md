@@ -35,6 +35,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [an-owners-move](decisions/an-owners-move.md) | The design by which an owner could move a visitor, which is not built |
 | [dense-forms](decisions/dense-forms.md) | Proofs, folds and batches without what the reader can work out, and fetching only what has changed |
 | [a-leaner-booking](measurements/a-leaner-booking.md) | A fifth less CPU a booking, and why 15,000 a second on 12 cores is still missed |
+| [a-shorter-path](decisions/a-shorter-path.md) | When a leader asks for a read index, and why clients and members prefer near peers |
+| [instalments](decisions/instalments.md) | Sending a payload while it fills, against sealing later |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |

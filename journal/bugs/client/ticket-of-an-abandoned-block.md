@@ -22,3 +22,6 @@ A separate check rolled every disk back past two bookings. The second had read a
 
 The same check saw that `keeps_heights` was set though lying salvages could hide a block. From version 4 it needs salvages for 67 seats beyond any that liars could hold, and under earlier versions tickets do not rest on it.
 A first try asked for 133 seats. That was too many for three of five equal firms, of which only one can lie, and an existing test caught it.
+
+**One fault test was changed.** `brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewer_cannot` recovers from two peers of five, and accepts the loss `unproved`. It wanted "failed" for a ticket whose window goes past the last kept block.
+Either salvage could hide a block there, so the test now wants exactly "unknown" for such a window, and exactly "failed" for one that was kept whole. Its faults and timing are the same.

@@ -212,7 +212,7 @@ mod tests {
             let tip = tip.unwrap().verify(log.genesis.pool().federation(), &log.certified(7)).unwrap();
             let [old, dense] = [proofs::Protocol::V3, proofs::Protocol::V4]
                 .map(|form| is_pending(&tip, &CompressedFold::under(form, log.fold("dock/1", 7))));
-            assert_eq!((old, dense), (true, protocol == proofs::Protocol::V4));
+            assert_eq!((old, dense), (true, protocol.has(proofs::Rule::DenseFolds)));
         }
     }
 
