@@ -82,7 +82,7 @@ pub fn run(args: &Args) -> Result<()> {
         let is_denied = error
             .downcast_ref()
             .is_some_and(|cause: &io::Error| cause.kind() == io::ErrorKind::PermissionDenied);
-        match is_denied && cfg!(unix) {
+        match is_denied {
             true => anyhow!(
                 "{error:#}. If root has left files there, run `sudo chown -R $USER {}`",
                 args.dir.display()

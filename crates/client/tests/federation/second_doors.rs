@@ -200,7 +200,11 @@ async fn a_form_reads_only_what_is_new_at_its_own_facility() {
     let copies = dock.brokers[1].client().list(&Copies(BrokerId(1)).folder(), Height(0)).await.unwrap().rows;
     let tag =
         |(_, entry): (_, Entry)| if let Fact::Claim { tag, .. } = entry.fact { Some(tag.0) } else { None };
-    let tags = &BTreeSet::from_iter(copies.iter().filter_map(Entry::parse_copy).filter_map(tag));
+    let at_f = copies
+        .iter()
+        .filter_map(Entry::parse_copy)
+        .filter(|(at, _)| at.name.label.as_str().eq_ignore_ascii_case("F"));
+    let tags = &BTreeSet::from_iter(at_f.filter_map(tag));
     // A proof may show the rows on either side of each day's range.
     let (elsewhere, is_refused) = tags_read_by_form("G", "L7", tags).await;
     assert!(!is_refused && elsewhere <= 64, "it read {elsewhere} of another facility's appointments");

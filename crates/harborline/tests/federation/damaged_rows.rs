@@ -12,10 +12,14 @@ const ROWS: Range<usize> = 0..400;
 
 /// A federation that is founded on [`ROWS`], and its answer to one booking.
 fn founded(flags: &str) -> (Federation, Value) {
+    founded_on(ROWS, flags)
+}
+
+fn founded_on(rows: Range<usize>, flags: &str) -> (Federation, Value) {
     let import = tempfile::NamedTempFile::new().unwrap();
     let line =
         |nth| json!({"key": format!("dock/yard/{nth:03}"), "value": format!("load {nth:03}")}).to_string();
-    fs::write(&import, Vec::from_iter(ROWS.map(line)).join("\n")).unwrap();
+    fs::write(&import, Vec::from_iter(rows.map(line)).join("\n")).unwrap();
     let federation = Federation::start(&format!("{flags} --shards 1 --import {}", import.path().display()));
     let booked = federation.peers[0].book("dock/yard/new", "booked");
     has(&booked, json!({"result": "booked"}));
@@ -130,7 +134,7 @@ fn the_import_still_has_a_row_that_every_disk_loses_after_a_recovery() {
 
 #[test]
 fn another_logs_import_does_not_keep_a_shard_from_its_fellows_after_a_recovery() {
-    let other = Federation::start("--peers 1 --shards 1 --keys 10 --epoch-blocks 1000");
+    let (other, _) = founded_on(0..10, "--peers 1 --epoch-blocks 1000");
     let (mut federation, _) = founded("--peers 2 --epoch-blocks 1000");
     federation.stop(Signal::TERM);
     federation.run("dev recover").says(0, "resumes it");

@@ -138,9 +138,10 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
         ..booked["ticket"].as_str().unwrap().parse().unwrap()
     };
     // Only every block of its window can prove that. Either of the two salvages could be hiding a block after the last that was kept.
-    let last_kept = home::read_front(&federation.path("p0")).unwrap().predecessor().unwrap().last.header.height;
-    let is_proved =
-        never_sent.last_height() <= last_kept && !lost.iter().any(|height| (start + 1..=start + 64).contains(height));
+    let last_kept =
+        home::read_front(&federation.path("p0")).unwrap().predecessor().unwrap().last.header.height;
+    let is_proved = never_sent.last_height() <= last_kept
+        && !lost.iter().any(|height| (start + 1..=start + 64).contains(height));
     has(&outcome(&never_sent.to_string()), json!({"result": if is_proved { "failed" } else { "unknown" }}));
     // The new window knows nothing of the old log's writes, so it must not judge a read from then.
     let stale = json!({"read_height": start + 20, "federation": status["federation"], "reads": [SLOT], "writes": {SLOT: "load L3"}});

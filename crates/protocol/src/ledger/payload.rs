@@ -247,7 +247,10 @@ mod tests {
                 Payload::check(bytes.into(), &genesis.pool().committee(proofs::Round(1)), Seats::default())
                     .is_some()
             };
-            assert_eq!([Protocol::V3, Protocol::V4].map(is_taken), [true, protocol.has(proofs::Rule::ShortOffers)]);
+            assert_eq!(
+                [Protocol::V3, Protocol::V4].map(is_taken),
+                [true, protocol.has(proofs::Rule::ShortOffers)]
+            );
         }
     }
 
