@@ -58,7 +58,7 @@ A lying leader can have a seat hold eight instalments of 1 MiB beside the last p
 
 ### What was tried against it
 
-A reviewer who had not written it read the code, and found no way to a false block. It found four ways for liars to gain time or room, which are fixed:
+A reviewer who had not written it read the code, and found no way to a false block. It found five ways for liars to gain time or room, which are fixed:
 
 | attack | fix |
 | --- | --- |
@@ -66,8 +66,9 @@ A reviewer who had not written it read the code, and found no way to a false blo
 | A transaction of 4.3 MiB beside 4 MiB of instalments left no room for any booking | It keeps instalments from being cut, or else waits for the next payload |
 | After one false instalment, each other gave a sample of the time to spread, so a leader could make all others seal early | A round gives one sample. This has no test |
 | Unlisted instalments full of fold certificates cost each seat a core's second | An instalment with any is refused before it is checked |
+| An instalment of 33 KB unpacked to 8 MiB and 32,768 transactions before it was weighed | `Batch::decode_within` takes the instalment's limit. It refuses offers that would be longer before it decompresses them, and stops at an eighth of a block's transactions or checks |
 
-**Left:** an instalment's weight is known only once it is decoded, within a block's limits. So a lying leader can make a seat unpack 8 MiB for each instalment, and then drop it.
+The last fix refuses nothing that was valid, since a transaction weighs at least its bytes, and 256 for each check.
 
 ### A test that is near its limit
 

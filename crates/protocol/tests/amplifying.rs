@@ -83,4 +83,11 @@ fn a_batch_is_given_up_once_its_actions_outweigh_a_block() {
         Batch::decode(Batch::encode(log.genesis.id(), all.iter().map(|each| &**each))).is_some()
     };
     assert_eq!([682, 683].map(decodes), [true, false]);
+    let decodes_as_an_eighth = |count| {
+        let again = |_| log.act("b0", resolution.action().unwrap().as_ref().clone());
+        let all = Vec::from_iter((0..count).map(again));
+        let bytes = Batch::encode(log.genesis.id(), all.iter().map(|each| &**each));
+        Batch::decode_within(1 << 20, bytes).is_some()
+    };
+    assert_eq!([85, 86].map(decodes_as_an_eighth), [true, false]);
 }

@@ -129,6 +129,7 @@ fn outline<'a>(
     front: &'a Front,
     mut shape: &'a [u8],
     mut offers: &'a [u8],
+    count_max: usize,
 ) -> Option<(Vec<Tree<'a>>, Vec<&'a [u8]>)> {
     let (mut trees, mut found) = (Vec::with_capacity(front.signers.len()), Vec::new());
     while !shape.is_empty() {
@@ -138,7 +139,7 @@ fn outline<'a>(
         while unread > 0 {
             unread -= 1;
             match *shape.split_off_first()? {
-                OFFER if found.len() < BLOCK_TRANSACTIONS_MAX => {
+                OFFER if found.len() < count_max => {
                     let mut len = [0; 4];
                     len[..OFFER_LEN_BYTES].copy_from_slice(offers.split_off(..OFFER_LEN_BYTES)?);
                     found.push(offers.split_off(..u32::from_le_bytes(len) as usize)?);
@@ -157,12 +158,12 @@ fn outline<'a>(
 
 /// Decodes the transactions under some `trees`, and works out what each tree's signature must be of.
 ///
-/// An action can take 40 times its bytes once it is decoded, so `checks` stops that at what a block's weight allows.
+/// An action can take 40 times its bytes once it is decoded, so `checks` stops that at what the batch's weight allows.
 fn expand(
     federation: FederationId,
     trees: &[Tree],
     offers: &[&[u8]],
-    checks: &AtomicUsize,
+    (checks, checks_max): (&AtomicUsize, usize),
 ) -> Option<(Vec<Identified>, Vec<Signed>)> {
     let own =
         trees.iter().flat_map(|tree| offers[tree.offers.clone()].iter().map(|offer| (tree.signer, *offer)));
@@ -194,7 +195,7 @@ fn expand(
                 let transaction = Transaction::within(shared.clone(), range)
                     .filter(|each| each.offer_bytes().len() == offer_len)?;
                 if let Some(own) = transaction.action().map(|action| action.checks())
-                    && checks.fetch_add(own, Ordering::Relaxed) + own > BLOCK_TRANSACTIONS_MAX
+                    && checks.fetch_add(own, Ordering::Relaxed) + own > checks_max
                 {
                     return None;
                 }
@@ -357,6 +358,12 @@ impl Batch {
 
     /// Returns nothing unless all of `bytes` are one batch.
     pub fn decode(bytes: Bytes) -> Option<Self> {
+        Self::decode_within(BATCH_OFFER_BYTES_MAX, bytes)
+    }
+
+    /// The same for a batch that may be only part of a block. Its offers unpack to at most `offer_bytes_max`, and it has no
+    /// greater share of a block's transactions or checks. Work stops at the first limit that is passed.
+    pub fn decode_within(offer_bytes_max: usize, bytes: Bytes) -> Option<Self> {
         if bytes.is_empty() {
             return Some(Self::default());
         }
@@ -367,7 +374,7 @@ impl Batch {
         let lens = is_shortened.then(|| <[u32; 2]>::deserialize(&mut shape)).transpose().ok()?;
         let compressed = shape.split_off(..compressed_len as usize)?;
         let random = shape.split_off(..lens.map_or(0, |[_, random]| random as usize))?;
-        let most = expansion_max(compressed.len() + random.len());
+        let most = expansion_max(compressed.len() + random.len()).min(offer_bytes_max);
         let offers_len = Some((offers_len & !SHORTENED) as usize).filter(|len| *len <= most)?;
         let offers = match lens {
             // An offer's length takes at most one byte more in the text than it does beside the expansion.
@@ -379,9 +386,11 @@ impl Batch {
             None => decompressed(compressed, offers_len)?,
         };
 
-        let ((trees, offers), checks) = (outline(&front, shape, &offers)?, AtomicUsize::new(0));
+        let count_max =
+            BLOCK_TRANSACTIONS_MAX.min(offer_bytes_max / (BATCH_OFFER_BYTES_MAX / BLOCK_TRANSACTIONS_MAX));
+        let ((trees, offers), checks) = (outline(&front, shape, &offers, count_max)?, AtomicUsize::new(0));
         let expanded = cores::split(trees.len(), CORE_TRANSACTIONS_MIN, |some| {
-            expand(federation, &trees[some], &offers, &checks)
+            expand(federation, &trees[some], &offers, (&checks, count_max))
         });
         let (transactions, signatures) = expanded.into_iter().collect::<Option<_>>()?;
         Some(Self {

@@ -157,3 +157,18 @@ fn offers_that_would_shrink_further_than_a_decoder_allows_keep_the_long_form() {
     let batch = Batch::decode(Batch::encode_under(Protocol::V4, federation, all.iter().map(|each| &**each)));
     assert_eq!(batch.map(|batch| batch.transactions().len()), Some(20));
 }
+
+/// Each of these compresses to little, so its length shows nothing of the work that it would cause.
+#[test]
+fn a_batch_with_a_lower_limit_unpacks_to_no_more_bytes_or_transactions_than_that_allows() {
+    let log = Log::default();
+    let long = log.sign(0, &format!("dock/a={}", "x".repeat(16_000)));
+    let short = log.sign(0, "dock/a=1");
+    let many = Vec::from_iter((0..64).map(|nth| log.sign(0, &format!("dock/{nth}=1"))));
+    let decodes = |limit, all: &[SignedTransaction]| {
+        Batch::decode_within(limit, Batch::encode(log.genesis.id(), all.iter().map(|each| &**each))).is_some()
+    };
+    assert_eq!([16_000, 17_000].map(|limit| decodes(limit, std::slice::from_ref(&long))), [false, true]);
+    assert_eq!([255, 256].map(|limit| decodes(limit, std::slice::from_ref(&short))), [false, true]);
+    assert_eq!([63, 64].map(|count| decodes(count * 256, &many)), [false, true]);
+}

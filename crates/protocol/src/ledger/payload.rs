@@ -119,7 +119,8 @@ impl Payload {
         }
         let (pool, mut rest, is_ours) = (committee.pool(), &bytes[..], checks(committee, seats));
         let certificates = Certificates::deserialize(&mut rest).ok()?;
-        let batch = Batch::decode(bytes.slice_ref(rest))?;
+        // A transaction weighs no less than its bytes, or than its checks' share of a block.
+        let batch = Batch::decode_within(weight_max, bytes.slice_ref(rest))?;
         // An action can be far dearer to check than to send, so the weight comes first.
         let weights = weigh(&batch);
         if weights.iter().copied().map(u64::from).sum::<u64>() > weight_max as u64 || Batch::is_joined(rest) {
