@@ -52,7 +52,7 @@ A lying leader can have a seat hold eight instalments of 1 MiB beside the last p
 
 - Each instalment has three spare shreds of its own, and lists its signers again.
 - A seat that lacks both the last portion and the whole of an instalment needs two fetches, where a round allows for one.
-- With every shred of every instalment lost until it was asked for, seven simulated peers saved every write, but skipped 2 rounds beside 19 that had instalments. The cause was not found. Our guess is the leader's budget for direct answers.
+- A lost instalment is [sent through other relays sooner](../bugs/consensus/lost-instalments.md) than a lost payload is, at the cost of the leader's bytes.
 - A copy of a transaction is left out only if the earlier payload is whole by then, so a few more copies reach seats.
 - At over half of the hard limit, which is about 27,000 appointments a second, the last portion grows again.
 

@@ -3,6 +3,9 @@
 //! A few seats that are short are answered directly. If many are, relays have failed and all lack much the same
 //! shreds, so the leader sends those shreds through other relays, in a new *wave*. Liars alone hold too few seats to
 //! call for a wave in a round that is on time, and can have the leader send only its budget.
+//!
+//! An instalment's wave comes sooner, since seats that were answered count towards it too. Each portion has its own budget,
+//! which may go to other seats than the next one's does, and a seat that lacks any portion cannot vote.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +17,7 @@ use proofs::seats::{ONE_HONEST, Seats};
 use super::Host;
 use super::shred::{self, Routes, Sealed, WAVES};
 use crate::runtime::Context;
-use crate::wire::{PayloadId, Shred};
+use crate::wire::{PayloadId, Portion, Shred};
 
 /// What a leader sends in direct answers between two resends of its proposal, in whole payloads.
 const DIRECT_PAYLOADS: usize = 2;
@@ -37,6 +40,8 @@ pub struct Spread {
     direct_max: usize,
     /// The members that have asked since then, each with the shreds that it holds, unless it has been answered.
     askers: BTreeMap<MemberId, Option<Seats>>,
+    /// The seats of all who have asked since the last wave, answered or not.
+    asked: Seats,
 }
 
 impl Spread {
@@ -61,6 +66,7 @@ impl Spread {
             direct: 0,
             direct_max,
             askers: BTreeMap::new(),
+            asked: Seats::default(),
         };
         if spread.id().len > 0 {
             let all = spread.committee.members().into_iter().map(|member| (member, Seats::default()));
@@ -113,8 +119,12 @@ impl Spread {
             return;
         }
         self.answer(cx, from, held);
-        let seats = self.short().map(|(member, _)| self.committee.seats_of(member).count());
-        if seats.sum::<usize>() >= ONE_HONEST {
+        self.asked |= self.committee.seats_of(from);
+        let seats = match self.sealed.portion() {
+            Portion::Instalment(_) => self.asked.count(),
+            Portion::Last => self.short().map(|(member, _)| self.committee.seats_of(member).count()).sum(),
+        };
+        if seats >= ONE_HONEST {
             self.answer_all(cx);
         }
     }
@@ -141,6 +151,7 @@ impl Spread {
         let short = Vec::from_iter(self.short());
         if !short.is_empty() {
             self.wave(cx, short);
+            self.asked = Seats::default();
         }
         self.askers.values_mut().for_each(|held| *held = None);
     }

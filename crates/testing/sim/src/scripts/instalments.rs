@@ -63,8 +63,7 @@ fn large_payloads_go_in_instalments_from_version_4_on() {
 #[test]
 fn instalments_that_are_lost_are_fetched_and_cost_no_round() {
     let Streamed { rounds, skipped } = stream(calm(7), true);
-    assert!(rounds.len() > 10, "{rounds:?}");
-    fixtures::may_fail(skipped == 0, format!("{skipped} rounds were skipped"));
+    assert!(rounds.len() > 10 && skipped == 0, "{skipped} were skipped, and {rounds:?} had instalments");
 }
 
 /// The liars are honest at most turns, so they keep winning terms.
