@@ -90,6 +90,8 @@ struct Chase<'a> {
     news: FuturesUnordered<BoxFuture<'a, News>>,
     /// The proxies that have had it, since all last had.
     tried: Vec<PeerKey>,
+    /// Those that have been taken off `tried` early, which each is only once.
+    forgiven: Vec<PeerKey>,
     /// How many copies have become overdue, and how many have been refused.
     timeouts: i32,
     refusals: u32,
@@ -119,6 +121,7 @@ impl Core {
             timer: Instant::now(),
             news: FuturesUnordered::new(),
             tried: Vec::new(),
+            forgiven: Vec::new(),
             timeouts: 0,
             refusals: 0,
             is_searching: false,
@@ -224,7 +227,23 @@ impl Chase<'_> {
             let silent = silent.filter(|proxy| proxy.transactions.has(&self.signed.id()));
             silent.for_each(|proxy| core.proxies.note_failure(&proxy.key, Failure::Silent));
         }
+        self.forgive_a_proxy(&overdue);
         self.send();
+    }
+
+    /// An honest proxy whose batcher swallows gives the transaction back, and turns to another batcher. If it has brought
+    /// receipts while the `overdue` copy was away, it is likelier to work than an untried one. A liar gains one more turn.
+    fn forgive_a_proxy(&mut self, overdue: &Sent) {
+        let (core, id) = (self.core, self.signed.id());
+        let has_recovered = |key: &PeerKey| {
+            *key != overdue.to.key
+                && !self.forgiven.contains(key)
+                && core.proxies.has_answered_since(key, overdue.at)
+                && core.remotes.get(key).is_some_and(|proxy| !proxy.transactions.has(&id))
+        };
+        if let Some(place) = self.tried.iter().position(has_recovered) {
+            self.forgiven.push(self.tried.remove(place));
+        }
     }
 
     fn send(&mut self) {
