@@ -80,10 +80,30 @@ The last fix refuses nothing that was valid, since a transaction weighs at least
 | with [the shorter path](a-shorter-path.md) | 904, 946, 900, 924, 927, 1,036 |
 | and no early seal of light payloads | 1,223, 940, 974, 877, 1,068, 990 |
 | and instalments | 1,172, 1,158, 914, 940, 1,228, 1,142 |
-| and the fixes above, and the change below | 972, 985, 1,068, 918, 1,365, 1,011 |
+| and the fixes above, and holding back only for a second miss | 972, 985, 1,068, 918, 1,365, 1,011 |
 
-So it passes by luck, before and after, and its tail may be a tenth longer now. What makes that tail was not found.
-**We guessed** that batchers held themselves back whenever a part had crossed a seal on its way, and they now do so only for a second miss. That showed no clear gain, and has no test of its own.
+So it passes by luck, before and after, and its tail may be a tenth longer now.
+
+**The skipped round does not make that tail.** With no skip at all, the last row's program gave 947, 1,381, 939, 1,189, 952 and 951 ms. Of the 880 simulated bookings in a spell, nine set the p99, so one round of 400 ms is enough.
+In the one run that was traced, such rounds came six seconds after the skip's queue had gone. Each had a payload that was sealed under 30 ms before its proposal, so coding, spreading, checking and deciding ran in series on busy cores.
+
+**We guessed** that batchers held themselves back whenever a part had crossed a seal on its way, and had them do so only for a second miss. That gained nothing, and was taken out. Nor did any of these, which were temporary switches on top of the dense forms:
+
+| option | seeds | mean p50 | mean p99 | at or over 1,000 |
+| --- | --- | --- | --- | --- |
+| **none** | 24 | 639 | 1,049 | 13 |
+| hold back only for a second miss | 24 | 632 | 1,032 | 13 |
+| no instalments | 12 | 642 | 1,010 | 6 |
+| clients prefer no near proxy | 12 | 630 | 1,044 | 8 |
+| light payloads are sealed early too | 6 | 656 | 1,085 | 3 |
+| a seal waits for one job, and not two | 12 | 629 | 1,036 | 5 |
+| no deciding ahead | 12 | 653 | 1,087 | 7 |
+| seals go by the quickest round, and not the mean | 12 | 629 | 1,020 | 5 |
+| a payload stays open for 120 ms at least | 12 | 616 | 997 | 5 |
+| both of the last two, the second only ahead of its round | 12 | 634 | 1,045 | 7 |
+| seal 40 ms sooner, and two nonces a trip for three | 12 | 703 | 979 | 3 |
+
+The p99s of single seeds differ by about 130 ms, so no mean here is surely better, and the lowest costs every booking 60 ms. The limit is about the median of this tail, and any change may tip the test either way.
 
 ## Light payloads are not sealed early
 

@@ -175,21 +175,16 @@ impl Batcher {
             return;
         }
         sent.sealed_at = Some(cx.now.tick);
-        let (mut left, mut has_queue) = (Vec::new(), self.backlog.oldest().is_some());
+        let mut left = Vec::new();
         for (number, part) in sent.parts.iter_mut().enumerate() {
-            let came_late = number >= taken.parts.len();
-            if came_late {
+            if number >= taken.parts.len() {
                 let is_slow =
                     |each: &mut Pending| is_large(&each.transaction) && self.backlog.misses(each) > 0;
                 self.travelling
                     .extend(part.extract_if(.., is_slow).map(|each| (taken.round.plus(LATE_ROUNDS), each)));
             }
             let mut is_taken = taken.parts.get(number).into_iter().flat_map(|part| part.iter());
-            for each in part.extract_if(.., |_| is_taken.next() != Some(&true)) {
-                // Some parts are always on their way as a payload is sealed. Only those that miss again are a queue.
-                has_queue |= !came_late || self.backlog.misses(&each) > 0;
-                left.push(each);
-            }
+            left.extend(part.extract_if(.., |_| is_taken.next() != Some(&true)));
         }
         let weight: usize = sent.parts.iter().flatten().map(|each| each.weight).sum();
         let earned = RESTART_WEIGHT.max(weight * 3 / 2);
@@ -200,7 +195,7 @@ impl Batcher {
         let (refused, left): (Vec<_>, Vec<_>) = left.into_iter().partition(has_had_its_tries);
         self.requeue(left);
         self.give_back(cx, &refused, self.busy(cx.now.tick));
-        let is_held_back = cap.is_strained() || has_queue && self.backlog.oldest().is_some();
+        let is_held_back = cap.is_strained() || self.backlog.oldest().is_some();
         let share = (taken.share as usize).min(if is_held_back {
             earned.max(self.backlog.beside_a_flood())
         } else {
