@@ -85,7 +85,7 @@ The last fix refuses nothing that was valid, since a transaction weighs at least
 So it passes by luck, before and after, and its tail may be a tenth longer now.
 
 **The skipped round does not make that tail.** With no skip at all, the last row's program gave 947, 1,381, 939, 1,189, 952 and 951 ms. Of the 880 simulated bookings in a spell, nine set the p99, so one round of 400 ms is enough.
-In the one run that was traced, such rounds came six seconds after the skip's queue had gone. Each had a payload that was sealed under 30 ms before its proposal, so coding, spreading, checking and deciding ran in series on busy cores.
+In the one run that was traced, two such rounds came three seconds after the skip's queue had gone. Each had a payload that was sealed under 30 ms before its proposal, so coding, spreading, checking and deciding ran in series on busy cores.
 
 **We guessed** that batchers held themselves back whenever a part had crossed a seal on its way, and had them do so only for a second miss. That gained nothing, and was taken out. Nor did any of these, which were temporary switches on top of the dense forms:
 
