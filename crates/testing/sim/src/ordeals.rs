@@ -422,8 +422,11 @@ async fn await_whole_archive(sim: &Sim, client: &Client) {
         await_registry((sim, client), ("new keepers", 1000), Topic::Keepers(shard), is_kept).await;
     }
     let is_unseated = |world: &mut World| {
-        let mut pools = world.hosts.iter().filter_map(|host| Some(host.status()?.0.pool));
-        pools.all(|pool| world.hosts.iter().all(|host| host.is_wanted || pool.find(&host.key).is_none()))
+        let mut pools = world.hosts.iter().filter_map(|host| Some(host.status()?.0.pool)).peekable();
+        // Crashes may have every survivor down at once, and then no one says that the dead have left.
+        pools.peek().is_some()
+            && pools
+                .all(|pool| world.hosts.iter().all(|host| host.is_wanted || pool.find(&host.key).is_none()))
     };
     sim.wait_until("the dead to leave the pool", is_unseated).await;
 }
