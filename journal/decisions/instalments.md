@@ -26,7 +26,7 @@ Over capacity, at 18,000 a second, instalments change nothing that these runs ca
 The simulation prices joining at a tenth of checking, which is a guess. It does not price the smaller batches of signatures.
 
 On four real peers and 16 cores, at 10,000 appointments a second, one run each gave a p50 and p99 of 276 and 457 ms, against 285 and 465 before this and [the shorter path](a-shorter-path.md). From seal to notarization took 36 ms against 41.
-Those cores check a payload in a few milliseconds, so there was little to gain. Seven peers with a liar among them carried 7,000 a second. Every history passed `check`. Instalments have not run on many machines.
+Those cores check a payload in a few milliseconds, so there was little to gain. Seven peers with a liar among them carried 7,000 a second. Every history passed `check`. [On 100 machines](../measurements/a-members-limit-with-instalments.md) instalments shortened seats' receiving and checking, and did not raise the highest rate.
 
 ## The design
 
