@@ -10,7 +10,7 @@ One machine cannot say. Its members share cores and one disk, and their bytes cr
 
 ## The answer
 
-**These members stop at 23,500 to 28,300 bookings a second, and at 26,800 without instalments, dense proofs and near proxies. So those three show no gain in the limit.**
+**Offered 40,000 a second, these members book 23,500 to 28,300, and 26,800 without instalments, dense proofs and near proxies. So those three show no gain in the limit.**
 At 20,000 a second they cut a booking's bytes by about a sixth, gateways' and keepers' CPU by an eighth or more, and a seat's receiving and checking after the seal by two-fifths.
 The limit is now deciding a full block, which seats begin only after its proposal, while a third of their cores' time is idle.
 
