@@ -37,6 +37,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [a-leaner-booking](measurements/a-leaner-booking.md) | A fifth less CPU a booking, and why 15,000 a second on 12 cores is still missed |
 | [a-shorter-path](decisions/a-shorter-path.md) | When a leader asks for a read index, and why clients and members prefer near peers |
 | [instalments](decisions/instalments.md) | Sending a payload while it fills, against sealing later |
+| [a-members-limit-with-instalments](measurements/a-members-limit-with-instalments.md) | Members with machines of their own stop at 23,500 to 28,300 bookings a second, and deciding is why |
+| [no-one-up-to-ask](testing/no-one-up-to-ask.md) | An ordeal struck again because every survivor was down |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |
@@ -120,6 +122,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 **The log**
 
 - [One leader could put an unsigned fold into a block](bugs/consensus/unsigned-fold.md)
+- [Lost instalments cost rounds](bugs/consensus/lost-instalments.md)
 - [Old disks forked a stuck log](bugs/consensus/old-disks.md)
 - [A damaged vote passed for a torn tail](bugs/storage/vote-in-a-torn-tail.md)
 - [Only a block's voters were asked for its state](bugs/consensus/only-voters-were-asked.md)
@@ -361,6 +364,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One webhook id for two changes, and two for one](bugs/gateway/webhook-ids.md)
 - [Webhooks out of turn, and small wrong answers of the gateway](bugs/gateway/webhooks-and-small-answers.md)
 - [An old refusal passed for a present fact](bugs/client/an-old-refusal-passed-for-a-fact.md)
+- [A transaction never went back to a proxy that had begun to work](bugs/client/never-back-to-a-proxy-that-works.md)
 - [A ticket of a block that a recovery abandoned is called failed](bugs/client/ticket-of-an-abandoned-block.md)
 
 **Freight and the console**
