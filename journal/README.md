@@ -574,6 +574,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The manual, read against the program](testing/manual-read-against-the-program.md)
 - [The last checks of release 0.2.0](testing/last-checks-of-0.2.0.md)
 - [The outside check of protocol version 4](testing/checks-of-version-4.md)
+- [The outside check of the archive's schedule, restores and tickets](testing/checks-of-the-schedule-and-restores.md)
+- [The outside check of instalments, dense forms and freight's pure core](testing/checks-of-instalments-and-dense-forms.md)
 
 ## The baseline
 
