@@ -19,7 +19,7 @@ The first five runs were of an optimized build of 151c0185. The rest were of a l
 | `torture`, below | 9309 | 4 | 251,575 | 0 |
 | `freight-large-pool` | 9310 | 23 | 23,666 | 0 |
 
-`ticket_read_in_a_lost_block` now passes. So do two scripts that are not in the repository: a keeper with another log's import serves at once after a recovery, and root gives its peer's keys to no other user.
+`ticket_read_in_a_lost_block` and `mending_meets_the_schedule` now pass. So do two scripts that are not in the repository: a keeper with another log's import serves at once after a recovery, and root gives its peer's keys to no other user.
 A `webhooks.toml` that only root can read still keeps a peer from starting, and the message names the cure.
 
 ## Instalments under faults
@@ -59,7 +59,6 @@ With seven members, one dead and five short, the last two then wait for the prop
 
 ## Not reached
 
-- `mending_meets_the_schedule`, so its fix has not been seen on real peers.
 - The first five runs on the later build, and instalments in a large pool, at the switch or in a recovery.
 - Power cuts, full disks, wrong clocks, `slow-links`, `archiving-*`, `twins`, `rogue`, the parts `keys-*`, and the other cases. So the spare lane met no slow line.
 - Upgrades from before 0.2.0, leases, Python and TypeScript as clients, and more than one machine.
