@@ -30,6 +30,7 @@ Its floor is 4 KB, so repairs never stop. Links of version 10, which 0.2.0 speak
 | no setting, before | about 15,000 | | |
 | the window, on the simulation's uplinks only | 4,720 | 628 | 1,150 |
 | the window on its downlinks too | 1,322 | 647 | 1,743 |
+| and the archivist learns its holders' speed, with dense forms | 1,062 | 624 | 996 |
 | `upload_kb_per_s`, with the window | 252 | 621 | 313 |
 
 **A wrong guess** was that the simulation needed the window only on its uplinks. There a message crosses the uplink and then, whole, the downlink, so three senders filled a receiver's line unseen. A real window spans both.
@@ -48,6 +49,8 @@ The window ran in a debug build, before the archivist learned its holders' speed
 | 2 Mbit/s up | 6.26; 0.65 | 44.6; 1.4 | 10; 9 | 97; 94 |
 | 2 Mbit/s both ways, four sites, 150,000 rows | 7.50; 0.99 | 35.7; 2.6 | 10; 10 | 79; 89 |
 | 2 Mbit/s up, ten voters | 14.3; 1.34 | 50.3; 4.4 | 6; 5 | 207; 229 |
+
+With all later changes, one run on 2 Mbit/s had a p50 of 0.82 s, and its slowest booking took 1.6 s.
 
 That test judged the simulation's links kinder than real ones: echoes take a fixed time, nothing is lost, and there is no other traffic.
 
