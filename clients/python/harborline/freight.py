@@ -168,6 +168,8 @@ class Appointments(Listed[Appointment]):
 
     unread: Sequence[str] = ()
     """The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any."""
+    next: str | None = None
+    """The `after` of the next page, if there is one."""
 
 
 class FreeDoors(Listed[DoorSlot]):
@@ -183,6 +185,8 @@ class Revisions(Listed[Revision]):
     stranded_spaces: Sequence[StrandedSpace] = ()
     unread: Sequence[str] = ()
     """The facilities and trailers that cannot be read. Their changes come once they can be."""
+    caught_up: bool = False
+    """Whether every change that had been saved when the feed began has been given. Only a feed with `progress` says so."""
 
 
 @dataclass(frozen=True)
@@ -524,15 +528,25 @@ class Freight:
         state: State | None = None,
         cancelled: bool = False,
         partial: bool = False,
+        first: Day | None = None,
+        last: Day | None = None,
+        facility: str | None = None,
+        q: str | None = None,
+        limit: int | None = None,
+        after: str | None = None,
     ) -> Appointments:
-        """This broker's appointments that start on that day or carry that load, at every facility.
+        """This broker's appointments at every facility, which start on that `day`, or from the day `first` to the day `last`.
+
+        `load` is a whole load, and `q` is part of a load or of any value in `details` or `private`. With any argument
+        from `first` on, the answer is one page, of 200 unless it has a `limit`. Its `next` is the `after` of the next.
 
         It fails if a facility cannot be read. A `partial` list names that in `unread` instead, and has the rest.
         """
-        found = json.loads(self._core.search(_search(day, load, state, cancelled, partial)))
-        listed = Appointments(_make(Appointment, each) for each in found["appointments"])
-        listed.unread = found.get("unread", [])
-        return dated(listed, found.get("block_time"))
+        search = _search(
+            day, first, last, load=load, state=state, cancelled=cancelled, partial=partial,
+            facility=facility, q=q, limit=limit, after=after,
+        )  # fmt: skip
+        return _page(self._core.search(search))
 
     def history(self, id: str) -> Listed[Revision]:
         """Every state that the appointment has been in, oldest first."""
@@ -542,12 +556,13 @@ class Freight:
         """A file for `harborline verify`, which proves the newest revision or the one at `height`."""
         return self._core.receipt(id, height)
 
-    def changes(self, *, after: str | int) -> ChangeFeed:
+    def changes(self, *, after: str | int, progress: bool = False) -> ChangeFeed:
         """Follows this broker's appointments from just after a place, such as `Broker.place()`.
 
+        With `progress`, an empty step says when the feed has `caught_up`, and again every 15 s.
         It refuses the places and heights that `Broker.watch` does.
         """
-        return ChangeFeed(self._core.changes(str(after), None), str(after))
+        return ChangeFeed(self._core.changes(str(after), None, progress), str(after))
 
     def put_trailer(
         self, trailer: str, day: Day, pallets: int, *, replaces: Replaces = "any", request_key: str | None = None
@@ -587,12 +602,21 @@ class Dock:
         self._facility = facility
 
     def visits(
-        self, day: Day | None = None, *, load: str | None = None, state: State | None = None, cancelled: bool = False
-    ) -> Listed[Appointment]:
-        """Every broker's appointments here on that day, or else for that load from 24 hours ago on."""
-        return _all(
-            Appointment, self._core.visits(self._facility, _search(day, load, state, cancelled)), "appointments"
-        )
+        self,
+        day: Day | None = None,
+        *,
+        load: str | None = None,
+        state: State | None = None,
+        cancelled: bool = False,
+        first: Day | None = None,
+        last: Day | None = None,
+        q: str | None = None,
+        limit: int | None = None,
+        after: str | None = None,
+    ) -> Appointments:
+        """Every broker's appointments here, chosen as by `Freight.appointments`. With no day, from 24 hours ago on."""
+        search = _search(day, first, last, load=load, state=state, cancelled=cancelled, q=q, limit=limit, after=after)
+        return _page(self._core.visits(self._facility, search))
 
     def visit(self, id: str, *, holder: str | None = None) -> Appointment:
         return _one(Appointment, self._core.visit(self._facility, id, _json(holder=holder)))
@@ -619,9 +643,9 @@ class Dock:
         evicted = self._core.evict_all(self._facility, _json(broker=broker, reason=reason), request_key)
         return _make(Evicted, json.loads(evicted))
 
-    def changes(self, *, after: str | int) -> ChangeFeed:
+    def changes(self, *, after: str | int, progress: bool = False) -> ChangeFeed:
         """Follows every appointment here, as `Freight.changes` follows this broker's own."""
-        return ChangeFeed(self._core.changes(str(after), self._facility), str(after))
+        return ChangeFeed(self._core.changes(str(after), self._facility, progress), str(after))
 
     def report(self, first: Day, last: Day) -> Listed[BrokerReport]:
         return _all(BrokerReport, self._core.report(self._facility, str(first), str(last)), "brokers")
@@ -630,8 +654,16 @@ class Dock:
         return str(json.loads(self._core.report(self._facility, str(first), str(last)))["csv"])
 
 
-def _search(day: Day | None, load: str | None, state: State | None, cancelled: bool, partial: bool = False) -> str:
-    return _json(day=None if day is None else str(day), load=load, state=state, cancelled=cancelled, partial=partial)
+def _search(day: Day | None, first: Day | None, last: Day | None, **rest: object) -> str:
+    days = {"day": day, "from": first, "to": last}
+    return _json(**{name: str(each) for name, each in days.items() if each is not None}, **rest)
+
+
+def _page(answer: str) -> Appointments:
+    found = json.loads(answer)
+    listed = Appointments(_make(Appointment, each) for each in found["appointments"])
+    listed.unread, listed.next = found.get("unread", []), found["next"]
+    return dated(listed, found.get("block_time"))
 
 
 def _is_skipped(time: datetime) -> bool:
@@ -689,5 +721,5 @@ def _revisions(answer: str) -> Revisions:
     found = json.loads(answer)
     revisions = Revisions(_make(Revision, each) for each in found["changes"])
     revisions.stranded_spaces = [_make(StrandedSpace, each) for each in found.get("stranded_spaces", ())]
-    revisions.unread = found.get("unread", [])
+    revisions.unread, revisions.caught_up = found.get("unread", []), found.get("caught_up", False)
     return revisions

@@ -1,6 +1,7 @@
 //! The freight layer, as Python calls it. Requests and answers cross as the JSON that the gateway uses.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use client::Broker;
@@ -24,14 +25,21 @@ pub struct Freight {
     secret: Secret,
     /// By the first call that needs it, since what a failure means depends on whether that call has a request key.
     opened: Arc<OnceCell<freight::Freight>>,
+    searches: Arc<Searches>,
     min_height: Height,
     is_fresh: bool,
+}
+
+struct Searches {
+    has_searched: AtomicBool,
+    index: freight::Index,
 }
 
 #[pyclass]
 pub struct ChangeFeed {
     waiter: Waiter,
     feed: freight::Feed,
+    progress: Option<freight::Progress>,
     /// What the last call returned. A signal's handler may have raised before its caller got that.
     given: Option<Step>,
 }
@@ -53,7 +61,8 @@ fn stranding(strand: bool) -> Stranding {
 
 impl Freight {
     pub fn new(waiter: Waiter, broker: Broker, secret: Secret) -> Self {
-        Self { waiter, broker, secret, opened: Arc::default(), min_height: Height(0), is_fresh: false }
+        let searches = Arc::new(Searches { has_searched: false.into(), index: freight::Index::in_memory() });
+        Self { waiter, broker, secret, opened: Arc::default(), searches, min_height: Height(0), is_fresh: false }
     }
 
     fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
@@ -235,7 +244,12 @@ impl Freight {
     }
 
     fn search(&self, py: Python, search: &str) -> PyResult<String> {
-        self.read(py, self.open(py, None)?.search(&parse(search)?))
+        let (freight, search): (_, freight::Search) = (self.open(py, None)?, parse(search)?);
+        // A script that searches once would gain nothing by an index.
+        match search.day.is_none() && self.searches.has_searched.swap(true, Ordering::Relaxed) {
+            true => self.read(py, self.searches.index.search(&freight, &search)),
+            false => self.read(py, freight.search(&search)),
+        }
     }
 
     fn barred(&self, py: Python) -> PyResult<String> {
@@ -278,12 +292,14 @@ impl Freight {
         Ok(receipt.map_err(raise_freight)?.to_file())
     }
 
-    fn changes(&self, py: Python, after: &str, visitors_at: Option<&str>) -> PyResult<ChangeFeed> {
-        let feed = self
-            .waiter
-            .wait(py, self.open(py, None)?.feed(visitors_at, parse_place(after)?))?
-            .map_err(raise_freight)?;
-        Ok(ChangeFeed { waiter: self.waiter, feed, given: None })
+    fn changes(&self, py: Python, after: &str, visitors_at: Option<&str>, progress: bool) -> PyResult<ChangeFeed> {
+        let (freight, after) = (self.open(py, None)?, parse_place(after)?);
+        let begin = async {
+            let feed = freight.feed(visitors_at, after).await?;
+            Ok((feed, if progress { Some(freight.progress().await?) } else { None }))
+        };
+        let (feed, progress) = self.waiter.wait(py, begin)?.map_err(raise_freight)?;
+        Ok(ChangeFeed { waiter: self.waiter, feed, progress, given: None })
     }
 
     fn put_trailer(
@@ -354,8 +370,8 @@ impl ChangeFeed {
         if let Some(given) = &self.given {
             return Ok(given.clone());
         }
-        let next =
-            async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), self.feed.next()).await.ok() };
+        let next = self.feed.next_or_progress(self.progress.as_mut());
+        let next = async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), next).await.ok() };
         let changes = self.waiter.wait(py, next)?.transpose().map_err(raise_freight)?;
         Ok(self.given.insert((self.feed.place().to_string(), changes.map(json))).clone())
     }

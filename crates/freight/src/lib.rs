@@ -61,15 +61,16 @@ pub use ops::batch::{Batch, BatchRequest, BatchRow, RowResult};
 pub use ops::board::{DoorSlot, FacilityDay, FreeDoors};
 pub use ops::changes::{AppointmentChange, AppointmentChanges, ChangeFeed};
 pub use ops::dock::{
-    BrokerReport, Dock, Evicted, EvictionRequest, Feed, Report, Ruling, VisitFeed, Whereabouts,
+    BrokerReport, Dock, Evicted, EvictionRequest, Feed, Progress, Report, Ruling, VisitFeed, Whereabouts,
 };
 pub use ops::facility::PlanChanges;
 pub use ops::follow::facility::FacilityWatch;
+pub use ops::index::Index;
 pub use ops::run::{TrailerEntry, TrailerRun, TrailerRuns};
-pub use ops::search::Search;
 pub use ops::site::{Facilities, Facility, FacilityEntry};
 pub use ops::trailer::{Capacity, SpaceRequest};
 pub use ops::trip::{TripRequest, TripSpace};
+pub use ops::wanted::Search;
 pub use ops::whole_plan::WholePlan;
 pub use ops::write::is_written_under;
 pub use receipt::{ClaimReceipt, DoorHeld, Receipt, Subject};

@@ -135,7 +135,7 @@ impl Gateway {
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
         let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
-        let freight = freight::Lazy::new(sealing);
+        let freight = freight::Lazy::new(sealing, home);
         let config = client::Config { host: Some(Arc::new(host::OwnPeer(peer.clone()))), ..config };
         Self {
             peer,
@@ -185,6 +185,7 @@ impl Gateway {
         tokio::spawn(forecast::keep(gateway.clone()));
         listeners::open(&gateway, &router).await;
         workers.handle().spawn(freight::lease::hold(gateway.clone()));
+        workers.handle().spawn(freight::index::resume(gateway.clone()));
         tokio::spawn(health::log_stalls(gateway.clone()));
         door::serve(loopback, None, router, gateway.drain()).await;
     }

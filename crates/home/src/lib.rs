@@ -249,6 +249,11 @@ impl Home {
         self.0.join("data")
     }
 
+    /// The gateway's index of its broker's appointments. The log has all that is in it, so it may be deleted at any time.
+    pub fn index(&self) -> PathBuf {
+        self.0.join("appointments.index")
+    }
+
     /// Has `fill` make the peer's `data`. One that is there already is kept as it is, since the peer may have run with
     /// it, unless it is marked as the remains of a try that was cut short.
     pub fn make_data(&self, federation: FederationId, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {

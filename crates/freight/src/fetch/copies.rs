@@ -8,7 +8,7 @@ use async_recursion::async_recursion as boxed;
 use client::{KeyRange, Snapshot};
 use proofs::BrokerId;
 use proofs::claims::{
-    self, Copies, Edit, Entry, Fact, Limits, Old, Page, Party, Position, Resource, Section, Sheet, Tag,
+    self, Copies, Edit, Entry, Fact, Limits, Old, Page, Party, Position, Resource, Section, Sheet,
     Target,
 };
 use proofs::read::Sieve;
@@ -111,9 +111,6 @@ pub async fn complete(
     Ok(())
 }
 
-/// Some claims of some pages, by position. `None` stands for all of the broker's claims in a page.
-pub type Targets = BTreeMap<(Resource, Page), BTreeSet<Option<Position>>>;
-
 impl Freight {
     /// The part that `holder` has of one `sheet` of `survey`, with its `old` claims. Requests at one height share that.
     pub(crate) async fn retold(
@@ -140,28 +137,5 @@ impl Freight {
             self.known().swept.weigh(place.clone(), |it| 1 + it.get().map_or(0, |it| it.view.claims().len()))
         };
         kept().get_or_try_init(read).await.cloned().inspect(|_| drop(kept()))
-    }
-    /// The tags of this broker's claims among `targets`.
-    pub(crate) async fn tags_of(
-        &self,
-        snapshot: &Snapshot,
-        targets: &Targets,
-    ) -> Result<BTreeSet<Tag>, Error> {
-        let (own, mut tags) = (Copies(self.broker_id()), BTreeSet::new());
-        let ranges = targets.keys().map(|(resource, page)| unsieved(own.at(resource, *page)[0].clone()));
-        for (rows, ((resource, page), targets)) in
-            snapshot.scan(&Vec::from_iter(ranges)).await?.iter().zip(targets)
-        {
-            let wants_all = targets.contains(&None);
-            for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
-                if let Fact::Claim { tag, .. } = entry.fact {
-                    tags.extend((wants_all || targets.contains(&Some(entry.position))).then_some(tag));
-                }
-            }
-            if wants_all {
-                tags.extend(Box::pin(self.old_tags(snapshot, resource, *page)).await?);
-            }
-        }
-        Ok(tags)
     }
 }

@@ -10,5 +10,6 @@ pub mod site;
 pub mod spacing;
 pub mod stories;
 pub mod survey;
+pub mod touched;
 pub mod upcoming;
 pub mod version_1;

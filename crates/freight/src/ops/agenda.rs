@@ -31,10 +31,11 @@ use crate::model::site::{Site, no_facility};
 use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
 use crate::ops::unread::read_each;
+use crate::ops::wanted::Wanted;
 use crate::replay::frozen::{Era, Recorded};
 use crate::replay::story::Placed;
 use crate::replay::survey::counted;
-use crate::{Appointment, Appointments, Error, Freight, Search};
+use crate::{Appointment, Appointments, Error, Freight};
 
 /// So many of one facility's pages are read with its plan, which is enough for a calendar.
 const PAGES_AHEAD_MAX: usize = 128;
@@ -109,7 +110,7 @@ impl Freight {
         self.search_days(facility, days, false).await
     }
 
-    /// The same, as a list that may be [`partial`](Search::partial).
+    /// The same, as a list that may be [`partial`](crate::Search::partial).
     #[boxed]
     pub async fn search_days(
         &self,
@@ -125,7 +126,7 @@ impl Freight {
             Some(id) => Some(self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
             None => None,
         };
-        self.list(snapshot, title.as_ref(), &days, &Search { partial, ..Search::default() }, |_| true).await
+        self.list(snapshot, title.as_ref(), &days, &Wanted { partial, ..Wanted::default() }, |_| true).await
     }
 
     /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted.
@@ -134,7 +135,7 @@ impl Freight {
         self.search_stranded(false).await
     }
 
-    /// The same, as a list that may be [`partial`](Search::partial).
+    /// The same, as a list that may be [`partial`](crate::Search::partial).
     #[boxed]
     pub async fn search_stranded(&self, partial: bool) -> Result<Appointments, Error> {
         let (snapshot, now) = (&self.snapshot().await?, self.now());
@@ -150,7 +151,7 @@ impl Freight {
         );
         let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
         // An appointment may start a day before its page, and its facility's date may be another day behind.
-        self.list(snapshot, None, &around(&days, 2), &Search { partial, ..Search::default() }, is_stranded)
+        self.list(snapshot, None, &around(&days, 2), &Wanted { partial, ..Wanted::default() }, is_stranded)
             .await
     }
 
@@ -159,10 +160,10 @@ impl Freight {
         snapshot: &Snapshot,
         at: Option<&Title>,
         days: &BTreeSet<Date>,
-        search: &Search,
+        wanted: &Wanted,
         is_wanted: impl Fn(&Placed) -> bool,
     ) -> Result<Appointments, Error> {
-        let has_cancelled = search.has_cancelled();
+        let has_cancelled = wanted.has_cancelled();
         let list = async {
             let (near, old) = &self.claims_near(snapshot, at, days, has_cancelled).await?;
             let read = |some: BTreeSet<Label>| {
@@ -174,10 +175,11 @@ impl Freight {
                 }
                 .boxed()
             };
-            let (stories, unread) = read_each(near.keys().cloned().collect(), search.partial, read).await?;
+            let (stories, unread) = read_each(near.keys().cloned().collect(), wanted.partial, read).await?;
             let mut found = Vec::from_iter(stories.into_iter().map(|story| story.newest()));
-            found.retain(|it| search.admits(it) && days.contains(&it.day()) && is_wanted(it));
-            Ok(Appointments { unread, ..self.listing(snapshot, found, days.first(), false).await? })
+            found.retain(|it| days.contains(&it.day()) && is_wanted(it));
+            let day = days.first().map(Date::to_string).unwrap_or_default();
+            Ok(Appointments { unread, day, ..self.choose(snapshot, wanted, found, false).await? })
         };
         self.client().bulk_read(Box::pin(list)).await
     }
@@ -200,7 +202,7 @@ impl Freight {
             }
             appointments.push(Appointment { holder, ..placed.check(load, now) });
         }
-        Ok(Appointments { height: height.0, day, changed, appointments, unread: Vec::new() })
+        Ok(Appointments { height: height.0, day, changed, appointments, unread: Vec::new(), next: None, indexed: false })
     }
 
     /// This broker's claims near `days`, and its records of version 1, whose facilities have an entry too. No facility is read.

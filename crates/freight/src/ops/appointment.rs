@@ -16,7 +16,7 @@ use crate::replay::story::Placed;
 use crate::state::plans::archive_deadline;
 use crate::{Appointment, Error, Freight};
 
-/// The appointments that start on one day, by each facility's own clocks.
+/// The appointments that a list or a search asked for, or one page of them.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Appointments {
     /// The certified height at which the list is proved complete, but for what is `unread`.
@@ -29,6 +29,12 @@ pub struct Appointments {
     /// The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread: Vec<String>,
+    /// The `after` of the next page, or null if this is the last.
+    #[serde(default)]
+    pub next: Option<String>,
+    /// Present, as true, if the gateway's index found them. Without the index the answer is the same, and may be slower.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub indexed: bool,
     /// When each last changed, by its `holder` and `id`. One that has not changed since protocol version 1 is left out.
     #[serde(skip)]
     pub changed: BTreeMap<(Option<String>, String), proofs::Time>,

@@ -10,14 +10,14 @@ use std::time::Duration;
 use async_recursion::async_recursion as boxed;
 use client::{Changes, Errand, Place};
 use futures::future::join_all;
-use proofs::claims::{Entry, Fact, Kind, Moment, Resource, Target};
+use proofs::claims::{Entry, Moment, Resource};
 use proofs::row::Row;
 use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
 
-use crate::fetch::copies::Targets;
+use crate::fetch::touched::Touched;
 use crate::model::load::Load;
 use crate::model::name::Id;
 use crate::model::old_keys;
@@ -91,6 +91,10 @@ pub struct AppointmentChanges {
     /// The facilities and trailers that cannot be read. Their changes come once they can be, and `height` stays before those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread: Vec<String>,
+    /// Present, as true, in a batch with no changes that says that the feed has caught up: every change that had been saved
+    /// when the feed began has been told. Only a feed that was asked for `progress` has such batches.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub caught_up: bool,
 }
 
 /// One change. The appointment's id and sequence together name the change for good, unless it is `unsaved`.
@@ -264,27 +268,16 @@ impl Freight {
         (copies, lapses): (&[Row], &[Lapse]),
         [from, to]: [Height; 2],
     ) -> Result<Vec<AppointmentChange>, Error> {
-        let (mut tags, mut moments): (BTreeSet<_>, BTreeSet<_>) =
-            lapses.iter().map(|lapse| (lapse.tag, lapse.moment())).unzip();
-        let mut amended = Targets::new();
+        let (mut moments, mut touched) = (BTreeSet::from_iter(lapses.iter().map(Lapse::moment)), Touched::default());
         for (resource, entry) in copies.iter().filter_map(Entry::parse_copy) {
             moments.insert(entry.moment());
-            _ = match entry.fact {
-                _ if resource.name.kind != Kind::Facility => false,
-                Fact::Claim { tag, .. } | Fact::Amendment { target: Target::Old(tag), .. } => {
-                    tags.insert(tag)
-                }
-                Fact::Amendment { target: Target::Claim(position), .. } => {
-                    amended.entry((resource, entry.page)).or_default().insert(Some(position))
-                }
-                Fact::Eviction => amended.entry((resource, entry.page)).or_default().insert(None),
-            };
+            touched.add(resource, &entry);
         }
         let snapshot = &self.at_least(to).snapshot().await?;
-        tags.extend(self.tags_of(snapshot, &amended).await?);
+        let mut ids = self.ids_touched(snapshot, touched).await?.ids();
+        ids.extend(lapses.iter().filter_map(|lapse| Id::in_tag(lapse.tag)));
 
-        let stories =
-            self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await?;
+        let stories = self.stories(snapshot, &Vec::from_iter(ids)).await?;
         for story in &stories {
             // A note may be false, or may have been overtaken.
             if story.newest().is_outdated(self.now()) {

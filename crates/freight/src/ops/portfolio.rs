@@ -414,8 +414,7 @@ impl Portfolio {
     async fn appointments_at(&self, resource: &Resource, pages: Vec<Page>) -> Result<Vec<Placed>, Error> {
         let snapshot = &self.freight.at_tip().snapshot().await?;
         let all = pages.into_iter().map(|page| ((resource.clone(), page), BTreeSet::from([None]))).collect();
-        let ids =
-            Vec::from_iter(self.freight.tags_of(snapshot, &all).await?.into_iter().filter_map(Id::in_tag));
+        let ids = Vec::from_iter(self.freight.ids_of(snapshot, &all).await?.ids());
         Ok(self.freight.stories(snapshot, &ids).await?.iter().map(Story::newest).collect())
     }
 }

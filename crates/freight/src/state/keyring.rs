@@ -32,6 +32,11 @@ impl Secret {
         Self { identity: SealingKey::from_seed(identity.seed()), sealing }
     }
 
+    /// A key for this program's own files, which no other program of its broker's can make.
+    pub(crate) fn own_digest(&self, purpose: &str) -> proofs::Hash {
+        proofs::Hash::of("own key", &(self.identity.seed(), purpose))
+    }
+
     /// Gives this secret and its clones the `sealing` key that they were made without.
     pub fn learn(&self, sealing: SealingKey) {
         _ = self.sealing.set(sealing);

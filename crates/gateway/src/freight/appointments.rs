@@ -181,14 +181,15 @@ pub async fn cancel_appointment(
     })
 }
 
-/// This broker's appointments that start on one day or carry one load, at every facility.
+/// Search this broker's appointments, at every facility.
 #[utoipa::path(get, path = "/v1/appointments", params(Search, Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
 pub async fn list_appointments(
     State(gateway): Shared,
     Query(since): Query<Since>,
     Query(search): Query<Search>,
 ) -> Reply<Appointments> {
-    Ok(Json(gateway.freight_since(since).await?.search(&search).await?))
+    let freight = gateway.freight_since(since).await?;
+    Ok(Json(gateway.freight.index.search(&freight, &search).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -241,6 +242,15 @@ pub async fn appointment_receipt(
     Ok(([(CONTENT_TYPE, "application/octet-stream")], receipt.to_file()))
 }
 
+#[derive(Deserialize, IntoParams)]
+pub struct Telling {
+    /// Also send an event with no changes, and with `caught_up`, once every change that was saved before this request has been
+    /// sent, and every 15 s from then on. Its id is a newer place to resume from.
+    #[serde(default)]
+    #[param(required = false)]
+    progress: bool,
+}
+
 /// Follow every change to this broker's appointments.
 ///
 /// A `changes` event holds `AppointmentChanges`, and its id is where to resume. An `error` event holds a `Problem` and
@@ -248,37 +258,39 @@ pub async fn appointment_receipt(
 #[utoipa::path(
     get,
     path = "/v1/appointment-changes",
-    params(Start, ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")),
+    params(Start, Telling, ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")),
     responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
 )]
 pub async fn appointment_changes(
     State(gateway): Shared,
     Query(start): Query<Start>,
+    Query(telling): Query<Telling>,
     Extension(room): Extension<Room>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
-    follow(gateway, None, start, room, headers).await
+    follow(gateway, None, (start, telling), room, headers).await
 }
 
 /// The events of this broker's own feed, or else of its facility `visitors_at`.
 pub async fn follow(
     gateway: Arc<Gateway>,
     visitors_at: Option<String>,
-    start: Start,
+    (start, Telling { progress }): (Start, Telling),
     room: Room,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let (freight, (from, doubt)) = (gateway.known_freight().await?, start.height(&gateway, &headers).await?);
     let feed = freight.feed(visitors_at.as_deref(), gateway.client().await?.vouched_place(from)).await?;
-    let later = stream::unfold(Some((feed, room)), async |feed| {
-        let (mut feed, room) = feed?;
+    let progress = if progress { Some(freight.progress().await?) } else { None };
+    let later = stream::unfold(Some((feed, progress, room)), async |feed| {
+        let (mut feed, mut progress, room) = feed?;
         let next = async {
             let kept = feed.kept_bytes().await?;
             hold(&mut room.lock(), kept)?;
-            feed.next().await.map_err(Refusal::from)
+            feed.next_or_progress(progress.as_mut()).await.map_err(Refusal::from)
         };
         let next = next.await;
-        let feed = next.is_ok().then_some((feed, room));
+        let feed = next.is_ok().then_some((feed, progress, room));
         Some((next, feed))
     });
     let (ids, first) = (Ids::of(&gateway), AppointmentChanges { height: from.0, ..Default::default() });

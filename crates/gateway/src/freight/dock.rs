@@ -14,7 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::FreightAnswer;
-use super::appointments::follow;
+use super::appointments::{Telling, follow};
 use crate::body::{Body, Room};
 use crate::cursor::Start;
 use crate::grant::{Grant, Scope};
@@ -121,17 +121,18 @@ pub async fn evict_broker(
 #[utoipa::path(
     get,
     path = "/v1/facilities/{id}/appointment-changes",
-    params(Start, ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")),
+    params(Start, Telling, ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")),
     responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
 )]
 pub async fn visit_changes(
     State(gateway): Shared,
     Path(id): Path<String>,
     Query(start): Query<Start>,
+    Query(telling): Query<Telling>,
     Extension(room): Extension<Room>,
     headers: HeaderMap,
 ) -> impl IntoResponse {
-    follow(gateway, Some(id), start, room, headers).await
+    follow(gateway, Some(id), (start, telling), room, headers).await
 }
 
 /// Each broker's dwell, late cancellations and no-shows at this broker's facility.

@@ -3,6 +3,7 @@
 mod appointments;
 mod dock;
 mod facilities;
+pub mod index;
 pub mod lease;
 mod trailers;
 
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::http::HeaderMap;
-use freight::{Appointment, ChangeKind, Error, Freight, Replaces, Saved, Secret, Space, State};
+use freight::{Appointment, ChangeKind, Error, Freight, Index, Replaces, Saved, Secret, Space, State};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use utoipa::{IntoParams, ToSchema};
@@ -27,6 +28,7 @@ use super::{Gateway, Reply};
 pub struct Lazy {
     secret: Secret,
     opened: OnceCell<Freight>,
+    index: Index,
 }
 
 /// What became of a request to book, move, cancel or give back.
@@ -89,8 +91,8 @@ pub struct Over {
 }
 
 impl Lazy {
-    pub fn new(secret: Secret) -> Self {
-        Self { secret, opened: OnceCell::new() }
+    pub fn new(secret: Secret, home: &home::Home) -> Self {
+        Self { secret, opened: OnceCell::new(), index: Index::in_file(home.index()) }
     }
 
     pub fn guard(&self, broker: client::Broker) -> client::Broker {
@@ -107,7 +109,7 @@ impl Gateway {
     /// The same for a read, whose caller may have named a height.
     pub(super) async fn freight_since(&self, since: Since) -> Result<Freight, Refusal> {
         self.client().await?;
-        let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
+        let (Lazy { secret, opened, .. }, writer) = (&self.freight, self.writer().await?);
         let least = self.least(since.min_height).await?;
         let open = || Box::pin(Freight::open(writer.clone(), secret.clone()));
         Ok(opened.get_or_try_init(open).await?.at_least(least))

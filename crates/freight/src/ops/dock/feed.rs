@@ -1,13 +1,14 @@
 //! Following every change to the appointments at one facility. One [`FacilityWatch`] misses no revision.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
 use client::{Changes, Errand, Place, Snapshot, Watched};
 use proofs::claims::{Entry, Fact, Kind, Target};
 use proofs::row::Row;
 use proofs::{BrokerId, Height};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::fetch::former_plans::name_of_plans;
 use crate::fetch::stories::Sighted;
@@ -20,6 +21,10 @@ use crate::ops::follow::tags::Tags;
 use crate::replay::frozen::Recorded;
 use crate::replay::story::Story;
 use crate::{Appointment, AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
+
+/// A feed that has caught up says how far it has got this often, so that a stored cursor stays recent.
+const PROGRESS_PAUSE: Duration = Duration::from_secs(15);
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
 
 /// A place in the changes to a facility's appointments. An error or a cancelled call loses no change.
 pub struct VisitFeed {
@@ -47,7 +52,21 @@ pub enum Feed {
     Visits(Box<VisitFeed>),
 }
 
+/// What [`Feed::next_or_progress`] has yet to say.
+pub struct Progress {
+    /// The feed has caught up once it is here.
+    goal: Height,
+    due: Instant,
+    unread: Vec<String>,
+}
+
 impl Freight {
+    /// For a feed that begins now.
+    #[boxed]
+    pub async fn progress(&self) -> Result<Progress, Error> {
+        Ok(Progress { goal: self.client().fresh_height().await?, due: Instant::now(), unread: Vec::new() })
+    }
+
     /// Follows this broker's appointments after `from`, or else every broker's at its facility `visitors_at`.
     #[boxed]
     pub async fn feed(&self, visitors_at: Option<&str>, from: Place) -> Result<Feed, Error> {
@@ -239,6 +258,23 @@ impl Feed {
         match self {
             Self::Own(feed) => feed.next().await,
             Self::Visits(feed) => feed.next().await,
+        }
+    }
+
+    /// The same as [`Self::next`]. With `progress`, it also says when the feed has caught up, and from then on how far it has got.
+    #[boxed]
+    pub async fn next_or_progress(&mut self, progress: Option<&mut Progress>) -> Result<AppointmentChanges, Error> {
+        let Some(progress) = progress else { return self.next().await };
+        loop {
+            if self.height() >= progress.goal && progress.due <= Instant::now() {
+                progress.due = Instant::now() + PROGRESS_PAUSE;
+                let (height, unread) = (self.height().0, progress.unread.clone());
+                return Ok(AppointmentChanges { height, unread, caught_up: true, ..Default::default() });
+            }
+            // A feed passes blocks that change nothing without waking its caller.
+            if let Ok(told) = timeout_at(progress.due.max(Instant::now() + LOOK_PAUSE), self.next()).await {
+                return told.inspect(|told| progress.unread.clone_from(&told.unread));
+            }
         }
     }
 

@@ -8,7 +8,7 @@ mod unnoted;
 mod visits;
 
 pub use eviction::{Evicted, EvictionRequest};
-pub use feed::{Feed, VisitFeed};
+pub use feed::{Feed, Progress, VisitFeed};
 pub use report::{BrokerReport, Report};
 pub use ruling::Ruling;
 pub use visits::{Dock, Whereabouts};

@@ -21,6 +21,7 @@ use crate::model::name::{Id, Name};
 use crate::model::site::no_facility;
 use crate::model::time::{DAY_MINUTES, Span};
 use crate::model::title::Title;
+use crate::ops::wanted::Wanted;
 use crate::replay::parts;
 use crate::replay::story::Story;
 use crate::replay::stretch::page_of;
@@ -74,36 +75,34 @@ impl Freight {
 }
 
 impl Dock {
-    /// Every broker's appointments here that `search` asks for. Without a day, it looks from 24 hours ago on.
+    /// Every broker's appointments here that `search` asks for. Without a first day, it looks from 24 hours ago on.
     #[boxed]
     pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
-        self.freight.narrow(search, self.list(search.parse_day()?.map(|day| [day; 2]), search).await?).await
+        self.list(&search.parse()?).await
     }
 
     /// Those that start from the day `first` to the day `last`, but for the cancelled ones.
     #[boxed]
     pub async fn visits_on(&self, first: Date, last: Date) -> Result<Appointments, Error> {
         let (first, last) = (parse_day(&first.to_string())?, parse_day(&last.to_string())?);
-        self.list(Some([first, last.max(first)]), &Search::default()).await
+        self.list(&Wanted { days: [Some(first), Some(last.max(first))], ..Wanted::default() }).await
     }
 
-    async fn list(&self, days: Option<[Date; 2]>, search: &Search) -> Result<Appointments, Error> {
+    async fn list(&self, wanted: &Wanted) -> Result<Appointments, Error> {
         let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
         let stories = async {
-            let pages = days.map_or([since.page(), Page::LAST], pages_of);
+            let [first, last] = wanted.pages();
+            let pages = [if wanted.days[0].is_some() { first } else { first.max(since.page()).min(last) }, last];
             let mut sighted = by_appointment(self.sightings(snapshot, vec![pages]).await?.1);
-            if search.has_cancelled() {
+            if wanted.has_cancelled() {
                 self.add_old_cancellations(snapshot, pages, &mut sighted).await?;
             }
             self.stories(snapshot, sighted).await
         };
         let stories = self.freight.client().bulk_read(Box::pin(stories));
         let mut found = parts::visits(&stories.await?);
-        found.retain(|it| {
-            days.map_or(it.span.end > since, |[first, last]| (first..=last).contains(&it.day()))
-        });
-        found.retain(|it| search.admits(it));
-        self.freight.listing(snapshot, found, days.as_ref().map(|[first, _]| first), true).await
+        found.retain(|it| wanted.days[0].is_some() || it.span.end > since);
+        self.freight.choose(snapshot, wanted, found, true).await
     }
 
     /// One appointment here, in any state.

@@ -1,5 +1,6 @@
 //! `harborline appointment`.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -118,8 +119,11 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
-    /// List your firm's appointments on one day or for one load, at every facility
+    /// List or search your firm's appointments, at every facility
     List {
+        /// Only those at this facility
+        #[arg(long)]
+        facility: Option<String>,
         #[command(flatten)]
         search: Search,
         #[command(flatten)]
@@ -149,19 +153,45 @@ pub enum Command {
     },
     /// Print every change to your firm's appointments
     Watch {
-        /// Start with the changes after this height, or from where a watch said that it had ended [default: now]
-        #[arg(long)]
-        from: Option<String>,
+        #[command(flatten)]
+        start: Start,
         #[command(flatten)]
         how: How,
     },
 }
 
+/// Where a watch starts.
+#[derive(Debug, clap::Args)]
+pub struct Start {
+    /// Start with the changes after this height, or from where a watch said that it had ended [default: now]
+    #[arg(long)]
+    from: Option<String>,
+    /// Also say when it has caught up, and every 15 s from then on
+    #[arg(long)]
+    progress: bool,
+}
+
 /// Which appointments to list.
 #[derive(Debug, clap::Args)]
 pub struct Search {
-    /// [default: today, or any day with --load or --state]
+    /// [default: today, or any day with --from, --to, --load, --find, --state or --after]
+    #[arg(conflicts_with_all = ["from", "to"])]
     day: Option<String>,
+    /// Only those that start on this day or later
+    #[arg(long, value_name = "DAY")]
+    from: Option<String>,
+    /// Only those that start on this day or earlier
+    #[arg(long, value_name = "DAY")]
+    to: Option<String>,
+    /// Only those with this text in their load, or in any value of their details or private fields
+    #[arg(long, short = 'q', value_name = "TEXT")]
+    find: Option<String>,
+    /// Print one page of at most this many [default: all of them]
+    #[arg(long)]
+    limit: Option<u32>,
+    /// Go on after the page that ended with this
+    #[arg(long, value_name = "NEXT")]
+    after: Option<String>,
     /// Only those that carry this load
     #[arg(long)]
     load: Option<String>,
@@ -174,22 +204,41 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn list(self, gateway: &Remote, path: &str, how: &How) -> Result<ExitCode> {
-        let day = self
-            .day
-            .as_deref()
-            .or((self.load.is_none() && self.state.is_none()).then_some("today"))
-            .map(when::day_here)
-            .transpose()?;
+    pub fn list(self, gateway: &Remote, path: &str, facility: Option<String>, how: &How) -> Result<ExitCode> {
+        /// So many are fetched at a time, if all are to be printed.
+        const PAGE: u32 = 2000;
+        let is_open = [&self.from, &self.to, &self.load, &self.find, &self.state, &self.after];
+        let today = is_open.iter().all(|it| it.is_none()).then_some("today");
+        let [day, from, to] = [self.day.as_deref().or(today), self.from.as_deref(), self.to.as_deref()]
+            .map(|day| day.map(when::day_here).transpose());
+        let (day, is_paged) = (day?, [&self.from, &self.to, &self.find, &self.after, &facility].iter().any(|it| it.is_some()));
         let query = [
             ("day", day.clone()),
+            ("from", from?),
+            ("to", to?),
+            ("facility", facility),
+            ("q", self.find),
+            ("limit", self.limit.or(is_paged.then_some(PAGE)).map(|limit| limit.to_string())),
+            ("partial", Some("true".into())),
             ("load", self.load),
             // `facility mark` spells it `no-show`.
             ("state", self.state.map(|state| state.to_lowercase().replace('-', "_"))),
             ("cancelled", self.cancelled.then(|| "true".into())),
         ];
-        let all: Appointments =
-            gateway.get(path, &[&query[..], &[("partial", Some("true".into()))]].concat())?;
+        let page = |after| gateway.get::<Appointments>(path, &[&query[..], &[("after", after)]].concat());
+        let mut all = page(self.after)?;
+        while self.limit.is_none() && all.next.is_some() {
+            let more = page(all.next)?;
+            // Each page is of its own height, so one that has been moved meanwhile may come again.
+            let again = BTreeSet::from_iter(more.appointments.iter().map(|it| (&it.holder, &it.id)));
+            all.appointments.retain(|it| !again.contains(&(&it.holder, &it.id)));
+            all.appointments.extend(more.appointments);
+            all.unread = BTreeSet::from_iter(all.unread.into_iter().chain(more.unread)).into_iter().collect();
+            all.next = more.next;
+        }
+        if let Some(next) = all.next.as_ref().filter(|_| !how.json) {
+            warn!("There are more: add --after {next}");
+        }
         let lines = all.appointments.iter().map(in_words);
         if !all.unread.is_empty() {
             how.show(&all, Vec::from_iter(lines).join("\n"))?;
@@ -277,7 +326,9 @@ pub fn run(command: Command) -> ExitCode {
             let query = replaces.map(|version| format!("?replaces={version}")).unwrap_or_default();
             how.run(|gateway| how.book(gateway, ("DELETE", &(target(&["appointments", &id]) + &query)), &()))
         }
-        Command::List { search, how } => how.run(|gateway| search.list(gateway, "/v1/appointments", &how)),
+        Command::List { search, facility, how } => {
+            how.run(|gateway| search.list(gateway, "/v1/appointments", facility, &how))
+        }
         Command::Show { id, how } => how.run(|gateway| {
             let appointment = get(gateway, &id)?;
             how.show(&appointment, in_words(&appointment))
@@ -303,8 +354,8 @@ pub fn run(command: Command) -> ExitCode {
                 format!("Saved. Anyone can check it with `harborline verify {shown} --genesis GENESIS`.");
             how.saved(&serde_json::json!({ "file": file }), words)
         }),
-        Command::Watch { from, how } => {
-            how.run(|gateway| watch(gateway, "/v1/appointment-changes", from, &how))
+        Command::Watch { start, how } => {
+            how.run(|gateway| watch(gateway, "/v1/appointment-changes", start, &how))
         }
     }
 }
@@ -353,8 +404,8 @@ fn get(gateway: &Remote, id: &str) -> Result<Appointment> {
     gateway.get(&format!("/v1/appointments/{id}"), &[])
 }
 
-pub fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> Result<ExitCode> {
-    let query = [("from", from)];
+pub fn watch(gateway: &Remote, path: &str, start: Start, how: &How) -> Result<ExitCode> {
+    let query = [("from", start.from), ("progress", start.progress.then(|| "true".into()))];
     let (events, mut resume) = (BufReader::new(gateway.follow(path, &query)?), String::new());
     let mut was_unread = Vec::new();
     for line in events.lines().map_while(Result::ok) {
@@ -382,11 +433,15 @@ enum Line<'a> {
     Space(&'a freight::StrandedSpace),
     Change(&'a freight::AppointmentChange),
     Unread { height: u64, unread: &'a [String] },
+    CaughtUp { height: u64, caught_up: bool },
 }
 
 /// What a watch prints of a feed's `step`, each line as JSON and in words.
 fn lines_of<'a>(step: &'a AppointmentChanges, was_unread: &[String]) -> Vec<(Line<'a>, String)> {
-    let (AppointmentChanges { height, changes, stranded_spaces, unread }, mut lines) = (step, Vec::new());
+    let (AppointmentChanges { height, changes, stranded_spaces, unread, caught_up }, mut lines) = (step, Vec::new());
+    if *caught_up {
+        lines.push((Line::CaughtUp { height: *height, caught_up: true }, format!("height {height}  caught up")));
+    }
     for each in stranded_spaces {
         let space = super::trailer::space_in_words(&each.space);
         lines.push((

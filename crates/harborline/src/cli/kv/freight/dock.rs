@@ -6,7 +6,7 @@ use anyhow::Result;
 use freight::{Appointment, Barred, EvictionRequest, Report, Ruling, State};
 use jiff::Timestamp;
 
-use super::appointment::{Search, watch};
+use super::appointment::{Search, Start, watch};
 use super::{target, when};
 use crate::cli::kv::{How, HowFresh, HowOnce};
 
@@ -69,9 +69,8 @@ pub enum Command {
     /// Print every change to the appointments at your facility
     Watch {
         facility: String,
-        /// Start with the changes after this height, or from where a watch said that it had ended [default: now]
-        #[arg(long)]
-        from: Option<String>,
+        #[command(flatten)]
+        start: Start,
         #[command(flatten)]
         how: How,
     },
@@ -150,7 +149,7 @@ impl Whom {
 pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Visits { facility, search, how } => {
-            how.run(|gateway| search.list(gateway, &format!("/v1/facilities/{facility}/appointments"), &how))
+            how.run(|gateway| search.list(gateway, &format!("/v1/facilities/{facility}/appointments"), None, &how))
         }
         Command::Approve(visit) => visit.rule(State::Booked),
         Command::Mark { visit, mark: Mark::Arrived } => visit.rule(State::Arrived),
@@ -178,8 +177,8 @@ pub fn run(command: Command) -> ExitCode {
             let report: Report = gateway.get(&format!("/v1/facilities/{facility}/report"), &query)?;
             how.show(&report, report.to_csv().trim_end().into())
         }),
-        Command::Watch { facility, from, how } => how.run(|gateway| {
-            watch(gateway, &format!("/v1/facilities/{facility}/appointment-changes"), from, &how)
+        Command::Watch { facility, start, how } => how.run(|gateway| {
+            watch(gateway, &format!("/v1/facilities/{facility}/appointment-changes"), start, &how)
         }),
     }
 }
