@@ -38,7 +38,7 @@ async fn open_each(
     let open = move |each: &Option<(Key, Value)>| {
         let (place, sealed) = each.as_ref()?;
         if let Some(text) = freight.known().pairs.open(place, sealed, keyring.keys()) {
-            return Load::parse(&text);
+            return Load::open(&text, place, &freight.known().pairs, keyring.keys());
         }
         let (known, digest) = (&freight.known().loads, proofs::Hash::of("opened load", &(place, sealed)));
         if let Some(text) = known.get(&digest) {

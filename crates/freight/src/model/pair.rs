@@ -50,6 +50,12 @@ impl PairKeys {
         })
     }
 
+    /// The same, only if one of `keys` sealed it to itself. No other broker can have made that.
+    pub fn open_own(&self, place: &Key, sealed: &Value, keys: &[SealingKey]) -> Option<Vec<u8>> {
+        sealed.as_bytes().get(2..HEADER_BYTES).filter(|both| *both == [0; 32])?;
+        self.open(place, sealed, keys)
+    }
+
     fn cipher(&self, own: &SealingKey, other: PeerKey) -> Option<Aes256Siv> {
         let pair = [own.public(), other];
         let derive = || {

@@ -11,6 +11,7 @@ use proofs::Hash;
 use serde_json::Value;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::DetailsText;
 use crate::model::load::Load;
 
 /// Case does not count in the name of a column, and a space may stand for `_`.
@@ -29,6 +30,14 @@ pub fn respell_numbers(value: &mut Value) -> bool {
             whole.map(|number| *value = (number as i64).into()).is_some()
         }
     }
+}
+
+/// `fields` in order of name, and with their numbers [respelled](respell_numbers).
+pub fn in_one_spelling(fields: &DetailsText) -> Value {
+    let mut fields = Value::Object(fields.parse());
+    fields.sort_all_objects();
+    respell_numbers(&mut fields);
+    fields
 }
 
 /// The letters and digits of `name`, without the zeros that then lead a number.
@@ -131,9 +140,7 @@ impl Load {
 
     /// The same, if the details that have these [folded](folded_column) `names` are left out.
     pub fn likeness_without(&self, names: &BTreeSet<String>) -> Hash {
-        let mut details = serde_json::json!(self.details);
-        details.sort_all_objects();
-        respell_numbers(&mut details);
+        let details = in_one_spelling(&self.details);
         let details = details.as_object().into_iter().flatten();
         let details = details.map(|(name, value)| (folded_column(name), value.to_string()));
         let details = BTreeSet::from_iter(details.filter(|(name, _)| !names.contains(name)));

@@ -103,9 +103,13 @@ impl Freight {
         changes: &LoadChanges,
         request_key: Option<&str>,
     ) -> Result<Saved<()>, Error> {
-        let (id, LoadChanges { load, details, .. }) = (self.parse_id(id)?, changes);
-        require!(load.is_some() || details.is_some(), "give a new load, new details or both");
-        Load::new(load.as_deref().unwrap_or("unchanged"), details.as_ref())?;
+        let (id, LoadChanges { load, details, private, .. }) = (self.parse_id(id)?, changes);
+        require!(
+            load.is_some() || details.is_some() || private.is_some(),
+            "give a new load, new details or new private fields"
+        );
+        Load::new(load.as_deref().unwrap_or("unchanged"), details.as_ref())?
+            .with_private(private.as_ref())?;
         let ask = &Ask::of(request_key, &("edit load", id.to_string(), changes))?.sealing();
 
         let story = |snapshot| async move { self.story(&snapshot, id).await };

@@ -30,6 +30,13 @@ pub struct Appointment {
     pub load: Option<String>,
     #[schema(value_type = Option<Object>)]
     pub details: Option<DetailsText>,
+    /// What only its own firm can read.
+    #[schema(value_type = Option<Object>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private: Option<DetailsText>,
+    /// The stop of its load that it is kept in step with. Only its own firm can read that too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop: Option<String>,
     pub state: State,
     /// The change that left the appointment as it is.
     #[serde(default)]
@@ -76,9 +83,8 @@ impl Appointment {
 
     /// One that has only what `load` says.
     pub(crate) fn carrying(load: Option<Load>) -> Self {
-        let load_type = load.as_ref().and_then(|load| load.load_type.clone());
-        let (load, details) = Load::split(load);
-        Self { load, details, load_type, ..Self::default() }
+        let Some(Load { load, details, load_type, private, stop }) = load else { return Self::default() };
+        Self { load: Some(load), details: Some(details), load_type, private, stop, ..Self::default() }
     }
 }
 

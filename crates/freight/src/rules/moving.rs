@@ -61,6 +61,10 @@ pub struct LoadChanges {
     /// All of the details.
     #[schema(value_type = Option<Object>)]
     pub details: Option<Details>,
+    /// All of the private fields.
+    #[schema(value_type = Option<Object>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub private: Option<Details>,
     /// As for a move.
     #[schema(maximum = 9007199254740991u64)]
     #[serde(deserialize_with = "crate::whole_or_none")]
@@ -306,7 +310,9 @@ impl Attempt<'_> {
             .into());
         };
         let details = changes.details.clone().or_else(|| Some(old.as_ref()?.details.parse()));
+        let private = changes.private.clone().or_else(|| Some(old.as_ref()?.private.as_ref()?.parse()));
         let new = Load::new(name, details.as_ref())?
+            .with_private(private.as_ref())?
             .of_type(old.as_ref().and_then(|old| old.load_type.as_deref()))?;
         if Some(&new) == old.as_ref() {
             self.require_fresh()?;

@@ -13,7 +13,7 @@ use crate::model::ask::{Ask, Parsing};
 use crate::model::keyring::Keyring;
 use crate::model::load::Load;
 use crate::model::name::{Id, Name};
-use crate::model::same::{by_load, respell_numbers};
+use crate::model::same::{by_load, in_one_spelling, respell_numbers};
 use crate::model::site::Site;
 use crate::model::time::{Minute, Span};
 use crate::replay::story::Placed;
@@ -44,6 +44,10 @@ pub struct AppointmentRequest {
     pub door: Option<String>,
     #[schema(value_type = Option<Object>)]
     pub details: Option<Details>,
+    /// Fields that only this broker can read, such as rates.
+    #[schema(value_type = Option<Object>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private: Option<Details>,
     /// With it, the earliest start that is free from `start` to this, which is at most 7 days later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest_start: Option<String>,
@@ -125,7 +129,8 @@ impl Source {
 
 impl Order {
     pub fn parse(request: &AppointmentRequest, parsing: &mut Parsing) -> Result<Self, Error> {
-        let load = parsing.load(&request.load, request.details.as_ref())?;
+        let load =
+            parsing.load(&request.load, request.details.as_ref())?.with_private(request.private.as_ref())?;
         Self::carrying(load.of_type(request.load_type.as_deref())?, request, parsing)
     }
 
@@ -206,6 +211,8 @@ impl Order {
             load: &'a str,
             #[serde(skip_serializing_if = "Option::is_none")]
             load_type: Option<&'a str>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            private: Option<serde_json::Value>,
         }
         #[derive(Serialize)]
         #[serde(untagged)]
@@ -213,8 +220,13 @@ impl Order {
             Plain(T),
             Extended(T, i64, Option<u32>),
         }
-        let Self { facility, wanted, load: Load { load, load_type, .. }, hold_seconds, .. } = self;
-        let load = Sorted { details, load, load_type: load_type.as_deref() };
+        let Self { facility, wanted, load: Load { load, load_type, private, .. }, hold_seconds, .. } = self;
+        let load = Sorted {
+            details,
+            load,
+            load_type: load_type.as_deref(),
+            private: private.as_ref().map(in_one_spelling),
+        };
         let plain = ("book", facility.folded(), wanted.canonical(), load);
         match wanted.is_window() || hold_seconds.is_some() {
             true => Form::Extended(plain, wanted.latest.since_epoch(), *hold_seconds),

@@ -164,6 +164,7 @@ impl<'a> Reader<'a> {
             details: Some(Details::from_iter(
                 self.others.iter().filter_map(|(at, name)| Some(((*name).into(), cell(*at)?.into()))),
             )),
+            private: None,
             latest_start: latest_start.map(on_day),
             hold_seconds: hold_seconds.map(number).transpose()?,
             load_type,

@@ -78,6 +78,7 @@ impl Typed {
             "a name or a time has over {CELL_BYTES_MAX} bytes"
         );
         let load = Load::new(&request.load, request.details.take().as_ref())?
+            .with_private(request.private.take().as_ref())?
             .of_type(request.load_type.as_deref())?;
         if let Some(end) = request.latest_start.as_ref().filter(|_| reading == Reading::Present) {
             check_ends(&request.start, end)?;

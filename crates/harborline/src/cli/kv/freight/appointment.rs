@@ -34,6 +34,9 @@ pub enum Command {
         door: Option<String>,
         #[command(flatten)]
         sealed: Sealed,
+        /// A JSON object that only your own firm can read
+        #[arg(long, value_name = "JSON", value_parser = outdated::json_flag::<Details>)]
+        private: Option<String>,
         /// One of the facility's types of load, which gives the length and the doors that will do
         #[arg(long)]
         load_type: Option<String>,
@@ -77,11 +80,14 @@ pub enum Command {
     /// Change an appointment's load or its details
     Edit {
         id: String,
-        #[arg(long, required_unless_present = "details")]
+        #[arg(long, required_unless_present_any = ["details", "private"])]
         load: Option<String>,
         /// All of the details, as a JSON object
         #[arg(long, value_name = "JSON", value_parser = outdated::json_flag::<Details>)]
         details: Option<String>,
+        /// All of the fields that only your own firm can read, as a JSON object
+        #[arg(long, value_name = "JSON", value_parser = outdated::json_flag::<Details>)]
+        private: Option<String>,
         /// Refuse unless its `version`, which `show --json` prints, is still this
         #[arg(long, value_name = "VERSION")]
         replaces: Option<u64>,
@@ -213,6 +219,7 @@ pub fn run(command: Command) -> ExitCode {
             minutes,
             door,
             sealed,
+            private,
             load_type,
             latest_start,
             hold_seconds,
@@ -229,6 +236,7 @@ pub fn run(command: Command) -> ExitCode {
                 load,
                 door,
                 details: None,
+                private: None,
                 latest_start,
                 hold_seconds,
                 load_type,
@@ -236,6 +244,7 @@ pub fn run(command: Command) -> ExitCode {
             how.run(|gateway| {
                 request.details =
                     details.map(|text| how.json(weeks.is_none().then_some(gateway), &text)).transpose()?;
+                request.private = private.map(|text| how.json(None, &text)).transpose()?;
                 match weeks.is_some() || dry_run {
                     true => batch::series(gateway, request, (weeks, second_door), dry_run, &how),
                     false => book(gateway, &request, &how),
@@ -250,12 +259,13 @@ pub fn run(command: Command) -> ExitCode {
         Command::Confirm { id, how } => {
             how.run(|gateway| how.book(gateway, ("POST", &target(&["appointments", &id, "confirm"])), &()))
         }
-        Command::Edit { id, load, details, replaces, how } => how.run(|gateway| {
+        Command::Edit { id, load, details, private, replaces, how } => how.run(|gateway| {
+            let private = private.map(|text| how.json(None, &text)).transpose()?;
             let details = details.map(|text| how.json(Some(gateway), &text)).transpose()?;
             how.book(
                 gateway,
                 ("PATCH", &target(&["appointments", &id])),
-                &LoadChanges { load, details, replaces },
+                &LoadChanges { load, details, private, replaces },
             )
         }),
         Command::Move { id, start, minutes, door, replaces, give_up_approval, how } => how.run(|gateway| {
