@@ -133,6 +133,8 @@ class Revision:
     appointment: Appointment
     unsaved: bool = False
     """In a feed, a stranding or its end that no one could save as a revision. The sequence is then as before."""
+    peer: str | None = None
+    """In a history, which of this firm's peers made the change, if this firm did."""
 
 
 @dataclass(frozen=True)
@@ -692,6 +694,8 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
     for name in made.keys() & {"start", "lapses_at", "arrived_at", "completed_at"}:
         made[name] = datetime.fromisoformat(made[name])
+    if made.get("by"):
+        made["peer"] = made["by"]["peer"]
     if made.get("current"):
         made["current"] = _make(kind, made["current"])
     if kind is Facility:

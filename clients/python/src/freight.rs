@@ -62,7 +62,15 @@ fn stranding(strand: bool) -> Stranding {
 impl Freight {
     pub fn new(waiter: Waiter, broker: Broker, secret: Secret) -> Self {
         let searches = Arc::new(Searches { has_searched: false.into(), index: freight::Index::in_memory() });
-        Self { waiter, broker, secret, opened: Arc::default(), searches, min_height: Height(0), is_fresh: false }
+        Self {
+            waiter,
+            broker,
+            secret,
+            opened: Arc::default(),
+            searches,
+            min_height: Height(0),
+            is_fresh: false,
+        }
     }
 
     fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
@@ -122,6 +130,7 @@ impl Freight {
             broker,
             secret,
             opened,
+            searches: self.searches.clone(),
             min_height: self.min_height.max(Height(height)),
             is_fresh: self.is_fresh || fresh,
         }
@@ -292,7 +301,13 @@ impl Freight {
         Ok(receipt.map_err(raise_freight)?.to_file())
     }
 
-    fn changes(&self, py: Python, after: &str, visitors_at: Option<&str>, progress: bool) -> PyResult<ChangeFeed> {
+    fn changes(
+        &self,
+        py: Python,
+        after: &str,
+        visitors_at: Option<&str>,
+        progress: bool,
+    ) -> PyResult<ChangeFeed> {
         let (freight, after) = (self.open(py, None)?, parse_place(after)?);
         let begin = async {
             let feed = freight.feed(visitors_at, after).await?;

@@ -14,9 +14,9 @@ export interface WriteOptions {
   onRetry?: OnRetry;
 }
 
-/** Tokens and webhooks are not in the log, so a repeat of those would not be safe. */
+/** Tokens and webhooks are not in the log, so a repeat of those would not be safe. A read needs no key. */
 export function takesRequestKey(method: string, path: string): boolean {
-  return ["POST", "PUT", "PATCH", "DELETE"].includes(method) && !/^\/v1\/(tokens|webhooks)\b/.test(path);
+  return ["POST", "PUT", "PATCH", "DELETE"].includes(method) && !/^\/v1\/(tokens|webhooks|reads)\b/.test(path);
 }
 
 function isUnknown(body: unknown): boolean {

@@ -56,6 +56,7 @@ pub use model::week::Hours;
 pub use model::zone::zone_rules_release;
 pub use ops::abandoned::StrandedSpace;
 pub use ops::appointment::{AppointmentHistory, Appointments, Revision};
+pub use ops::author::{Author, Authors};
 pub use ops::bars::Barred;
 pub use ops::batch::{Batch, BatchRequest, BatchRow, RowResult};
 pub use ops::board::{DoorSlot, FacilityDay, FreeDoors};

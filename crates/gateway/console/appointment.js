@@ -1,6 +1,6 @@
 // One of the firm's appointments as it stands now, and what may be done with it.
 
-import { openMove } from "./booking.js";
+import { openBooking, openMove } from "./booking.js";
 import { button, facts, fill, h } from "./dom.js";
 import { openEdit } from "./edit.js";
 import { get, url } from "./gateway.js";
@@ -14,7 +14,7 @@ import { request } from "./request.js";
 import { actButton, session } from "./session.js";
 import { capital, condition, holdsDoor, isLive, remedy, stateTag } from "./states.js";
 import { story } from "./story.js";
-import { dayInWords, dayOf, exactClock, length, when } from "./time.js";
+import { dayInWords, dayOf, exactClock, length, today, when } from "./time.js";
 
 const SHOWN = ["state", "start", "minutes", "door", "stranded", "load", "details", "load_type", "reason", "lapses_at", "arrived_at", "completed_at"];
 
@@ -64,7 +64,16 @@ function describe(appointment, version, signal) {
     condition(appointment) && h("p.note.wary", condition(appointment)),
     !holdsDoor(appointment) && palletsBox(appointment),
     isLive(appointment) && session.mayWrite && actions(appointment, version),
+    !holdsDoor(appointment) && !isLive(appointment) && load && session.mayWrite && h("div.row", button("Rebook…", () => rebook(appointment))),
   ];
+}
+
+/** Opens the booking form with all that the appointment carried. The gateway still refuses a second door. */
+function rebook({ facility, start, minutes, load, load_type, details, private: own }) {
+  const isPast = Date.parse(start) < Date.now();
+  const { notes, ...others } = typeof details?.notes === "string" ? details : { notes: "" };
+  const carried = { load, details: notes === "" ? details : others, private: own };
+  openBooking({ facility, day: isPast ? today() : dayOf(start), start: isPast ? undefined : start, minutes, load, load_type, notes, carried });
 }
 
 const detailsIn = (appointment) => [

@@ -29,7 +29,7 @@ export function chooseSlot(wish) {
   openBooking({ ...wish, ...draft }, { isDone: Boolean(draft) });
 }
 
-export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, weeks: firstWeeks = 1, ...wish }, how) {
+export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, weeks: firstWeeks = 1, carried, ...wish }, how) {
   const finder = doorFinder({ minutes: usualMinutes, ...wish });
   const load = h("input", { autocomplete: "off", required: "", autofocus: "" });
   const notes = h("input", { autocomplete: "off" });
@@ -52,15 +52,20 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
   });
   notes.addEventListener("input", () => (areNotesOld = false));
 
+  /** The fields of an earlier appointment go only with its own load. */
+  const fields = () => (carried?.load === load.value ? carried : {});
+  const details = () => ({ ...fields().details, ...(notes.value && { notes: notes.value }) });
+
   const entered = () => ({
     facility: finder.facility(),
     ...finder.chosen(),
     load: load.value,
-    ...(notes.value && { details: { notes: notes.value } }),
+    ...(Object.keys(details()).length > 0 && { details: details() }),
+    ...(fields().private && { private: fields().private }),
     ...(hold.value && { hold_seconds: Number(hold.value) }),
   });
 
-  const draft = () => ({ ...finder.draft(), load: load.value, notes: notes.value, hold_seconds: Number(hold.value), weeks: weeks.value });
+  const draft = () => ({ ...finder.draft(), load: load.value, notes: notes.value, hold_seconds: Number(hold.value), weeks: weeks.value, carried });
 
   /** Unless a second door `isWanted`, the gateway refuses one. */
   async function book(isWanted) {

@@ -1,4 +1,4 @@
-// The firm's appointments at every facility: those of one day, those of one load, or those that cannot be kept.
+// The firm's appointments at every facility: those of some days, those that a search finds, or those that cannot be kept.
 
 import { openAppointment } from "./appointment.js";
 import { openBooking } from "./booking.js";
@@ -8,25 +8,55 @@ import { drawRefusal, drawView, follow } from "./live.js";
 import { palletsInWords, palletsOf } from "./pallets.js";
 import { address, dayTools, drawTools, go, loadSearch, newButton, place } from "./place.js";
 import { session } from "./session.js";
-import { stateTag } from "./states.js";
-import { dayInWords, dayOf, exactClock, length } from "./time.js";
+import { MARKS, isSame, stateTag } from "./states.js";
+import { addDays, dayInWords, dayOf, exactClock, length } from "./time.js";
 import { openTrip } from "./trip.js";
 
 const LINES_MAX = 2000;
+const PAGE_LINES = 500;
+const STATES = { booked: "Booked", held: "Held", requested: "Requested", ...MARKS, evicted: "Evicted", cancelled: "Cancelled", lapsed: "Lapsed" };
 
 const unreadNote = (unread) => unread && h("p.note.bad", { role: "alert" }, `This list is not complete, since ${unread.join(", ")} cannot be read.`);
 
+/** A filter of the list, which the address keeps under `name`. */
+function filter(name, words, choices) {
+  const chosen = place()[name] ?? "";
+  const option = ([value, words]) => h("option", { value, selected: value === chosen && "" }, words);
+  const onchange = ({ target }) => go({ load: place().load, [name]: target.value });
+  return h("select", { "aria-label": words, "data-key": name, onchange }, choices.map(option));
+}
+
+function filters(appointments) {
+  const facilities = [...new Set([place().at, ...appointments.map((each) => each.facility)])].filter(Boolean).toSorted(compare);
+  return [
+    filter("at", "Only this site", [["", "Every facility"], ...facilities.map((each) => [each, each])]),
+    filter("state", "Only this state", [["", "Any state"], ...Object.entries(STATES)]),
+    !place().load && filter("days", "How many days", [["", "One day"], ["7", "Seven days"], ["31", "31 days"]]),
+  ];
+}
+
+/** Asks for any part of the address's load or of its fields, or else for its days, with its filters. */
+function ownQuery() {
+  const { day, load, cancelled, at, state, days, after } = place();
+  const last = ["7", "31"].includes(days) && addDays(day, days - 1);
+  const which = load ? { q: load, cancelled: true } : { ...(last ? { from: day, to: last } : { day }), cancelled };
+  const query = { ...which, facility: at, state: state in STATES && state, limit: (load || last || at) && PAGE_LINES, after, partial: true };
+  return new URLSearchParams(Object.entries(query).filter(([, value]) => value));
+}
+
 export function showDay(signal) {
-  const { day, facility, load } = place();
+  const { day, facility, load, days } = place();
   drawTools(dayTools, loadSearch, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
   const more = session.mayWrite && [button("Book a trip…", () => openTrip({ facility, day }), "link"), h("a", { href: address({ view: "sheet" }) }, "Book a spreadsheet")];
   async function read(signal) {
-    const found = await get(`/v1/appointments?${searchQuery()}&partial=true`, signal);
-    return { ...found, pallets: load && (await palletsOf(load, found.appointments, signal)) };
+    const { indexed, ...found } = await get(`/v1/appointments?${ownQuery()}`, signal);
+    return { ...found, pallets: load && (await palletsOf(load, found.appointments.filter((each) => isSame(each.load, load)), signal)) };
   }
-  function draw({ appointments, unread, pallets }) {
+  function draw({ appointments, unread, pallets, next }) {
     const space = pallets && palletsInWords(pallets).flat().filter(Boolean);
-    drawView(unreadNote(unread), searchLead(appointments, "by each facility's own clocks", more), lines(appointments, openAppointment, Boolean(load)), space?.length > 0 && h("div.lead.stack", space));
+    const lead = searchLead(appointments, `by each facility's own clocks${next ? ", and more after these" : ""}`, [filters(appointments), more], null, "No appointment has that in its load or its details.");
+    const later = next && h("p.empty", h("a", { href: address({ load, after: next }) }, "Later appointments"));
+    drawView(unreadNote(unread), lead, lines(appointments, openAppointment, Boolean(load || days)), later, space?.length > 0 && h("div.lead.stack", space));
   }
   follow(signal, { read, draw, refused: drawRefusal });
 }
@@ -44,9 +74,9 @@ export function searchQuery() {
 }
 
 /** Says what `searchQuery` found. `reach` tells where a search for a load does not look. */
-export function searchLead(appointments, clocks, more, reach) {
+export function searchLead(appointments, clocks, more, reach, noMatch = "No appointment has that load. Give the whole of its number.") {
   const { day, load, cancelled } = place();
-  const summary = appointments.length ? `${count(appointments.length, "appointment")}, ${clocks}` : load ? "No appointment has that load. Give the whole of its number." : "No appointments";
+  const summary = appointments.length ? `${count(appointments.length, "appointment")}, ${clocks}` : load ? noMatch : "No appointments";
   const onchange = ({ target }) => go({ cancelled: target.checked && "true" });
   const other = load ? h("a", { href: address({}) }, "Back to the day") : checkbox("Show cancelled", { "data-key": "cancelled", checked: cancelled && "", onchange });
   return h("div.lead.spread", h("div", h("h2.title", load ? `Load ${load}` : dayInWords(day)), h("p.quiet", summary, load && reach)), h("div.links", other, more));

@@ -125,4 +125,4 @@ export function drawView(...content) {
 export const drawRefusal = (why) => drawView(h("p.empty", withoutLead(why)));
 
 /** The view's control with this key, or the one that covers the same place now. */
-export const keyed = (key) => $("view").querySelector(`:is(button, input)[data-key~="${CSS.escape(key.split(" ")[0])}"]`);
+export const keyed = (key) => $("view").querySelector(`:is(button, input, select)[data-key~="${CSS.escape(key.split(" ")[0])}"]`);

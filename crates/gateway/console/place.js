@@ -20,9 +20,9 @@ export function place() {
   return { ...Object.fromEntries(named), view, day, facility: named.get("facility") ?? localStorage.getItem("facility") };
 }
 
-/** The address of this place, with some of it changed. A day that was not chosen stays "today". A search and a door are not carried along. */
+/** The address of this place, with some of it changed. A day that was not chosen stays "today". A search, a page and a door are not carried along. */
 export function address(changed) {
-  const named = { ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), view: place().view, load: null, door: null, ...changed };
+  const named = { ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), view: place().view, load: null, door: null, after: null, ...changed };
   return `#${new URLSearchParams(Object.entries(named).filter(([, value]) => value))}`;
 }
 

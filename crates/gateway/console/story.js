@@ -27,13 +27,13 @@ async function tell(id) {
   const signing = ({ height }) => get(`/v1/blocks/${height}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
   // No transaction makes a lapse, so no one signed that.
   const block = revisions.at(-1).appointment.change !== "lapsed" && (await signing(revisions.at(-1)));
-  const line = ({ appointment, time, height }, at) => {
+  const line = ({ appointment, time, height, by }, at) => {
     const { change, stranded, reason, load } = appointment;
     const before = revisions[at - 1]?.appointment;
     const lapsed = `: it was not ${before?.state === "requested" ? "approved" : "confirmed"} in time`;
     const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}${before && before.load !== load ? `, which was ${before.load ?? "(sealed)"}` : ""}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
     const deed = [h("b", capital(changeInWords(appointment))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
-    return h("li", h("div", deed), h("div.quiet", `${atZone(time, zone)}, block ${number(height)}`));
+    return h("li", h("div", deed), h("div.quiet", `${atZone(time, zone)}, block ${number(height)}`, by && `, by ${by.token ? `${by.token} at ` : ""}${by.peer}`));
   };
   return [
     h("ul.plain", revisions.map(line).reverse()),

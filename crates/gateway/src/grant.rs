@@ -65,6 +65,17 @@ pub struct Token {
     pub scope: Scope,
     /// In RFC 3339.
     pub created: String,
+    /// When it stops working, in RFC 3339.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub expires_at: Option<jiff::Timestamp>,
+}
+
+impl Token {
+    /// By this machine's clock.
+    pub fn has_expired(&self) -> bool {
+        self.expires_at.is_some_and(|date| date <= jiff::Timestamp::now())
+    }
 }
 
 /// A token that has been revoked, or a webhook that has been removed.

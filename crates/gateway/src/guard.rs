@@ -1,6 +1,7 @@
 //! What stands between a request and its handler: who may ask, and how much of the gateway they may hold.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{Query, Request};
@@ -24,6 +25,8 @@ use super::{DOCUMENT, Gateway, console};
 
 /// What an operator must be able to watch while the log is stalled.
 pub const WATCHED: [&str; 3] = ["/metrics", "/v1/health", "/v1/status"];
+
+pub const POSTED_READ: &str = "/v1/reads";
 
 pub async fn admit(
     gateway: &Gateway,
@@ -70,7 +73,7 @@ pub async fn admit(
         return Ok(in_json(next.run(request).await).await);
     }
     let Some(grant) = grant else {
-        let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create`. The token in \
+        let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create` that has not expired or been revoked. The token in \
             this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope calendar";
         let why = secret.and_then(|secret| sessions.why_refused(secret, caller.is_loopback));
         return Err(Refusal(Kind::Unauthenticated, why.unwrap_or(advice).into()));
@@ -81,7 +84,7 @@ pub async fn admit(
             has been revoked: try again, or ask /v1/health why";
         return Err(Refusal(Kind::Unavailable, why.into()));
     }
-    if grant.revoked.is_cancelled() {
+    if grant.revoked.is_cancelled() || grant.token.has_expired() {
         return Err(Refusal::revoked());
     }
     let (token, needed) = (&grant.token, Scope::needed_for(request.method(), path));
@@ -104,8 +107,18 @@ pub async fn admit(
     let room = Room::new(gateway.body_bytes.share(&grant.body_bytes).into());
     request.extensions_mut().insert(room.clone());
     request.extensions_mut().insert(grant.clone());
-    let (is_read, is_batch) = (request.method().is_safe(), is_batch(request.uri().path()));
-    let (answer, share) = (next.run(request), || gateway.body_bytes.share(&grant.body_bytes));
+    let (is_read, is_batch) =
+        (is_read(request.method(), request.uri().path()), is_batch(request.uri().path()));
+    // The token in secrets.toml is the peer's own, and the log names the peer.
+    let (authors, name) = (gateway.authors.clone(), Arc::from(token.name.as_str()));
+    let is_named = grant.digest != gateway.tokens.owner.digest;
+    let note = move |position| {
+        if is_named {
+            authors.add(position, &name)
+        }
+    };
+    let answer = client::with_commits(note, next.run(request));
+    let share = || gateway.body_bytes.share(&grant.body_bytes);
     let response = match (is_read, is_batch) {
         (true, _) => Box::pin(paid_while_made(answer, share())).await?,
         (false, true) => Box::pin(grant.revoked.run_until_cancelled(answer)).await.ok_or_else(cut_short)?,
@@ -125,6 +138,11 @@ pub async fn admit(
         return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
     }
     paid_until_read(response, share(), is_read).await
+}
+
+/// Whether a request changes nothing. One read is posted, since its keys may not fit in a URL.
+pub fn is_read(method: &Method, path: &str) -> bool {
+    method.is_safe() || method == Method::POST && path == POSTED_READ
 }
 
 /// Whether a write to `path` goes on sending transactions, thousands of them, for as long as it is let run.
@@ -203,7 +221,7 @@ impl Scope {
             _ => match Vec::from_iter(path.split('/').skip(2))[..] {
                 ["facilities", _, "appointments", ..] => Self::Gate,
                 ["facilities"] if method.is_safe() => Self::Gate,
-                _ if method.is_safe() => Self::Read,
+                _ if is_read(method, path) => Self::Read,
                 ["facilities" | "barred", ..] | ["trailers", _, _] | ["trailers", _, _, "holders", _] => {
                     Self::Book
                 }

@@ -65,6 +65,9 @@ pub struct Written {
     /// The block's time, in Unix milliseconds.
     pub time: u64,
     pub writer: String,
+    /// Present if this firm is the writer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<freight::Author>,
     /// Null if the key was deleted.
     pub value: Option<Content>,
     pub id: String,
@@ -104,7 +107,13 @@ pub async fn history(
     gateway
         .meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row).chain(proven.imported())))
         .await?;
-    let shown = writes.iter().map(|client::Written { row, time, id }| Written {
+    let (mut names, mut authors) = (freight::Authors::of(client, gateway.broker), Vec::new());
+    for write in &writes {
+        authors.push(names.name(&write.row).await?);
+    }
+    gateway.authors.complete(authors.iter_mut().flatten().collect()).await;
+    let shown = writes.iter().zip(authors).map(|(client::Written { row, time, id }, by)| Written {
+        by,
         height: row.position.height.0,
         index: row.position.index,
         time: time.0,
@@ -210,6 +219,7 @@ mod tests {
         let heights = Vec::from_iter((first..=9).map(Height));
         let (later, gap) = following(&heights, first == 1, Height(after));
         let write = |height: &Height| Written {
+            by: None,
             height: height.0,
             index: 0,
             time: 0,

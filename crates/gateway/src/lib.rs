@@ -5,6 +5,7 @@
 //! it, so a gateway that no one uses holds one socket and does no work. The disk may have been lost or rolled
 //! back, so after each start nothing is read until a receipt has shown how far the log has got.
 
+mod authors;
 mod body;
 pub mod calendar;
 mod console;
@@ -88,7 +89,7 @@ const DOCUMENT: &str = "/openapi.json";
             its `result` says whether it was. Any other status is a refusal, which has a `kind`. A token of scope `calendar` may ask only for \
             `/v1/calendar.ics`. One of scope `metrics` may ask for `/metrics`, \
             `/v1/health`, `/v1/status` and `/v1/me`. `gate` adds finding and marking appointments at the broker's facilities. \
-            `read` may make every GET but those of tokens and webhooks, `dispatch` adds the writes that are not an owner's, \
+            `read` may make every read but those of tokens and webhooks, `dispatch` adds the writes that are not an owner's, \
             `book` every write, and `admin` tokens and webhooks."
     ),
     security(("token" = [])),
@@ -103,6 +104,7 @@ pub struct Gateway {
     broker: BrokerId,
     secret: SecretKey,
     tokens: Tokens,
+    authors: Arc<authors::Authors>,
     /// What all tokens hold.
     connections: shares::Total,
     body_bytes: shares::Total,
@@ -144,6 +146,7 @@ impl Gateway {
             broker,
             secret,
             tokens,
+            authors: authors::Authors::new(home.authors(), &config.genesis).into(),
             connections,
             body_bytes,
             drain: Drain::default(),
@@ -179,7 +182,9 @@ impl Gateway {
             .route(sessions::CODES_PATH, post(sessions::make_code))
             .layer(middleware::from_fn_with_state((gateway.clone(), workers.handle()), layers::outer))
             .with_state(gateway.clone());
+        workers.within(|| tokens::expiry::arrange_all(&gateway));
         workers.within(|| webhooks::resume(&gateway));
+        workers.handle().spawn(gateway.authors.clone().keep());
         let from_disk = [gateway.tokens.digests(), webhooks::digests(&gateway)].concat();
         workers.handle().spawn(revocations::keep_logged(gateway.clone(), from_disk));
         tokio::spawn(forecast::keep(gateway.clone()));
@@ -256,6 +261,7 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(health::health))
         .routes(routes!(governance::governance))
         .routes(routes!(reads::key))
+        .routes(routes!(reads::keys))
         .routes(routes!(reads::folder))
         .routes(routes!(reads::block))
         .routes(routes!(history::proofs))

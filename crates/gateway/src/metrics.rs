@@ -135,7 +135,7 @@ where
         return response;
     }
     let mut result = response.status().as_str().to_owned();
-    if !method.is_safe() && response.status().is_success() {
+    if !super::guard::is_read(&method, route) && response.status().is_success() {
         let (mut head, body) = response.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
         let ended: Ended = serde_json::from_slice(&body).unwrap_or_default();

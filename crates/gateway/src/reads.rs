@@ -7,22 +7,24 @@ use axum::extract::{Path, Query, State};
 use client::{At, Client, Kind};
 use proofs::seats::{QUORUM, SEATS};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Folder, Height};
+use proofs::{Folder, Height, Key};
 use protocol::seat::SeatStatus;
 use protocol::storage::AbstainReason;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 
+use super::body::Body;
 use super::range::Bounds;
 use super::refusal::Refusal;
-use super::shapes::{self, Block, Listing, Reading, Status, Stuck};
+use super::shapes::{self, Block, Keys, Listing, Reading, Readings, Status, Stuck};
 use super::{Gateway, Reply, Shared};
 
 /// Even an idle log, with a dead leader or two, has a newer block than this.
 pub const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// How long a status waits for the peer to get a block that its gateway has shown already.
 const LAG_MAX: Duration = Duration::from_secs(1);
+const KEYS_MAX: usize = 1000;
 
 #[derive(Deserialize, IntoParams)]
 pub struct Since {
@@ -99,6 +101,17 @@ impl Gateway {
             }
             error => error.into(),
         })
+    }
+
+    async fn read_keys(&self, keys: &[Key], fresh: Fresh) -> Result<Readings, Refusal> {
+        let get = async |client: &Client, at| match at {
+            At::AtLeast(height) => client.get(keys, height).await,
+            At::Exactly(height) | At::Preferably(height) => client.get_at(keys, height).await,
+        };
+        let read = self.read(fresh, false, get).await?;
+        self.meet_writers(Vec::from_iter(read.rows.iter().filter_map(|it| it.row()))).await?;
+        let rows = read.rows.iter().map(|it| self.row(it.key(), it.row())).collect();
+        Ok(Readings { height: read.header.height.0, federation: self.config.genesis.id().to_string(), rows })
     }
 
     /// A read waits a moment for its height, which no answer can have given if the log is then proved to be below it.
@@ -295,16 +308,30 @@ pub async fn key(
     Path(key): Path<String>,
     Query(fresh): Query<Fresh>,
 ) -> Reply<Reading> {
-    let key = shapes::key(&key)?;
-    let keys = std::slice::from_ref(&key);
-    let get = async |client: &Client, at| match at {
-        At::AtLeast(height) => client.get(keys, height).await,
-        At::Exactly(height) | At::Preferably(height) => client.get_at(keys, height).await,
-    };
-    let read = gateway.read(fresh, false, get).await?;
-    gateway.meet_writers(read.rows[0].row()).await?;
-    let (row, height) = (gateway.row(&key, read.rows[0].row()), read.header.height);
-    Ok(Json(Reading { row, height: height.0, federation: gateway.config.genesis.id().to_string() }))
+    let Readings { height, federation, mut rows } = gateway.read_keys(&[shapes::key(&key)?], fresh).await?;
+    Ok(Json(Reading { row: rows.remove(0), height, federation }))
+}
+
+/// Several keys' newest values, all as of one height.
+#[utoipa::path(
+    post,
+    path = "/v1/reads",
+    params(Fresh),
+    request_body = Keys,
+    responses((status = 200, description = "What was proved", body = Readings))
+)]
+pub async fn keys(
+    State(gateway): Shared,
+    Query(fresh): Query<Fresh>,
+    Body(Keys { keys }): Body<Keys>,
+) -> Reply<Readings> {
+    if !(1..=KEYS_MAX).contains(&keys.len()) {
+        return Err(Refusal::bad(format!(
+            "one read has 1 to {KEYS_MAX} keys. To read more at one height, name its `height`"
+        )));
+    }
+    let keys = keys.iter().map(|key| shapes::key(key)).collect::<Result<Vec<_>, _>>()?;
+    Ok(Json(gateway.read_keys(&keys, fresh).await?))
 }
 
 /// The keys that lie directly in a folder, or a range of them.

@@ -74,7 +74,7 @@ impl Refusal {
     }
 
     pub fn revoked() -> Self {
-        Self(Kind::Unauthenticated, "this token has been revoked: ask for a new one".into())
+        Self(Kind::Unauthenticated, "this token has been revoked, or has expired: ask for a new one".into())
     }
 
     /// For a plain write to `key`, which says who owns a facility or a run.

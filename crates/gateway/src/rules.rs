@@ -50,6 +50,7 @@ pub fn add_to(document: &mut Value) {
         ("Addition/properties/add", json!({"propertyNames": key, "minProperties": 1})),
         ("Booking/properties/any_of", choices.clone()),
         ("Booking/properties/also", json!({"propertyNames": key})),
+        ("Keys/properties/keys", json!({"items": key})),
         ("Held/properties/keys", json!({"items": key})),
         ("Move/properties/any_of", choices),
         ("Move/properties/from", names_a_key.clone()),
@@ -104,8 +105,10 @@ pub fn add_to(document: &mut Value) {
         if let Some(kind) = parameter["schema"]["type"].get(0).cloned() {
             parameter["schema"]["type"] = kind;
         }
-        // A folder is paged after a key, and a history after a height.
-        if parameter["schema"]["type"] != "string" {
+        // A folder is paged after a key, a history after a height, and a search after a text that has its own pattern.
+        if parameter["schema"]["type"] != "string"
+            || parameter["name"] == "after" && parameter["schema"]["pattern"].is_string()
+        {
             continue;
         }
         parameter["schema"] = match parameter["name"].as_str() {
@@ -131,8 +134,11 @@ fn add_to_freights_parameters(document: &mut Value) {
         for parameter in operations.filter_map(|each| each.get_mut("parameters")?.as_array_mut()).flatten() {
             match parameter["name"].as_str() {
                 Some("day") => extend(&mut parameter["schema"], &schema::day()),
-                Some("from" | "to") if path.contains("/report") => {
+                Some("from" | "to") if path.contains("/report") || path.ends_with("/appointments") => {
                     extend(&mut parameter["schema"], &schema::day())
+                }
+                Some("facility") if path.ends_with("/appointments") => {
+                    extend(&mut parameter["schema"], &NAME)
                 }
                 Some("id" | "load_type") if is_named => extend(&mut parameter["schema"], &NAME),
                 _ => {}

@@ -165,6 +165,24 @@ pub struct Reading {
     pub federation: String,
 }
 
+/// The keys to read.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Keys {
+    #[schema(min_items = 1, max_items = 1000)]
+    pub keys: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Readings {
+    /// The certified height that was read.
+    pub height: u64,
+    /// Whose log that height is of.
+    pub federation: String,
+    /// One for each key, in the order that they were asked for.
+    pub rows: Vec<Row>,
+}
+
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Listing {
     pub height: u64,

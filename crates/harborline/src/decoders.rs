@@ -33,6 +33,7 @@ pub fn body(bytes: &[u8]) -> bool {
                 & shapes::writes(also).is_ok()
                 & replaces.is_none_or(held)
         })
+        | from_slice(bytes).is_ok_and(|body: shapes::Keys| shapes::keys(&body.keys).is_ok())
         | from_slice::<NewToken>(bytes).is_ok()
         | from_slice::<NewWebhook>(bytes).is_ok()
         | lines::parse(&String::from_utf8_lossy(bytes), &owners).is_ok()

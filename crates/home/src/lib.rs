@@ -254,6 +254,11 @@ impl Home {
         self.0.join("appointments.index")
     }
 
+    /// Which token asked for each of the gateway's transactions.
+    pub fn authors(&self) -> PathBuf {
+        self.0.join("authors.db")
+    }
+
     /// Has `fill` make the peer's `data`. One that is there already is kept as it is, since the peer may have run with
     /// it, unless it is marked as the remains of a try that was cut short.
     pub fn make_data(&self, federation: FederationId, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {

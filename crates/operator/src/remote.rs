@@ -137,28 +137,35 @@ impl Remote {
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<T> {
-        Ok(serde_json::from_reader(io::BufReader::new(self.open(path, query, Some(self.wait))?))?)
+        Ok(serde_json::from_reader(io::BufReader::new(self.open(path, query, None, Some(self.wait))?))?)
+    }
+
+    /// A read whose question is too long for a URL.
+    pub fn ask<T: DeserializeOwned>(&self, path: &str, question: &impl Serialize) -> Result<T> {
+        let answer = self.open(path, &[], Some(serde_json::to_vec(question)?), Some(self.wait))?;
+        Ok(serde_json::from_reader(io::BufReader::new(answer))?)
     }
 
     pub fn download(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.open(path, query, Some(self.wait))?.read_to_end(&mut bytes)?;
+        self.open(path, query, None, Some(self.wait))?.read_to_end(&mut bytes)?;
         Ok(bytes)
     }
 
     /// An answer that has no end.
     pub fn follow(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<impl Read + use<>> {
-        self.open(path, query, None)
+        self.open(path, query, None, None)
     }
 
     fn open(
         &self,
         path: &str,
         query: &[(&str, Option<String>)],
+        body: Option<Vec<u8>>,
         wait: Option<Duration>,
     ) -> Result<impl Read + use<>> {
         self.check_listening()?;
-        let request = self.agent.get(format!("{}{}", self.url, utf8_percent_encode(path, IN_URL)));
+        let url = format!("{}{}", self.url, utf8_percent_encode(path, IN_URL));
         // A later page is read at the first page's height.
         let is_fresh =
             self.is_fresh && !query.iter().any(|(name, value)| *name == "height" && value.is_some());
@@ -167,15 +174,31 @@ impl Remote {
             ("fresh", is_fresh.then(|| "true".into())),
         ];
         let query = query.iter().chain(&least).filter_map(|(name, value)| Some((name, value.as_ref()?)));
-        let request = request.query_pairs(query).header("authorization", &self.authorization);
-        let response =
-            request.config().timeout_global(wait).build().call().map_err(|why| self.unreachable(why))?;
+        let response = match body {
+            None => self.prepare(self.agent.get(url), query, wait).call(),
+            Some(body) => self.prepare(self.agent.post(url), query, wait).send(body),
+        };
+        let response = response.map_err(|why| self.unreachable(why))?;
         if let Some(time) =
             response.headers().get(dates::HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
         {
             _ = self.block_time.set(time);
         }
         accepted(response)
+    }
+
+    fn prepare<B>(
+        &self,
+        request: ureq::RequestBuilder<B>,
+        query: impl Iterator<Item = (impl AsRef<str>, impl AsRef<str>)>,
+        wait: Option<Duration>,
+    ) -> ureq::RequestBuilder<B> {
+        request
+            .query_pairs(query)
+            .header("authorization", &self.authorization)
+            .config()
+            .timeout_global(wait)
+            .build()
     }
 
     pub fn write(

@@ -1,10 +1,11 @@
 //! What a server needs to know of each of its own callers' work: the memory that its reads have brought in, whether it
-//! was refused for overload, whether it has sent anything, and whether its answer is an old one.
+//! was refused for overload, whether it has sent anything, what it has saved, and whether its answer is an old one.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use futures::FutureExt;
+use proofs::Position;
 
 use crate::Error;
 
@@ -13,6 +14,7 @@ tokio::task_local! {
     static RETRY_AFTER: Cell<Option<Duration>>;
     static HAS_SENT: Cell<bool>;
     static IS_REPLAY: Cell<bool>;
+    static ON_COMMIT: Box<dyn Fn(Position) + Send + Sync>;
 }
 
 /// What follows the words of a refusal that [is a replay](is_replay).
@@ -49,6 +51,18 @@ pub async fn with_retry_after<T>(work: impl Future<Output = T>) -> (T, Option<Du
 /// Runs `work`, and says whether that has sent any transaction.
 pub fn with_has_sent<T>(work: impl Future<Output = T>) -> impl Future<Output = (T, bool)> {
     HAS_SENT.scope(Cell::new(false), work.map(|done| (done, HAS_SENT.with(Cell::get))))
+}
+
+/// Runs `work`, and calls `note` with each transaction that `work` has sent and seen committed.
+pub fn with_commits<T>(
+    note: impl Fn(Position) + Send + Sync + 'static,
+    work: impl Future<Output = T>,
+) -> impl Future<Output = T> {
+    ON_COMMIT.scope(Box::new(note), work)
+}
+
+pub(crate) fn note_commit(position: Position) {
+    _ = ON_COMMIT.try_with(|note| note(position));
 }
 
 pub(crate) fn note_sending() {

@@ -462,6 +462,7 @@ impl<'a> Request<'a> {
             attempts.push(attempt);
         }
         let receipt = committed(fate, &offer, doubt.ticket)?;
+        crate::rpc::meter::note_commit(receipt.position());
         if let Verdict::Committed { choice } = receipt.verdict() {
             self.chosen = tx.chosen(choice);
         }

@@ -16,6 +16,7 @@ mod full_pages;
 mod harness;
 mod hindrances;
 mod hosted;
+mod indexed;
 mod joining;
 mod lagging;
 mod lateness;

@@ -8,8 +8,7 @@ use async_recursion::async_recursion as boxed;
 use client::{KeyRange, Snapshot};
 use proofs::BrokerId;
 use proofs::claims::{
-    self, Copies, Edit, Entry, Fact, Limits, Old, Page, Party, Position, Resource, Section, Sheet,
-    Target,
+    self, Copies, Edit, Entry, Fact, Limits, Old, Page, Party, Position, Resource, Section, Sheet, Target,
 };
 use proofs::read::Sieve;
 

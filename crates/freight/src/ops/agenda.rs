@@ -202,7 +202,15 @@ impl Freight {
             }
             appointments.push(Appointment { holder, ..placed.check(load, now) });
         }
-        Ok(Appointments { height: height.0, day, changed, appointments, unread: Vec::new(), next: None, indexed: false })
+        Ok(Appointments {
+            height: height.0,
+            day,
+            changed,
+            appointments,
+            unread: Vec::new(),
+            next: None,
+            indexed: false,
+        })
     }
 
     /// This broker's claims near `days`, and its records of version 1, whose facilities have an entry too. No facility is read.

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use crate::fetch::survey::header_of;
 use crate::model::name::Id;
+use crate::ops::author::{Author, Authors};
 use crate::ops::follow::lapses::LapseHeights;
 use crate::replay::appointment::no_appointment;
 use crate::replay::frozen::Recorded;
@@ -59,6 +60,9 @@ pub struct Revision {
     /// A lapse has no transaction, and has `lapse-height`, or `lapse-by-height` if old blocks that would show an earlier
     /// height cannot be read.
     pub transaction: String,
+    /// Present if this firm made the change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<Author>,
     pub appointment: Appointment,
 }
 
@@ -90,9 +94,10 @@ impl Freight {
     #[boxed]
     pub async fn history(&self, id: &str) -> Result<AppointmentHistory, Error> {
         let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
-        let (placed, height) = (self.story(snapshot, id).await?.revisions(), header_of(snapshot).height);
-        let placed = self.open_all(placed, height).await?;
-        let mut revisions = Vec::new();
+        let (story, height) = (self.story(snapshot, id).await?, header_of(snapshot).height);
+        let own_rows = self.own_rows(snapshot, &story).await?;
+        let placed = self.open_all(story.revisions(), height).await?;
+        let (mut revisions, mut authors) = (Vec::new(), Authors::of(self.client(), self.broker_id()));
         if let (Placed { old: Some(_), .. }, load) = &placed[0] {
             let (key, heights) = self.old_heights(id, height).await?;
             for write in self.client().writes(&key, heights).await? {
@@ -101,6 +106,7 @@ impl Freight {
                 revisions.push(Revision {
                     height: old.written.0,
                     time: write.time.0,
+                    by: authors.name(&write.row).await?,
                     transaction,
                     appointment,
                 });
@@ -120,10 +126,15 @@ impl Freight {
                 let made = self.lineage().height_of(placed.moment).zip(placed.moment.position);
                 made.map(|(height, at)| (height, format!("{}-{height}-{}", at.generation, at.index)))
             };
+            let by = match own_rows.get(&placed.moment) {
+                Some(row) => authors.name(row).await?,
+                None => None,
+            };
             let (time, appointment) = (placed.moment.time.0, placed.show(load));
             revisions.extend(made.map(|(Height(height), transaction)| Revision {
                 height,
                 time,
+                by,
                 transaction,
                 appointment,
             }));

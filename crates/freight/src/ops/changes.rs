@@ -268,7 +268,8 @@ impl Freight {
         (copies, lapses): (&[Row], &[Lapse]),
         [from, to]: [Height; 2],
     ) -> Result<Vec<AppointmentChange>, Error> {
-        let (mut moments, mut touched) = (BTreeSet::from_iter(lapses.iter().map(Lapse::moment)), Touched::default());
+        let (mut moments, mut touched) =
+            (BTreeSet::from_iter(lapses.iter().map(Lapse::moment)), Touched::default());
         for (resource, entry) in copies.iter().filter_map(Entry::parse_copy) {
             moments.insert(entry.moment());
             touched.add(resource, &entry);

@@ -3,6 +3,7 @@
 pub mod abandoned;
 pub mod agenda;
 pub mod appointment;
+pub mod author;
 pub mod bars;
 pub mod batch;
 pub mod board;

@@ -48,8 +48,14 @@ impl Freight {
     }
 
     /// A mistyped facility must not look like one with no appointments.
-    pub(crate) async fn check_facility(&self, wanted: &Wanted, found: Appointments) -> Result<Appointments, Error> {
-        if let Some(id) = wanted.facility.as_ref().filter(|_| found.appointments.is_empty() && found.unread.is_empty()) {
+    pub(crate) async fn check_facility(
+        &self,
+        wanted: &Wanted,
+        found: Appointments,
+    ) -> Result<Appointments, Error> {
+        if let Some(id) =
+            wanted.facility.as_ref().filter(|_| found.appointments.is_empty() && found.unread.is_empty())
+        {
             let snapshot = self.at_least(Height(found.height)).snapshot().await?;
             self.title(&snapshot, id, None).await?.ok_or_else(|| no_facility(id))?;
         }
@@ -64,7 +70,8 @@ impl Freight {
         partial: bool,
     ) -> Result<(Vec<Story>, Vec<String>), Error> {
         let read = |some: BTreeSet<Label>| {
-            let there = Vec::from_iter(appointments.iter().filter(|(_, at)| some.contains(at)).map(|it| *it.0));
+            let there =
+                Vec::from_iter(appointments.iter().filter(|(_, at)| some.contains(at)).map(|it| *it.0));
             async move { self.stories(snapshot, &there).await }.boxed()
         };
         read_each(appointments.values().cloned().collect(), partial, read).await

@@ -53,7 +53,7 @@ pub struct Search {
     pub load: Option<String>,
     /// Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
     /// do not count.
-    #[param(pattern = r"[^\s\x85]", max_length = 200)]
+    #[param(pattern = r"^[^\x00]*[^\s\x00\x85][^\x00]*$", max_length = 200)]
     pub q: Option<String>,
     /// Those in this state.
     #[param(inline)]
@@ -75,8 +75,18 @@ pub struct Search {
 }
 
 /// An appointment's place in the order of pages: its start in minutes, and then its id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub struct Rank(pub u64, pub Tag);
 
 /// A [`Search`] that makes sense.
@@ -112,7 +122,7 @@ impl Rank {
 
     fn parse(text: &str) -> Option<Self> {
         let (minute, id) = text.split_once('-')?;
-        Some(Self(minute.parse().ok()?, Id::parse(id)?.tag())).filter(|rank| rank.to_string() == text)
+        Some(Self(minute.parse().ok()?, Id::parse(id)?.tag()))
     }
 }
 
@@ -130,14 +140,15 @@ pub fn searched(text: &str) -> String {
 /// All that a search looks through: the name of `load`, and then each value of its fields, at any depth.
 pub fn words_of(load: &Load) -> String {
     let mut words = searched(&load.load);
-    let mut values = Vec::from_iter(load.details.parse().into_values());
+    let mut values =
+        Vec::from_iter(load.private.iter().chain([&load.details]).flat_map(|it| it.parse().into_values()));
     while let Some(value) = values.pop() {
         match value {
             Value::Null => {}
             Value::Array(items) => values.extend(items),
             Value::Object(fields) => values.extend(fields.into_values()),
-            Value::String(text) => words = format!("{words}{END}{}", searched(&text)),
-            Value::Bool(_) | Value::Number(_) => words = format!("{words}{END}{value}"),
+            Value::String(text) => words += &format!("{END}{}", searched(&text)),
+            Value::Bool(_) | Value::Number(_) => words += &format!("{END}{value}"),
         }
     }
     words
@@ -216,7 +227,10 @@ impl Wanted {
         let first = starts.start.max(self.after.unwrap_or_default().start()).min(starts.end.minus(1));
         let pages = Span { start: first, end: starts.end }.pages();
         let is_bounded = [self.days[0].is_some() || self.after.is_some(), self.days[1].is_some()];
-        [if is_bounded[0] { pages[0] } else { Page::FIRST }, if is_bounded[1] { pages[1] } else { Page::LAST }]
+        [
+            if is_bounded[0] { pages[0] } else { Page::FIRST },
+            if is_bounded[1] { pages[1] } else { Page::LAST },
+        ]
     }
 
     pub fn admits_day(&self, day: Date) -> bool {
@@ -276,7 +290,10 @@ impl Freight {
             next = found.iter().any(|it| Rank::of(it) > last).then(|| last.to_string());
             found.retain(|it| Rank::of(it) <= last);
         }
-        Ok(Appointments { next, ..self.listing(snapshot, found, wanted.days[0].as_ref(), names_holders).await? })
+        Ok(Appointments {
+            next,
+            ..self.listing(snapshot, found, wanted.days[0].as_ref(), names_holders).await?
+        })
     }
 
     /// A load that this program cannot open is no match only if the broker's other programs cannot open it either.

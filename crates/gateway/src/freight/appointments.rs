@@ -227,7 +227,9 @@ pub async fn appointment_history(
     Query(since): Query<Since>,
     Path(id): Path<String>,
 ) -> Reply<AppointmentHistory> {
-    Ok(Json(gateway.freight_since(since).await?.history(&id).await?))
+    let mut history = gateway.freight_since(since).await?.history(&id).await?;
+    gateway.authors.complete(history.revisions.iter_mut().filter_map(|it| it.by.as_mut()).collect()).await;
+    Ok(Json(history))
 }
 
 /// A file that proves an appointment's door and time to anyone who has the genesis file. `harborline verify` checks it.

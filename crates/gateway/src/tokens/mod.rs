@@ -3,6 +3,7 @@
 //! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
 //! is on disk or in the log before it is confirmed. [`Revocations`] keeps an old copy of the file from undoing it.
 
+pub(super) mod expiry;
 mod first_digests;
 pub(super) mod revocations;
 pub mod sessions;
@@ -39,6 +40,10 @@ pub struct NewToken {
     #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
     pub name: String,
     pub scope: Scope,
+    /// How long it works. It then goes, with the tokens and webhooks that were made with it. It never outlasts its maker.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 316224000)]
+    pub expires_in_seconds: Option<u64>,
 }
 
 /// A new token with its secret, which is never shown again.
@@ -47,6 +52,10 @@ pub struct Issued {
     pub name: String,
     pub scope: Scope,
     pub token: String,
+    /// When it stops working, in RFC 3339.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub expires_at: Option<jiff::Timestamp>,
 }
 
 /// Every named token, in order of name.
@@ -82,7 +91,8 @@ pub struct Tokens {
 impl Tokens {
     /// Reads `file` if it exists. `owner` is the token in `secrets.toml`.
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
-        let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
+        let token =
+            Token { name: OWNER.into(), scope: Scope::Admin, created: String::new(), expires_at: None };
         let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
         let sessions = Sessions::open(file.with_file_name(home::SESSIONS))?;
         let first_digests = FirstDigests::open(file.with_file_name("rotated.toml"))?;
@@ -175,12 +185,13 @@ pub async fn list_tokens(State(gateway): Shared) -> Json<TokenList> {
 pub async fn create_token(
     State(gateway): Shared,
     Extension(by): Extension<Grant>,
-    Body(NewToken { name, scope }): Body<NewToken>,
+    Body(NewToken { name, scope, expires_in_seconds }): Body<NewToken>,
 ) -> Reply<Issued> {
     check_name(&name)?;
+    let expires_at = expiry::date(expires_in_seconds, &by)?;
     gateway.tokens.revocations.check_room()?;
     let secret = new_secret(scope.prefix().unwrap_or(PREFIX));
-    gateway.tokens.by_digest.change(|all| {
+    let grant = gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(client::Kind::Refused, why));
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());
@@ -191,12 +202,14 @@ pub async fn create_token(
         if all.len() >= TOKENS_MAX {
             return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
         }
-        let token = Token { name: name.clone(), scope, created: home::date(home::now()) };
-        all.insert(digest(&secret), Grant::new(token, &secret, by.token.name.clone()));
-        Ok(())
+        let token = Token { name: name.clone(), scope, created: home::date(home::now()), expires_at };
+        let grant = Grant::new(token, &secret, by.token.name.clone());
+        all.insert(digest(&secret), grant.clone());
+        Ok(grant)
     })?;
+    expiry::arrange(&gateway, &grant);
     tracing::info!(name, %scope, by = by.token.name, "made a token");
-    Ok(Json(Issued { name, scope, token: secret }))
+    Ok(Json(Issued { name, scope, token: secret, expires_at }))
 }
 
 /// Revoke a token. Its open watches end too, and the tokens and webhooks that were made with it are removed.

@@ -263,7 +263,10 @@ impl Feed {
 
     /// The same as [`Self::next`]. With `progress`, it also says when the feed has caught up, and from then on how far it has got.
     #[boxed]
-    pub async fn next_or_progress(&mut self, progress: Option<&mut Progress>) -> Result<AppointmentChanges, Error> {
+    pub async fn next_or_progress(
+        &mut self,
+        progress: Option<&mut Progress>,
+    ) -> Result<AppointmentChanges, Error> {
         let Some(progress) = progress else { return self.next().await };
         loop {
             if self.height() >= progress.goal && progress.due <= Instant::now() {

@@ -92,7 +92,8 @@ impl Dock {
         let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
         let stories = async {
             let [first, last] = wanted.pages();
-            let pages = [if wanted.days[0].is_some() { first } else { first.max(since.page()).min(last) }, last];
+            let pages =
+                [if wanted.days[0].is_some() { first } else { first.max(since.page()).min(last) }, last];
             let mut sighted = by_appointment(self.sightings(snapshot, vec![pages]).await?.1);
             if wanted.has_cancelled() {
                 self.add_old_cancellations(snapshot, pages, &mut sighted).await?;

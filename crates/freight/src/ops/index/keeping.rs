@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::store::{Damaged, Entry, Store};
 use super::{BEHIND_BLOCKS_MAX, Known, Progress};
 use crate::fetch::survey::header_of;
-use crate::fetch::touched::{ByPage, Touched};
+use crate::fetch::touched::Touched;
 use crate::model::name::{Id, Name};
 use crate::ops::wanted::{OPENED_AT_ONCE, Rank, words_of};
 use crate::replay::frozen::Recorded;
@@ -165,7 +165,8 @@ struct Keeper {
 
 /// Runs until it is dropped.
 pub async fn keep(freight: Freight, file: Option<PathBuf>, state: Arc<Mutex<Option<Known>>>) {
-    let (mut keeper, mut remade_at) = (Keeper { freight, state, settled: None, synced_at: Instant::now() }, None);
+    let (mut keeper, mut remade_at) =
+        (Keeper { freight, state, settled: None, synced_at: Instant::now() }, None);
     loop {
         let is_open = keeper.state.lock().is_some();
         let step = if is_open { keeper.step().boxed() } else { keeper.open(file.clone()).boxed() };
@@ -204,7 +205,12 @@ impl Keeper {
             return Err(Error::Conflict("protocol version 1 makes no copies of claims".into()).into());
         }
         // Another release may fold text, or replay rows, in another way.
-        let purpose = format!("index {} {} {}", env!("CARGO_PKG_VERSION"), client.genesis().id(), self.freight.broker_id().0);
+        let purpose = format!(
+            "index {} {} {}",
+            env!("CARGO_PKG_VERSION"),
+            client.genesis().id(),
+            self.freight.broker_id().0
+        );
         let key = self.freight.secret().own_digest(&purpose);
         let open = move || {
             let (store, note) = Store::open(file.as_deref(), key)?;
@@ -266,7 +272,7 @@ impl Keeper {
         self.known(|known| known.is_blocked = matches!(read, Err(Error::Unread { .. })))?;
         let read = read?;
 
-        let mut unsettled = BTreeMap::from_iter(facilities.iter().map(|(id, _)| (id.tag(), Some(ALWAYS))));
+        let mut unsettled = BTreeMap::from_iter(facilities.keys().map(|id| (id.tag(), Some(ALWAYS))));
         unsettled.extend(read.iter().map(|(entry, from)| (entry.rank.1, *from)));
         // A search that sees these entries must know how new they are, and must not yet take them for complete.
         let (store, mut progress, is_last) = self.known(|known| {

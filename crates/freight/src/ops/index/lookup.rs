@@ -35,7 +35,8 @@ impl Scan {
     fn next(&mut self, count: usize) -> Result<Vec<Entry>, Damaged> {
         let Some(from) = self.from else { return Ok(Vec::new()) };
         let (wanted, [possible, certain]) = (&self.wanted, self.wanted.starts());
-        let (load, facility) = (wanted.load.as_deref().map(searched), wanted.facility.as_ref().map(Name::folded));
+        let (load, facility) =
+            (wanted.load.as_deref().map(searched), wanted.facility.as_ref().map(Name::folded));
         let texts = Vec::from_iter([&load, &wanted.text].into_iter().flatten().map(Finder::new));
         let facility = facility.map(Finder::new);
         let has_words = |words: &String| {
@@ -99,7 +100,9 @@ pub async fn search(
     let (store, reading, progress, stale) = {
         let state = state.lock();
         let is_usable = |it: &&Known| it.damage.is_none() && !it.is_blocked && it.stale.count() <= STALE_MAX;
-        let Some(Known { store, progress, stale, .. }) = state.as_ref().filter(is_usable) else { return Ok(None) };
+        let Some(Known { store, progress, stale, .. }) = state.as_ref().filter(is_usable) else {
+            return Ok(None);
+        };
         (store.clone(), store.read(), progress.clone(), stale.clone())
     };
     let (Some(indexed), Ok(reading)) = (progress.height, reading.map_err(damaged)) else { return Ok(None) };
@@ -122,7 +125,8 @@ pub async fn search(
         // A later row is of a claim that the snapshot has, or else of none that matters.
         let mut outdated = freight.ids_touched(snapshot, seen.touched).await?;
         outdated.merge(stale);
-        let mut unsure = BTreeMap::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
+        let mut unsure =
+            BTreeMap::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
         let lapsed = progress.unsettled.into_iter().filter(|(_, (from, _))| *from <= header.time);
         unsure.extend(lapsed.map(|(tag, (_, facility))| (Id::of_tag(tag), facility)));
         unsure.retain(|_, facility| wanted.admits_facility(facility));
@@ -131,7 +135,10 @@ pub async fn search(
         let scan = Scan { store, reading, wanted: wanted.clone(), from: Some(from) };
         match propose(freight, snapshot, scan, unsure).await? {
             Ok(found) => Ok(Some(Appointments { indexed: true, ..found })),
-            Err(damage) => Ok(Err(damage).map_err(damaged).ok()),
+            Err(damage) => {
+                damaged(damage);
+                Ok(None)
+            }
         }
     };
     freight.client().bulk_read(Box::pin(read)).await

@@ -101,7 +101,8 @@ impl Store {
             Some(file) => builder.create(file)?,
             None => builder.create_with_backend(InMemoryBackend::new())?,
         };
-        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key.0).expect("a hash is as long as a key"));
+        let key =
+            LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key.0).expect("a hash is as long as a key"));
         let (write, store) = (database.begin_write()?, Self { database, key });
         let note = {
             let (mut blocks, notes) = (write.open_table(BLOCKS)?, write.open_table(NOTE)?);
@@ -117,7 +118,8 @@ impl Store {
 
     fn seal(&self, place: Option<Rank>, mut plain: Vec<u8>) -> Result<Vec<u8>, Damaged> {
         let (nonce, place) = (client::entropy::<NONCE_LEN>(), Aad::from(borsh::to_vec(&place)?));
-        let sealed = self.key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), place, &mut plain);
+        let sealed =
+            self.key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), place, &mut plain);
         sealed.map_err(|_| Damaged("a block is too long".into()))?;
         plain.extend(nonce);
         Ok(plain)
@@ -169,7 +171,8 @@ impl Store {
             let mut blocks = write.open_table(BLOCKS)?;
             while let Some((&least, _)) = changes.first_key_value() {
                 let found = blocks.range(..=key_of(least))?.next_back().ok_or_else(lost_block)?;
-                let (first, mut sealed) = found.map(|(key, it)| (rank_of(key.value()), it.value().to_vec()))?;
+                let (first, mut sealed) =
+                    found.map(|(key, it)| (rank_of(key.value()), it.value().to_vec()))?;
                 let (Summary { next, .. }, held) = self.open_block(first, &mut sealed)?;
                 if next.is_some_and(|next| next <= least) {
                     return Err(lost_block());
@@ -198,7 +201,8 @@ impl Store {
         end: Rank,
     ) -> Result<Option<Rank>, Damaged> {
         let (blocks, mut sealed) = (read.open_table(BLOCKS)?, Vec::new());
-        let mut first = rank_of(blocks.range(..=key_of(from))?.next_back().ok_or_else(lost_block)??.0.value());
+        let mut first =
+            rank_of(blocks.range(..=key_of(from))?.next_back().ok_or_else(lost_block)??.0.value());
         for block in blocks.range(key_of(first)..)? {
             sealed.clear();
             sealed.extend_from_slice(block?.1.value());
@@ -224,7 +228,10 @@ mod tests {
 
     fn all(store: &Store) -> Result<Vec<Entry>, Damaged> {
         let mut all = Vec::new();
-        let look = |_: &Summary, block: Unparsed| Ok(ControlFlow::Continue(all.extend(block.parse()?)));
+        let look = |_: &Summary, block: Unparsed| {
+            all.extend(block.parse()?);
+            Ok(ControlFlow::Continue(()))
+        };
         store.scan(&store.read()?, Rank::default(), look, END).map(|_| all)
     }
 
@@ -236,7 +243,8 @@ mod tests {
                 let (mut tag, words) = (Tag::default(), "secret load ".repeat(random.random_range(0..100)));
                 tag.0[..2].copy_from_slice(&id.to_be_bytes());
                 let (rank, facility) = (Rank(random.random_range(0..50), tag), Label::new("f").unwrap());
-                let entry = Entry { rank, facility, state: State::Booked, is_listed: true, words: Some(words) };
+                let entry =
+                    Entry { rank, facility, state: State::Booked, is_listed: true, words: Some(words) };
                 random.random_bool(0.2).then_some((id, entry))
             };
             let some = BTreeMap::from_iter((0..600).filter_map(&mut entry));

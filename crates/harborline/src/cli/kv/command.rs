@@ -35,6 +35,8 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline get dock/ORD-17/2027-01-04/0800")]
     Get {
         key: Key,
+        /// More keys, which are read at the same height
+        more: Vec<Key>,
         #[command(flatten)]
         how: HowFresh,
     },

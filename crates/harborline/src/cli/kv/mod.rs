@@ -17,7 +17,7 @@ use anyhow::{Result, bail};
 use gateway::dates::with_block_time;
 use gateway::history::{History, Written};
 use gateway::range::Bounds;
-use gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
+use gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading, Readings};
 use operator::remote::{Remote, Unsettled, Whose, kind_of, under_key};
 use operator::terminal::printable;
 use proofs::{Folder, Key, Time, Value};
@@ -73,7 +73,12 @@ pub fn run(command: Command) -> ExitCode {
         shapes::Transaction { read_height: None, federation: None, reads: Vec::new(), conditions, writes }
     };
     match &command {
-        Command::Get { key, how } => how.run(|gateway| {
+        Command::Get { key, more, how } if !more.is_empty() => how.run(|gateway| {
+            let read: Readings = gateway.ask("/v1/reads", &shapes::Keys { keys: slot(key, more) })?;
+            let rows = Vec::from_iter(read.rows.iter().map(ToString::to_string)).join("\n");
+            how.show(&read, format!("{rows}\n(proved at height {})", read.height))
+        }),
+        Command::Get { key, how, .. } => how.run(|gateway| {
             let reading: Reading = gateway.get(&format!("/v1/keys/{key}"), &[])?;
             let code = how.show(&reading, format!("{} (proved at height {})", reading.row, reading.height))?;
             if !how.json && !reading.row.version.is_empty() {
@@ -253,6 +258,11 @@ fn whole_history(gateway: &Remote, key: &Key) -> Result<History> {
     Ok(all)
 }
 
+/// The end of a line of a history.
+fn author(by: &Option<::freight::Author>) -> String {
+    by.as_ref().map(|by| format!("  (by {by})")).unwrap_or_default()
+}
+
 fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
     let all = whole_history(gateway, key)?;
     let mut words = match all.imported_value.as_ref().zip(all.imported_writer.as_ref()) {
@@ -262,9 +272,9 @@ fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
         None if all.imported => "It had a value when the federation was founded.\n".into(),
         None => String::new(),
     };
-    for Written { height, time, writer, value, .. } in &all.writes {
+    for Written { height, time, writer, value, by, .. } in &all.writes {
         let what = value.as_ref().map_or("deleted it".into(), |value| format!("wrote {value}"));
-        words += &format!("{}  height {height}  {writer} {what}\n", home::date(Time(*time)));
+        words += &format!("{}  height {height}  {writer} {what}{}\n", home::date(Time(*time)), author(by));
     }
     let (count, height) = (all.writes.len(), all.height);
     words += &match all.complete {

@@ -19,6 +19,9 @@ pub enum Command {
         /// What it may do. From `read` on, each scope includes those before it, but only `gate`, `book` and `admin` may mark
         #[arg(long)]
         scope: Scope,
+        /// Have it stop working after this long, such as 12h or 90days
+        #[arg(long, value_name = "TIME")]
+        expires_in: Option<humantime::Duration>,
         /// Print the gateway's address with it: a calendar's URL, or a link that signs a browser in over TLS
         #[arg(long)]
         link: bool,
@@ -37,12 +40,15 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create { name, scope, link, whose } => {
+        Command::Create { name, scope, expires_in, link, whose } => {
             let home = whose.home()?;
             let https = Https::read(&home)?;
             let url = https.as_ref().map_or(home.settings()?.gateway_url(), Https::url);
-            let Issued { token, name, .. } =
-                Remote::to(&home)?.manage("POST", "/v1/tokens", &NewToken { name, scope })?;
+            let Issued { token, name, .. } = Remote::to(&home)?.manage(
+                "POST",
+                "/v1/tokens",
+                &NewToken { name, scope, expires_in_seconds: expires_in.map(|time| time.as_secs()) },
+            )?;
             match scope {
                 _ if !link => say!("{token}"),
                 Scope::Calendar => say!("{url}{}?token={token}", calendar::PATH),
@@ -58,8 +64,9 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::List(whose) => {
             let TokenList { tokens } = whose.gateway()?.get("/v1/tokens", &[])?;
-            for Token { name, scope, created } in tokens {
-                say!("{name}\t{scope}\t{created}");
+            for Token { name, scope, created, expires_at } in tokens {
+                let end = expires_at.map(|date| format!("\texpires {date:.0}")).unwrap_or_default();
+                say!("{name}\t{scope}\t{created}{end}");
             }
         }
         Command::Revoke { name, whose } => {

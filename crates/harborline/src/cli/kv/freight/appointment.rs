@@ -217,7 +217,8 @@ impl Search {
         let today = is_open.iter().all(|it| it.is_none()).then_some("today");
         let [day, from, to] = [self.day.as_deref().or(today), self.from.as_deref(), self.to.as_deref()]
             .map(|day| day.map(when::day_here).transpose());
-        let (day, is_paged) = (day?, [&self.from, &self.to, &self.find, &self.after, &facility].iter().any(|it| it.is_some()));
+        let (day, is_paged) =
+            (day?, [&self.from, &self.to, &self.find, &self.after, &facility].iter().any(|it| it.is_some()));
         let query = [
             ("day", day.clone()),
             ("from", from?),
@@ -347,10 +348,11 @@ pub fn run(command: Command) -> ExitCode {
             let history: AppointmentHistory = gateway.get(&format!("/v1/appointments/{id}/history"), &[])?;
             let lines = history.revisions.iter().map(|each| {
                 format!(
-                    "{}  height {}  {}",
+                    "{}  height {}  {}{}",
                     home::date(Time(each.time)),
                     each.height,
-                    in_words(&each.appointment)
+                    in_words(&each.appointment),
+                    crate::cli::kv::author(&each.by)
                 )
             });
             how.show(&history, listing(lines, history.height))
@@ -448,9 +450,13 @@ enum Line<'a> {
 
 /// What a watch prints of a feed's `step`, each line as JSON and in words.
 fn lines_of<'a>(step: &'a AppointmentChanges, was_unread: &[String]) -> Vec<(Line<'a>, String)> {
-    let (AppointmentChanges { height, changes, stranded_spaces, unread, caught_up }, mut lines) = (step, Vec::new());
+    let (AppointmentChanges { height, changes, stranded_spaces, unread, caught_up }, mut lines) =
+        (step, Vec::new());
     if *caught_up {
-        lines.push((Line::CaughtUp { height: *height, caught_up: true }, format!("height {height}  caught up")));
+        lines.push((
+            Line::CaughtUp { height: *height, caught_up: true },
+            format!("height {height}  caught up"),
+        ));
     }
     for each in stranded_spaces {
         let space = super::trailer::space_in_words(&each.space);

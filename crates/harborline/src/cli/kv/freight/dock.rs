@@ -148,9 +148,9 @@ impl Whom {
 
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Visits { facility, search, how } => {
-            how.run(|gateway| search.list(gateway, &format!("/v1/facilities/{facility}/appointments"), None, &how))
-        }
+        Command::Visits { facility, search, how } => how.run(|gateway| {
+            search.list(gateway, &format!("/v1/facilities/{facility}/appointments"), None, &how)
+        }),
         Command::Approve(visit) => visit.rule(State::Booked),
         Command::Mark { visit, mark: Mark::Arrived } => visit.rule(State::Arrived),
         Command::Mark { visit, mark: Mark::Completed } => visit.rule(State::Completed),
