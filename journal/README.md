@@ -15,6 +15,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [the-release-on-one-machine](measurements/the-release-on-one-machine.md) | The figures for one machine, raced against 882db9df, and each target met or missed |
 | [fixes-after-protocol-2](measurements/fixes-after-protocol-2.md) | What the fixes to release 9647447a cost a booking |
 | [earlier-performance](measurements/earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
+| [sizing-an-office](measurements/sizing-an-office.md) | One office's cores, memory, line and growth on disk, for the guide to sizing |
 | [build-and-test-times](measurements/build-and-test-times.md) | One queue for every check, and what a build optimizes |
 | [agreement](decisions/agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](decisions/sortition.md) | A pool for the epoch and a committee for the round |

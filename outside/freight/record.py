@@ -128,7 +128,7 @@ def side_by_side(office, how, strike, amid_one_fault):
 
 
 def upgrade(office, how, strike):
-    """Follows docs/guide/runbook.md while the dispatchers work. Faults go on, except while the program is replaced."""
+    """Follows docs/guide/upgrade.md while the dispatchers work. Faults go on, except while the program is replaced."""
 
     def switch():
         time.sleep(how.seconds / 6)

@@ -24,7 +24,7 @@ Its first change leaps if the record was imported, and [a restore made every rec
 
 **Fix.** An imported row has height 0 and an index that nothing used. A restore gives the index 1 to a record that was written in a block, and later restores keep it. Deeds keep their order in the same way. The export already had the position, so this holds for exports of 0.2.0 too.
 
-**Cost.** Eight bytes of genesis for each earlier generation. What old releases did not record is [in the reference](../../../docs/reference/freight-version-1.md#sequences-that-a-restore-raises).
+**Cost.** Eight bytes of genesis for each earlier generation. What old releases did not record is [in the reference](../../../docs/reference/compatibility.md#sequences-that-a-restore-raises).
 
 **Tests.** `a_lapse_from_before_a_restore_keeps_its_sequence_through_the_next` and `a_move_of_an_appointment_of_version_1_keeps_its_sequence_through_a_restore` were expected to fail, and pass.
 `a_lapse_keeps_its_sequence_through_recoveries_an_upgrade_and_restores` and `an_export_with_other_dates_for_the_generations_proves_nothing` are new.

@@ -21,7 +21,15 @@ cargo() { if [ "$1" = run ]; then shift 3; harborline "$@"; fi; }
 /// Those in a group go on from each other, in one shell.
 const GROUPS: [&[&str]; 5] = [
     &["README.md"],
-    &["docs/guide/first-day.md", "docs/guide/runbook.md", "docs/guide/recovery.md"],
+    &[
+        "docs/guide/first-day.md",
+        "docs/guide/stolen-laptop.md",
+        "docs/guide/runbook.md",
+        "docs/guide/upgrade.md",
+        "docs/guide/lost-disk.md",
+        "docs/guide/root-key.md",
+        "docs/guide/recovery.md",
+    ],
     &["docs/guide/office.md"],
     &["docs/guide/programs.md"],
     &["docs/reference/checks.md"],
@@ -158,7 +166,8 @@ fn the_first_day_works_with_two_brokers_and_the_laptop_behind_nat() {
     let page = fs::read_to_string(root().join(GROUPS[1][0])).unwrap();
     let real = page.split_once("## On a real network").unwrap().1.split("```").nth(1).unwrap();
     let start = |line: &str| line.split_whitespace().take(3).collect::<String>();
-    let rehearsal = examples(GROUPS[1][0]);
+    // The second page revokes the laptop.
+    let rehearsal = examples(GROUPS[1][0]) + &examples(GROUPS[1][1]);
     let in_place_of = |line| real.lines().find(|real| start(real) == start(line)).unwrap_or(line);
     let script = rehearsal.lines().map(in_place_of).collect::<Vec<_>>().join("\n");
     assert!(!script.contains("127.0.0.1"), "{script}");
