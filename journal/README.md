@@ -32,6 +32,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
 | [spare-lane](decisions/spare-lane.md) | The archive takes only what a line has left |
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
+| [search-index](decisions/search-index.md) | An index that only proposes, and who made a change |
 | [freights-pure-core](decisions/freights-pure-core.md) | Freight's rules as functions that wait for nothing |
 | [an-owners-move](decisions/an-owners-move.md) | The design by which an owner could move a visitor, which is not built |
 | [dense-forms](decisions/dense-forms.md) | Proofs, folds and batches without what the reader can work out, and fetching only what has changed |

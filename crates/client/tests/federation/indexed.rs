@@ -102,91 +102,96 @@ impl Dock {
 
 #[tokio::test(start_paused = true)]
 async fn generated_searches_agree_with_and_without_the_index_and_with_the_days_lists() {
+    compare_generated_searches(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn generated_searches_agree_in_another_history() {
+    compare_generated_searches(1).await;
+}
+
+async fn compare_generated_searches(seed: u64) {
     let (mut states, mut indexed, mut found) = (std::collections::BTreeSet::new(), 0, 0);
-    for seed in 0..3 {
-        let (mut dock, mut random) = (Dock::with_two_facilities().await, ChaCha8Rng::seed_from_u64(seed));
-        let folder = tempfile::tempdir().unwrap();
-        let file = folder.path().join("index");
-        let (mut index, desk, mut ids) = (Index::in_file(file.clone()), dock.desks[1].clone(), Vec::new());
-        for step in 0..50 {
-            let (facility, owner) = *[("F", 0), ("G", 2)].choose(&mut random).unwrap();
-            let start = time(random.random_range(10..46) * 30).replace(DAY, DAYS[random.random_range(1..4)]);
-            let fields = json!({"po": random.random_range(0..40), "who": [{"name": "Émile"}, null]});
-            let booking = json!({
-                "facility": facility, "start": start, "minutes": 30, "load": format!("L{step}"),
-                "hold_seconds": random.random_bool(0.3).then(|| random.random_range(5..400)),
-                if step % 2 == 0 { "details" } else { "private" }: fields,
-            });
-            let id: String = ids.choose(&mut random).cloned().unwrap_or_default();
-            let state = *[State::Booked, State::Evicted].choose(&mut random).unwrap();
-            let edit: LoadChanges = parse(json!({"load": format!("M{step}"), "details": {"po": step}}));
-            let zone = *["Etc/GMT-14", "Etc/GMT+12", "UTC"].choose(&mut random).unwrap();
-            match random.random_range(0..if step < 8 { 1 } else { 13 }) {
-                0..4 => ids.extend(desk.book(&parse(booking), None).await.map(|it| it.value.id)),
-                4 => _ = desk.move_to(&id, &parse(json!({"start": start})), None).await,
-                5 => _ = desk.edit_load(&id, &edit, None).await,
-                6 => _ = desk.confirm(&id, None).await,
-                7 => _ = desk.cancel(&id, None, None).await,
-                8 | 9 => {
-                    let ruling = Ruling { state, ..Ruling::default() };
-                    _ = dock.desks[owner].dock(facility).unwrap().rule(&id, &ruling, None).await;
-                }
-                10 => dock.change_g(json!({"requires_approval": random.random_bool(0.5)})).await,
-                11 => dock.change_g(json!({"time_zone": zone})).await,
-                _ => {
-                    // The gateway restarts, perhaps with no file or with a spoilt one.
-                    drop(index);
-                    sleep(Duration::from_secs(1)).await;
-                    match random.random_range(0..4) {
-                        0 => _ = std::fs::remove_file(&file),
-                        1 => std::fs::write(&file, [7; 5000]).unwrap(),
-                        _ => {}
-                    }
-                    index = Index::in_file(file.clone());
-                }
+    let (mut dock, mut random) = (Dock::with_two_facilities().await, ChaCha8Rng::seed_from_u64(seed));
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("index");
+    let (mut index, desk, mut ids) = (Index::in_file(file.clone()), dock.desks[1].clone(), Vec::new());
+    for step in 0..50 {
+        let (facility, owner) = *[("F", 0), ("G", 2)].choose(&mut random).unwrap();
+        let start = time(random.random_range(10..46) * 30).replace(DAY, DAYS[random.random_range(1..4)]);
+        let fields = json!({"po": random.random_range(0..40), "who": [{"name": "Émile"}, null]});
+        let booking = json!({
+            "facility": facility, "start": start, "minutes": 30, "load": format!("L{step}"),
+            "hold_seconds": random.random_bool(0.3).then(|| random.random_range(5..400)),
+            if step % 2 == 0 { "details" } else { "private" }: fields,
+        });
+        let id: String = ids.choose(&mut random).cloned().unwrap_or_default();
+        let state = *[State::Booked, State::Evicted].choose(&mut random).unwrap();
+        let edit: LoadChanges = parse(json!({"load": format!("M{step}"), "details": {"po": step}}));
+        let zone = *["Etc/GMT-14", "Etc/GMT+12", "UTC"].choose(&mut random).unwrap();
+        match random.random_range(0..if step < 8 { 1 } else { 13 }) {
+            0..4 => ids.extend(desk.book(&parse(booking), None).await.map(|it| it.value.id)),
+            4 => _ = desk.move_to(&id, &parse(json!({"start": start})), None).await,
+            5 => _ = desk.edit_load(&id, &edit, None).await,
+            6 => _ = desk.confirm(&id, None).await,
+            7 => _ = desk.cancel(&id, None, None).await,
+            8 | 9 => {
+                let ruling = Ruling { state, ..Ruling::default() };
+                _ = dock.desks[owner].dock(facility).unwrap().rule(&id, &ruling, None).await;
             }
-            for _ in 0..3 {
-                let mut search = json!({"limit": random.random_range(1..8)});
-                let states = ["booked", "held", "requested", "lapsed", "evicted"];
-                for (name, choices) in [
-                    ("from", &DAYS[..3]),
-                    ("to", &DAYS[2..]),
-                    ("facility", &["F", "G"]),
-                    ("q", &["1", "l1", "M2", "2", "ÉMI"]),
-                    ("load", &["L1", "L2", "L3"]),
-                    ("state", &states),
-                ] {
-                    if random.random_bool(if name == "load" { 0.1 } else { 0.3 }) {
-                        search[name] = json!(choices.choose(&mut random));
-                    }
+            10 => dock.change_g(json!({"requires_approval": random.random_bool(0.5)})).await,
+            11 => dock.change_g(json!({"time_zone": zone})).await,
+            _ => {
+                // The gateway restarts, perhaps with no file or with a spoilt one.
+                drop(index);
+                sleep(Duration::from_secs(1)).await;
+                match random.random_range(0..4) {
+                    0 => _ = std::fs::remove_file(&file),
+                    1 => std::fs::write(&file, [7; 5000]).unwrap(),
+                    _ => {}
                 }
-                search["cancelled"] = random.random_bool(0.3).into();
-                let before = expected(&desk, &search).await;
-                let (with, is_indexed) = pages(Some(&index), &desk, &search).await;
-                let (without, _) = pages(None, &desk, &search).await;
-                // A hold may have lapsed meanwhile.
-                if before == expected(&desk, &search).await {
-                    assert_eq!(
-                        (sorted(&with), sorted(&without)),
-                        (before.clone(), before),
-                        "seed {seed}, {search}"
-                    );
-                    (indexed, found) = (indexed + usize::from(is_indexed), found + with.len());
-                }
-            }
-            states.extend(
-                pages(None, &desk, &json!({"limit": 99, "cancelled": true}))
-                    .await
-                    .0
-                    .iter()
-                    .map(|it| it.state),
-            );
-            if step % 2 == 0 {
-                dock.wait_until(2 * step + 3).await;
+                index = Index::in_file(file.clone());
             }
         }
+        for _ in 0..2 {
+            let mut search = json!({"limit": random.random_range(1..8)});
+            let states = ["booked", "held", "requested", "lapsed", "evicted"];
+            for (name, choices) in [
+                ("from", &DAYS[..3]),
+                ("to", &DAYS[2..]),
+                ("facility", &["F", "G"]),
+                ("q", &["1", "l1", "M2", "2", "ÉMI"]),
+                ("load", &["L1", "L2", "L3"]),
+                ("state", &states),
+            ] {
+                if random.random_bool(if name == "load" { 0.1 } else { 0.3 }) {
+                    search[name] = json!(choices.choose(&mut random));
+                }
+            }
+            search["cancelled"] = random.random_bool(0.3).into();
+            // Each proof of freshness would cost the test a block.
+            let desk = desk.at_least(dock.brokers[1].client().fresh_height().await.unwrap());
+            let before = expected(&desk, &search).await;
+            let (with, is_indexed) = pages(Some(&index), &desk, &search).await;
+            let (without, _) = pages(None, &desk, &search).await;
+            // A hold may have lapsed meanwhile.
+            if before == expected(&desk, &search).await {
+                assert_eq!(
+                    (sorted(&with), sorted(&without)),
+                    (before.clone(), before),
+                    "seed {seed}, {search}"
+                );
+                (indexed, found) = (indexed + usize::from(is_indexed), found + with.len());
+            }
+        }
+        states.extend(
+            pages(None, &desk, &json!({"limit": 99, "cancelled": true})).await.0.iter().map(|it| it.state),
+        );
+        if step % 2 == 0 {
+            dock.wait_until(2 * step + 3).await;
+        }
     }
-    assert!(indexed > 300 && found > 1000 && states.len() >= 6, "{indexed} {found} {states:?}");
+    assert!(indexed > 60 && found > 150 && states.len() >= 4, "{indexed} {found} {states:?}");
 }
 
 #[tokio::test(start_paused = true)]

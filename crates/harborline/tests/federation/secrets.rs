@@ -519,9 +519,11 @@ fn a_backup_keeps_the_consent_to_upgrade_and_the_mark_of_a_machine_with_images()
     let federation = small();
     federation.out("upgrade ready --dir p0");
     fs::write(federation.path("p0/may-roll-back"), "").unwrap();
+    federation.out("https dispatch.acme.example");
     federation.out("backup save copy --dir p0");
     let key = federation.key_of("p0");
     federation.out(&format!("backup restore copy --root roots --key {key} --dir again"));
+    assert!(federation.path("again/https-authority.crt").try_exists().unwrap());
     for name in [format!("ready-for-protocol-{}", proofs::Protocol::NEWEST), "may-roll-back".into()] {
         assert!(federation.path("again").join(&name).try_exists().unwrap(), "{name} is lost");
     }

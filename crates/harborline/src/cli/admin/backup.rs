@@ -33,7 +33,7 @@ const SETTINGS: &str = "settings.toml";
 
 /// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
 /// has voted, are left out, since an old copy of those could have it vote twice. So are browsers' sessions.
-static FILES: LazyLock<[&str; 16]> = LazyLock::new(|| {
+static FILES: LazyLock<[&str; 17]> = LazyLock::new(|| {
     [
         SECRETS,
         "genesis",
@@ -47,6 +47,7 @@ static FILES: LazyLock<[&str; 16]> = LazyLock::new(|| {
         "https.toml",
         "https.crt",
         "https.key",
+        "https-authority.crt",
         "socket.toml",
         home::MAY_ROLL_BACK,
         &CONSENT,

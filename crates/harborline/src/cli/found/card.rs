@@ -71,6 +71,12 @@ pub struct Found {
     /// Blocks in an epoch
     #[arg(long, default_value_t = Settings::default().epoch_blocks)]
     epoch_blocks: u64,
+    /// Candidates for each of the 200 seats in an epoch, from 1 to 5. Among thousands of voters, 2 carry more than 5
+    #[arg(long, default_value_t = Settings::default().crew, value_parser = clap::value_parser!(u8).range(1..=5))]
+    crew: u8,
+    /// Peers that store each shard, from 1 to 100. Fewer save disk, and liars can more easily hold every copy
+    #[arg(long, default_value_t = Settings::default().keepers_per_shard, value_parser = clap::value_parser!(u8).range(1..=100))]
+    keepers: u8,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -191,7 +197,8 @@ pub fn found(args: &Found) -> Result<()> {
     }
     let namespaces = namespaces(&args.held, &args.open)?;
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
-    let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
+    let Found { epoch_blocks, crew, keepers: keepers_per_shard, .. } = *args;
+    let settings = Settings { shards, epoch_blocks, crew, keepers_per_shard, ..Settings::default() };
     let (rows, inheritance) = args.origin.check(args.import.clone())?;
     // A firm that is restored cannot change its name, whatever its old log has admitted.
     for new in brokers.iter().filter(|it| !inheritance.has_broker_named(&it.name)) {

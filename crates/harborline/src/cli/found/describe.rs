@@ -24,8 +24,10 @@ pub fn describe(genesis: &Genesis) -> String {
         ));
     }
     lines.push(format!(
-        "It has {} shards, and {} blocks in an epoch.",
+        "It has {} shards with {} keepers each, crews of {}, and {} blocks in an epoch.",
         settings.shards.count(),
+        settings.keepers_per_shard,
+        settings.crew,
         settings.epoch_blocks
     ));
     if genesis.predecessor().is_none() && !genesis.founding().imported.is_empty() {
