@@ -37,6 +37,8 @@ fn three_firms_book_only_once_all_have_signed_the_same_genesis() {
     ran("status --wait 10000 --dir acme").says(1, "harborline accept");
     ran("found west acme.card bolt.card cargo.card --import rows --out all").says(0, "acme alone holds 33%");
     ran("found west cargo.card acme.card bolt.card --import rows --out copy").says(0, "has not signed");
+    ran("found west acme.card bolt.card --crew 2 --keepers 6 --out lean")
+        .says(0, "6 keepers each, crews of 2");
     ran("found west acme.card bolt.card cargo.card --stake cargo=9 --out greedy")
         .says(0, "cargo alone holds 81%");
     for (genesis, firm) in [("all", "acme"), ("all", "bolt"), ("greedy", "cargo")] {
