@@ -83,7 +83,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** This broker's appointments that start on one day or carry one load, at every facility. */
+        /** Search this broker's appointments, at every facility. */
         get: operations["list_appointments"];
         put?: never;
         /** Book a door, or the first that is free. */
@@ -658,6 +658,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/reads": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Several keys' newest values, all as of one height. */
+        post: operations["keys"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/receipts/{key}": {
         parameters: {
             query?: never;
@@ -1054,6 +1071,8 @@ export interface components {
             load_type?: string | null;
             /** Format: int32 */
             minutes: number;
+            /** @description What only its own firm can read. */
+            private?: Record<string, never> | null;
             /** @description What the facility's owner said when it evicted, approved or marked the appointment. */
             reason?: string | null;
             /**
@@ -1065,6 +1084,8 @@ export interface components {
             /** @description With the offset of the facility's clocks. */
             start: string;
             state: components["schemas"]["State"];
+            /** @description The stop of its load that it is kept in step with. Only its own firm can read that too. */
+            stop?: string | null;
             /** @description Why the appointment cannot be kept: its facility's plan no longer allows it, or it lacks some or all of its time. */
             stranded?: string | null;
             /**
@@ -1091,6 +1112,11 @@ export interface components {
         };
         /** @description Every change after the last batch and up to `height`, in the order of the log. */
         AppointmentChanges: {
+            /**
+             * @description Present, as true, in a batch with no changes that says that the feed has caught up: every change that had been saved
+             *     when the feed began has been told. Only a feed that was asked for `progress` has such batches.
+             */
+            caught_up?: boolean;
             changes: components["schemas"]["AppointmentChange"][];
             /**
              * Format: int64
@@ -1149,13 +1175,15 @@ export interface components {
              * @example 90
              */
             minutes?: number;
+            /** @description Fields that only this broker can read, such as rates. */
+            private?: Record<string, never> | null;
             /**
              * @description RFC 3339, with any offset.
              * @example 2027-01-04T08:00:00-06:00
              */
             start: string;
         };
-        /** @description The appointments that start on one day, by each facility's own clocks. */
+        /** @description The appointments that a list or a search asked for, or one page of them. */
         Appointments: {
             /** @description Earliest first. */
             appointments: components["schemas"]["Appointment"][];
@@ -1171,6 +1199,10 @@ export interface components {
              * @description The certified height at which the list is proved complete, but for what is `unread`.
              */
             height: number;
+            /** @description Present, as true, if the gateway's index found them. Without the index the answer is the same, and may be slower. */
+            indexed?: boolean;
+            /** @description The `after` of the next page, or null if this is the last. */
+            next?: string | null;
             /** @description The facilities that cannot be read, whose appointments are missing. Only a `partial` list has any. */
             unread?: string[];
         };
@@ -1215,6 +1247,13 @@ export interface components {
              * @description The sound places of the weakest vault: it needs 50, and is repaired at 170. Null while there is no vault.
              */
             weakest_places?: number | null;
+        };
+        /** @description Which of this firm's peers made a change. */
+        Author: {
+            /** @description The name of the peer that signed, or its number once it has been revoked or has retired. */
+            peer: string;
+            /** @description The named token that asked for the change. Only the gateway that was asked knows this. */
+            token?: string | null;
         };
         /** @description The brokers that this one has barred. */
         Barred: {
@@ -1708,9 +1747,15 @@ export interface components {
         };
         /** @description A new token with its secret, which is never shown again. */
         Issued: {
+            /** @description When it stops working, in RFC 3339. */
+            expires_at?: string | null;
             name: string;
             scope: components["schemas"]["Scope"];
             token: string;
+        };
+        /** @description The keys to read. */
+        Keys: {
+            keys: string[];
         };
         Listing: {
             /**
@@ -1740,6 +1785,8 @@ export interface components {
              * @example L124
              */
             load?: string | null;
+            /** @description All of the private fields. */
+            private?: Record<string, never> | null;
             /**
              * Format: int64
              * @description As for a move.
@@ -1804,6 +1851,11 @@ export interface components {
         };
         /** @description What to make a token of. */
         NewToken: {
+            /**
+             * Format: int64
+             * @description How long it works. It then goes, with the tokens and webhooks that were made with it. It never outlasts its maker.
+             */
+            expires_in_seconds?: number | null;
             /** @description Whom or what the token is for. */
             name: string;
             scope: components["schemas"]["Scope"];
@@ -2007,6 +2059,22 @@ export interface components {
              */
             height: number;
         });
+        Readings: {
+            /**
+             * Format: int64
+             * @description The date of the block that was read, in Unix milliseconds by the log's clock.
+             */
+            block_time?: number;
+            /** @description Whose log that height is of. */
+            federation: string;
+            /**
+             * Format: int64
+             * @description The certified height that was read.
+             */
+            height: number;
+            /** @description One for each key, in the order that they were asked for. */
+            rows: components["schemas"]["Row"][];
+        };
         /** @description A facility's appointments that start on some days, summed up for each broker. */
         Report: {
             /**
@@ -2053,6 +2121,7 @@ export interface components {
         /** @description An appointment as one certified transaction, or its lapse, left it. */
         Revision: {
             appointment: components["schemas"]["Appointment"];
+            by?: components["schemas"]["Author"] | null;
             /** Format: int64 */
             height: number;
             /**
@@ -2071,6 +2140,8 @@ export interface components {
         Revoked_Token: {
             /** @description In RFC 3339. */
             created: string;
+            /** @description When it stops working, in RFC 3339. */
+            expires_at?: string | null;
             name: string;
             scope: components["schemas"]["Scope"];
         } & {
@@ -2331,6 +2402,8 @@ export interface components {
         Token: {
             /** @description In RFC 3339. */
             created: string;
+            /** @description When it stops working, in RFC 3339. */
+            expires_at?: string | null;
             name: string;
             scope: components["schemas"]["Scope"];
         };
@@ -2485,6 +2558,7 @@ export interface components {
         };
         Write: components["schemas"]["Content"] | null;
         Written: {
+            by?: components["schemas"]["Author"] | null;
             /** Format: int64 */
             height: number;
             id: string;
@@ -2693,6 +2767,11 @@ export interface operations {
             query?: {
                 /** @description Start with the changes after this event's id, or after this height. Without it, start now. */
                 from?: string;
+                /**
+                 * @description Also send an event with no changes, and with `caught_up`, once every change that was saved before this request has been
+                 *     sent, and every 15 s from then on. Its id is a newer place to resume from.
+                 */
+                progress?: boolean;
             };
             header?: {
                 /** @description Takes the place of `from` */
@@ -2754,12 +2833,33 @@ export interface operations {
                  * @example 2027-01-04
                  */
                 day?: string;
+                /**
+                 * @description Those that start on this day or later. It cannot go with `day`.
+                 * @example 2027-01-04
+                 */
+                from?: string;
+                /**
+                 * @description Those that start on this day or earlier. It cannot go with `day`.
+                 * @example 2027-01-08
+                 */
+                to?: string;
+                /** @description Those at this facility. */
+                facility?: string;
                 /** @description Those that carry this load. Case and the spaces around it do not count. */
                 load?: string;
+                /**
+                 * @description Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
+                 *     do not count.
+                 */
+                q?: string;
                 /** @description Those in this state. */
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description The most in one page. Without it a page has 200, but a search by only `day`, `load` and `state` is not paged. */
+                limit?: number;
+                /** @description The `next` of the page before. */
+                after?: string;
                 /** @description In a list across facilities, name those that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
                 partial?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
@@ -3911,6 +4011,11 @@ export interface operations {
             query?: {
                 /** @description Start with the changes after this event's id, or after this height. Without it, start now. */
                 from?: string;
+                /**
+                 * @description Also send an event with no changes, and with `caught_up`, once every change that was saved before this request has been
+                 *     sent, and every 15 s from then on. Its id is a newer place to resume from.
+                 */
+                progress?: boolean;
             };
             header?: {
                 /** @description Takes the place of `from` */
@@ -3974,12 +4079,33 @@ export interface operations {
                  * @example 2027-01-04
                  */
                 day?: string;
+                /**
+                 * @description Those that start on this day or later. It cannot go with `day`.
+                 * @example 2027-01-04
+                 */
+                from?: string;
+                /**
+                 * @description Those that start on this day or earlier. It cannot go with `day`.
+                 * @example 2027-01-08
+                 */
+                to?: string;
+                /** @description Those at this facility. */
+                facility?: string;
                 /** @description Those that carry this load. Case and the spaces around it do not count. */
                 load?: string;
+                /**
+                 * @description Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
+                 *     do not count.
+                 */
+                q?: string;
                 /** @description Those in this state. */
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description The most in one page. Without it a page has 200, but a search by only `day`, `load` and `state` is not paged. */
+                limit?: number;
+                /** @description The `next` of the page before. */
+                after?: string;
                 /** @description In a list across facilities, name those that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
                 partial?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
@@ -4996,6 +5122,66 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Proofs"];
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    keys: {
+        parameters: {
+            query?: {
+                /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
+                min_height?: number | null;
+                /** @description Read at exactly this height, which must be one of the last 64. */
+                height?: number | null;
+                /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */
+                fresh?: boolean;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Keys"];
+            };
+        };
+        responses: {
+            /** @description What was proved */
+            200: {
+                headers: {
+                    /** @description The date of the block that was read, in Unix milliseconds by the log's clock. */
+                    "harborline-block-time"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Readings"];
                 };
             };
             /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
