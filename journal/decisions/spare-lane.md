@@ -60,7 +60,7 @@ A floor in rate would mend that, but nine connections' floors could fill a line 
 ## What is left
 
 - Beside a long upload in the same office, the archive gets 4 KB a round trip on each link.
-- Copies of shards do not yield to bookings.
+- Copies of shards [now yield](snapshots-at-one-pace.md#copies-of-shards), but only where a shard has keepers to spare.
 - Payloads have no window, so [writes of 30 to 80 KB](../bugs/consensus/write-under-64-kib.md#what-is-left) still gain from `upload_kb_per_s`.
 - A repairer's turn and a snapshot's patience still stretch only with that setting.
 - Connections that share a line do not share the lane's part of it evenly.

@@ -123,6 +123,8 @@ rules! {
         ShortOffers,
         /// A keeper that was away may ask its fellows for only the rows that have been written since.
         ChunksSince,
+        /// Among many archivists, two snapshots at most are under way, and each keeps its turn while it is inspected.
+        PacedSnapshots,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
         /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.

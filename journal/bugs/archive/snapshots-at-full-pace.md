@@ -43,4 +43,4 @@ The new one got more cores, sent 77 to 148, and had both snapshots safe after ab
 | Each inspects a private sample | a fifth | To be caught, a bad chunk must be seen by 67 of 134 honest places |
 | No snapshots while blocks are heavy | all of it, under load | A busy federation's imported rows would stay with their keepers alone |
 
-The total work is unchanged. Shards of over about 50 MB meet the deadline, and so go faster than the shared pace.
+The total work is unchanged. Shards of over about 50 MB meet the deadline, and so went faster than the shared pace, until [protocol version 4](../../decisions/snapshots-at-one-pace.md).

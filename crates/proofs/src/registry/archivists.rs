@@ -11,8 +11,9 @@ use super::{Assignment, Draft, Entry, Health, Refusal, Renewal, Report, Vault, V
 use crate::codec::List;
 use crate::pieces::PIECES_NEEDED;
 use crate::seats::{QUORUM, SEATS, Seats};
+use crate::settings::Settings;
 use crate::table::Table;
-use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Rule, Shard, Shards};
+use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Protocol, Rule, Shard, Shards};
 
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
@@ -24,8 +25,11 @@ const VAULTS_A_BLOCK_MAX: u64 = 16;
 const RENEWAL_EPOCHS_MIN: u64 = 32;
 /// While blocks are larger than this, only one snapshot is under way at a time.
 const LIGHT_LOAD_BYTES: u32 = 16 << 10;
-/// A snapshot keeps other shards' waiting for no longer than this, since its keeper may be withholding it.
+/// A snapshot keeps other shards' waiting for no longer than this, since its keeper may be withholding it. Among many
+/// archivists, one that has been offered has [longer](Vault::snapshot_blocks).
 const TURN_BLOCKS: u64 = 256;
+/// Each archivist fetches the whole of a snapshot, so beyond this many the federation's pace is far under a peer's own.
+const FEW_ARCHIVISTS_MAX: usize = 64;
 /// How many elders a broker may have in a vault for each place that it owns, so that none can fill the list.
 const ELDERS_A_PLACE: usize = 8;
 /// Likewise, of keys that have departed.
@@ -38,6 +42,16 @@ impl Renewal {
 }
 
 impl Vault {
+    fn has_many_archivists(&self, protocol: Protocol) -> bool {
+        protocol.has(Rule::PacedSnapshots) && self.assignments.len() > FEW_ARCHIVISTS_MAX
+    }
+
+    /// Within how many blocks the archivists must finish a new snapshot, or it would lapse or overlap with the next.
+    pub fn snapshot_blocks(&self, settings: Settings, protocol: Protocol) -> u64 {
+        let turns = if self.has_many_archivists(protocol) { 16 } else { 2 };
+        (turns * TURN_BLOCKS).min(settings.archive_patience() / 2)
+    }
+
     fn is_filled(&self) -> bool {
         self.safe > 0 || self.snapshot.is_some()
     }
@@ -471,7 +485,14 @@ impl Draft<'_> {
             vault.renewal = None;
             vault.edit_assignments(|assignment| assignment.has_renewal = false);
         }
-        vault.has_turn &= vault.renewal.is_some() && self.height.since(since) <= TURN_BLOCKS;
+        let inspected_by = self.crowded_vault().filter(|_| digest.is_some());
+        let inspection = inspected_by.map_or(0, |it| it.snapshot_blocks(self.settings, self.protocol()));
+        vault.has_turn &= vault.renewal.is_some() && self.height.since(since) <= TURN_BLOCKS.max(inspection);
+    }
+
+    /// The first vault, if it has many archivists. It stands for the others, which have none until they are needed.
+    fn crowded_vault(&self) -> Option<&Vault> {
+        self.registry.vault(Shard(0)).filter(|vault| vault.has_many_archivists(self.protocol()))
     }
 
     /// The first is asked for as soon as the federation has found its feet, if there are rows that no block wrote, or
@@ -487,7 +508,11 @@ impl Draft<'_> {
                 (newest.map_or(settings.closing(Epoch(0)), |(at, _)| at), count.max(RENEWAL_EPOCHS_MIN))
             }
         };
-        let at_once = if last.load <= LIGHT_LOAD_BYTES { (count / 64).max(2) } else { 1 };
+        let at_once = match self.crowded_vault() {
+            _ if last.load > LIGHT_LOAD_BYTES => 1,
+            Some(_) => 2,
+            None => (count / 64).max(2),
+        };
         let is_due = self.height.since(from) > epochs * settings.epoch_blocks;
         if is_due
             && vault.renewal.is_none()

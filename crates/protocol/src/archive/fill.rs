@@ -185,7 +185,8 @@ impl Filling {
             Bundle::Snapshot(_, since) if !self.is_safe() => {
                 let inspected = if let Stage::Inspecting { stripe, .. } = self.stage { stripe } else { 0 };
                 let age = cx.chain.tip().height.since(since);
-                (self.catalog.stripes().len() - inspected, pace::snapshot_time_left(settings, age))
+                let blocks = self.view.vault.snapshot_blocks(settings, cx.chain.tip().protocol);
+                (self.catalog.stripes().len() - inspected, pace::snapshot_time_left(blocks, age))
             }
             _ => (0, self.leisure(settings)),
         };

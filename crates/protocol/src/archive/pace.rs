@@ -20,8 +20,6 @@ const TIMED_FOR_BYTES_A_SECOND: u64 = 2 << 20;
 const VAULT_BYTES_A_SECOND: f64 = (96 << 20) as f64;
 /// A longer pause could be taken for a lack of progress.
 const GAP_MAX: Duration = ms(3000);
-/// The registry asks for more snapshots after about this many blocks, finished or not, so slower ones would pile up.
-const SNAPSHOT_BLOCKS_MAX: u64 = 512;
 
 /// For how many blocks of an epoch a large pool is left to settle, before the last epoch is archived.
 pub fn settling_blocks(settings: Settings) -> u64 {
@@ -71,19 +69,23 @@ pub fn gap(archivists: usize, bytes: usize, stripes_left: usize, time_left: Dura
     shared.min(time_left / stripes_left.max(1) as u32).min(GAP_MAX)
 }
 
-/// How much longer a snapshot may take, if the registry asked for it `age` blocks ago.
-pub fn snapshot_time_left(settings: Settings, age: u64) -> Duration {
-    BLOCK_GAP * SNAPSHOT_BLOCKS_MAX.min(settings.archive_patience() / 2).saturating_sub(age) as u32
+/// How much longer a snapshot may take, if the registry asked for it `age` blocks ago and gives it so many `blocks`.
+pub fn snapshot_time_left(blocks: u64, age: u64) -> Duration {
+    BLOCK_GAP * blocks.saturating_sub(age) as u32
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// The seconds that a snapshot of `megabytes` takes, in a log that makes blocks at full pace.
     fn seconds(archivists: usize, megabytes: usize) -> u64 {
+        seconds_within(512, archivists, megabytes)
+    }
+
+    /// The seconds that a snapshot of `megabytes` takes, in a log that makes blocks at full pace.
+    fn seconds_within(blocks: u64, archivists: usize, megabytes: usize) -> u64 {
         let after = |spent: Duration, stripes_left| {
-            let time_left = snapshot_time_left(Settings::default(), spent.div_duration_f64(BLOCK_GAP) as u64);
+            let time_left = snapshot_time_left(blocks, spent.div_duration_f64(BLOCK_GAP) as u64);
             spent + gap(archivists, 256 << 10, stripes_left, time_left)
         };
         (1..=4 * megabytes).rev().fold(Duration::ZERO, after).as_secs()
@@ -102,5 +104,11 @@ mod tests {
     #[test]
     fn more_archivists_each_go_slower_but_never_fall_behind_the_registry() {
         assert_eq!([seconds(4, 25), seconds(200, 25), seconds(200, 2500)], [1, 52, 102]);
+    }
+
+    #[test]
+    fn a_long_turn_lets_a_large_shard_keep_to_the_shared_pace() {
+        let megabytes_a_second = |blocks| 200 * 240 / seconds_within(blocks, 200, 240);
+        assert_eq!([512, 4096].map(megabytes_a_second), [470, 96]);
     }
 }

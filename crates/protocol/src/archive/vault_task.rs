@@ -354,6 +354,7 @@ impl VaultTask {
                     block_store,
                     bytes_max,
                     lacks_room,
+                    has_many_archivists: cx.chain.latest_pool().is_large(),
                 });
                 self.snapshot.lacks_room = (since, commission.lacks_room.clone());
                 (self.snapshot.commission, self.snapshot.look_at) =

@@ -95,6 +95,14 @@ impl Context {
         id
     }
 
+    /// The answer is to take only what the fellow's line has left.
+    pub fn ask_unhurried(&mut self, fellow: &Contact, query: Query) -> AskId {
+        self.serial += 1;
+        let id = AskId(self.lane.ask_id(self.serial).0 + AskId::UNHURRIED);
+        self.send(fellow.clone(), Message::Ask { id, known: self.tip(), query: wire::Query::Keeper(query) });
+        id
+    }
+
     pub fn ask_itself(&mut self, query: Query) -> AskId {
         let (id, message) = self.query(wire::Query::Keeper(query));
         self.effects.push(Effect::Send(self.key, message));

@@ -24,7 +24,9 @@ impl Lane {
                 Some(query.shard(shards).map_or(0, |shard| usize::from(shard.0) % count))
             }
             Message::WantAllowance(Some(shard)) => Some(usize::from(shard.0) % count),
-            Message::Answer { id, .. } => Some((id.0.checked_sub(Self::ASKER)? % count as u64) as usize),
+            Message::Answer { id, .. } => {
+                Some((id.0.checked_sub(Self::ASKER)? % AskId::UNHURRIED % count as u64) as usize)
+            }
             _ => None,
         }
     }

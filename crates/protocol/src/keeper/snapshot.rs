@@ -19,8 +19,12 @@ use crate::wire::archive::Bookmark;
 
 /// To make or inspect one takes about ten times this in memory, and a keeper off duty has little to spare.
 const CHUNK_BYTES: usize = 256 << 10;
+/// Among many archivists, each fetches a chunk in 50 messages or more. So the rest of a shard that is over
+/// [`SMALL_CHUNKS_MAX`] chunks long is cut as coarsely as an epoch.
+const LARGE_CHUNK_BYTES: usize = 1 << 20;
+const SMALL_CHUNKS_MAX: usize = 16;
 
-const UNSYNCED_CHUNKS_MAX: usize = 32;
+const UNSYNCED_BYTES_MAX: usize = 8 << 20;
 
 /// Asks a keeper for a snapshot. For as long as any clone of it lives, that may be under way.
 pub struct Commission {
@@ -32,6 +36,7 @@ pub struct Commission {
     pub(crate) bytes_max: u64,
     /// Set once the snapshot has been found not to fit.
     pub(crate) lacks_room: Arc<AtomicBool>,
+    pub(crate) has_many_archivists: bool,
 }
 
 impl Commission {
@@ -40,13 +45,15 @@ impl Commission {
     pub fn carry_out(&self, entry: EntryProof, tree: &Tree, rows: &dyn Rows) -> io::Result<()> {
         let (disk, volume) = (self.block_store.archive(), Volume::own_snapshot(self.shard, self.since));
         disk.remove(volume)?;
-        let (mut chunks, mut after) = (Vec::new(), None);
+        let (mut chunks, mut after, mut unsynced) = (Vec::new(), None, 0);
         while chunks.is_empty() || after.is_some() {
             if let Err(full) = check_room(disk, self.bytes_max) {
                 self.lacks_room.store(true, Relaxed);
                 return disk.remove(volume).and(Err(full));
             }
-            let chunk = Chunk::prove(tree, rows, after.as_ref(), CHUNK_BYTES).map_err(io::Error::other)?;
+            let is_large = self.has_many_archivists && chunks.len() >= SMALL_CHUNKS_MAX;
+            let bytes = if is_large { LARGE_CHUNK_BYTES } else { CHUNK_BYTES };
+            let chunk = Chunk::prove(tree, rows, after.as_ref(), bytes).map_err(io::Error::other)?;
             // A row that the disk has lost would spoil the snapshot, and no other is asked for until this one lapses.
             let proven = chunk.clone().check(entry.entry.tree, after.as_ref());
             after = proven.map_err(|_| io::Error::other(BadRows::Damaged))?.next;
@@ -54,8 +61,10 @@ impl Commission {
             let pieces: Pieces = List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]);
             disk.write(volume, Page::Stripe(chunks.len() as u32), encode(&pieces))?;
             chunks.push(coded.coding());
-            if chunks.len().is_multiple_of(UNSYNCED_CHUNKS_MAX) {
+            unsynced += bytes;
+            if unsynced >= UNSYNCED_BYTES_MAX {
                 disk.sync(volume)?;
+                unsynced = 0;
             }
         }
         let contents =

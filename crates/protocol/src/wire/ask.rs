@@ -36,6 +36,14 @@ impl AskId {
     pub fn is_forwarded(self) -> bool {
         (Self::FIRST_FORWARDED..2 * Self::FIRST_FORWARDED).contains(&self.0)
     }
+
+    /// Added to a keeper's id, whose top bit is set, if the answer [can wait](super::Message::can_wait). Release 0.2.0 echoes
+    /// that, and answers as usual.
+    pub(crate) const UNHURRIED: u64 = 1 << 62;
+
+    pub fn is_unhurried(self) -> bool {
+        self.0 >= 3 * Self::UNHURRIED
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -102,9 +102,13 @@ impl Message {
         matches!(self, Self::Seat(SeatMessage::Fold(_) | SeatMessage::Witness { .. }))
     }
 
-    /// Whether this is bulk that should take only what a line has left: the archive's pieces.
+    /// Whether this is bulk that should take only what a line has left: the archive's pieces, and a copy of a shard that has
+    /// keepers to spare.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Self::Parcel(_) | Self::Answer { answer: Answer::Pieces(_), .. })
+        match self {
+            Self::Answer { id, answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. } => id.is_unhurried(),
+            _ => matches!(self, Self::Parcel(_) | Self::Answer { answer: Answer::Pieces(_), .. }),
+        }
     }
 
     /// Whether this is bulk that no round waits for, though a shard does: a fold, or what a keeper lacks.

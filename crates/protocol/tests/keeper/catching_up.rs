@@ -1,5 +1,7 @@
 //! A keeper that has missed runs, or lost its rows, gets them back from fellows that may lie.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -256,4 +258,30 @@ fn a_run_that_no_fellow_gives_is_rebuilt_though_they_give_their_tree() {
     world.wait(600);
     assert!(world.is_serving(0));
     world.assert_right(0);
+}
+
+#[test]
+fn a_copy_yields_to_bookings_unless_its_shard_is_short_of_live_keepers() {
+    // Whether the first and the last chunk that an empty keeper is sent can wait.
+    let yields = |fellows: usize, dead: usize| {
+        let (mut world, sent) = (large(fellows + 1), Rc::new(RefCell::new(Vec::new())));
+        world.traffic_until_serving(fellows);
+        for machine in &mut world.machines {
+            let sent = sent.clone();
+            machine.lie = Some(Box::new(move |message| {
+                if let Message::Answer { answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. } = &message {
+                    sent.borrow_mut().push(message.can_wait());
+                }
+                Some(message)
+            }));
+        }
+        (0..dead).for_each(|index| world.stop(index));
+        world.machines[fellows].disk = Arc::default();
+        world.start(fellows);
+        world.traffic_until_serving(fellows);
+        let sent = sent.take();
+        [sent[0], sent[sent.len() - 1]]
+    };
+    assert_eq!([yields(8, 0), yields(7, 0)], [[true; 2], [false; 2]]);
+    assert!(!yields(8, 7)[1]);
 }

@@ -39,6 +39,9 @@ const COPIES_MAX: usize = 3;
 const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
+/// A copy yields to bookings while so many fellows have not been seen to fail. That leaves several if a third lie and some
+/// are only filling. A copy that starves makes its fellows seem silent, and so ends by hurrying.
+const FELLOWS_TO_SPARE: usize = 8;
 const SILENT_FELLOWS_MAX: usize = 64;
 const OVERDUE_MAX: usize = 32;
 /// Once so many chunks running have failed with this keeper's own rows in them, those may be at fault, and the next is asked for whole.
@@ -288,7 +291,9 @@ impl Holding {
             }
             return;
         }
-        let id = context.ask(fellow, query);
+        let live = self.fellows.iter().filter(|fellow| !context.silent.contains(&fellow.key)).count();
+        let can_wait = query.is_for_chunk() && self.search.misses == 0 && live >= FELLOWS_TO_SPARE;
+        let id = if can_wait { context.ask_unhurried(fellow, query) } else { context.ask(fellow, query) };
         if is_large {
             context.downloads.asked(at, fellow.key, id, until);
         }
