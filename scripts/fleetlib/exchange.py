@@ -4,16 +4,18 @@ A fetch waits until the file is there, so it is also how machines wait for each 
 machine has failed or gone. Anyone who can reach the port can read the files, which hold only made-up load.
 """
 
-import concurrent.futures
 import http.client
 import http.server
 import json
+import queue
 import re
 import shutil
 import socket
 import socketserver
 import threading
 import time
+from collections.abc import Callable, Iterable
+from typing import Any
 
 from . import Trouble
 
@@ -81,12 +83,38 @@ class Exchange:
     def fetch(self, place, name, extra_seconds=0):
         return json.loads(self.fetch_bytes(place, name, extra_seconds))
 
-    def gather(self, places, name, troubles, extra_seconds=0):
-        """Each machine's file, by its place. For one that does not give it, `troubles` gets the reason."""
-        with concurrent.futures.ThreadPoolExecutor(max(len(places), 1)) as threads:
-            fetches = {place: threads.submit(self.fetch, place, name, extra_seconds) for place in places}
-        troubles.extend(str(fetch.exception()) for fetch in fetches.values() if fetch.exception())
-        return {place: fetch.result() for place, fetch in fetches.items() if not fetch.exception()}
+    def gather(
+        self, places: Iterable[int], name: str, troubles: list[str], extra_seconds: float = 0,
+        can_spare: Callable[[set[int], set[int]], bool] = lambda given, late: False, grace_seconds: float = 0,
+    ) -> dict[int, Any]:
+        """Each machine's file, by its place. For one that does not give it, `troubles` gets the reason.
+
+        Once the run `can_spare` all that are late, those get only `grace_seconds` more.
+        """
+        late, given, ended, give_up_at = set(places), {}, queue.SimpleQueue(), None
+
+        def fetch(place: int) -> None:
+            try:
+                ended.put((place, self.fetch(place, name, extra_seconds), None))
+            except (Trouble, ValueError) as trouble:
+                ended.put((place, None, str(trouble)))
+
+        for place in late:
+            threading.Thread(target=fetch, args=(place,), daemon=True).start()
+        while late:
+            if not give_up_at and can_spare(set(given), late):
+                give_up_at = time.monotonic() + grace_seconds
+            try:
+                place, data, trouble = ended.get(timeout=give_up_at and max(give_up_at - time.monotonic(), 0))
+            except queue.Empty:
+                break
+            late.remove(place)
+            if trouble:
+                troubles.append(trouble)
+            else:
+                given[place] = data
+        troubles.extend(f"{self.hosts[place]} was too late with its {name}" for place in sorted(late))
+        return dict(sorted(given.items()))
 
 
 def notice_silence(link):

@@ -5,6 +5,7 @@ import json
 from collections import Counter
 
 WINDOW_SECONDS = 10
+GATEWAYS = ("gateways_lost", "gateways_back")
 
 
 def read_timeline(path):
@@ -57,6 +58,7 @@ def join(timelines, length=0):
         {
             "committed": sum(part["committed"] for part in seconds[number]),
             "results": add_up(part["results"] for part in seconds[number]),
+            **{name: sum(part.get(name, 0) for part in seconds[number]) for name in GATEWAYS},
             "bookings_ms": merge(part["bookings_ms"] for part in seconds[number]),
         }
         for number in range(max(length, max(seconds, default=0) + 1))
@@ -71,6 +73,7 @@ def figures(seconds):
         "committed": sum(second["committed"] for second in seconds),
         "seconds": len(seconds),
         "results": add_up(second["results"] for second in seconds),
+        **{name: sum(second.get(name, 0) for second in seconds) for name in GATEWAYS},
         "p50_ms": percentile(whole, 50),
         "p99_ms": percentile(whole, 99),
         "worst_10s_p99_ms": max(percentile(merge(waits[first : first + WINDOW_SECONDS]), 99) for first in firsts),

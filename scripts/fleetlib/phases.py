@@ -2,10 +2,12 @@
 
 import contextlib
 import dataclasses
+import heapq
 import itertools
 import re
 import shutil
 import subprocess
+from collections.abc import Iterator
 
 from . import Trouble, harborline
 
@@ -63,6 +65,14 @@ def trace(phases, brokers, part, first_seed, facilities=None):
         return
     for seed, (phase, span) in enumerate(zip(phases, spans(phases)), first_seed):
         yield from ((due + span.start * 1000, line) for due, line in workload(phase, brokers, part, seed))
+
+
+def with_races(
+    lines: Iterator[tuple[int, bytes]], every: int, seconds: int, brokers: int, part: str, seed: int
+) -> Iterator[tuple[int, bytes]]:
+    """Adds a race of 500 for one facility's doors, in the middle of `every` so many seconds."""
+    races = Phase("the races", 0, seconds, "door-race", [f"--period-ms={1000 * every}"])
+    return heapq.merge(lines, workload(races, brokers, part, seed), key=lambda line: line[0])
 
 
 def at_the_same_facilities(phases, brokers, part, seed, facilities):

@@ -4,6 +4,7 @@ import collections
 import itertools
 import re
 import statistics
+from collections.abc import Iterator
 
 from . import latency, machine, phases, stages, tails
 
@@ -18,7 +19,6 @@ def of_run(args, start, tallies, blocks):
     """`tallies` has what each machine measured, by its place."""
     spans = list(phases.spans(args.phases))
     seconds = latency.join((tally["timeline"] for tally in tallies.values()), spans[-1].stop)
-    told = collections.Counter(line[:160] for tally in tallies.values() for line in tally["told"])
 
     def of_phase(number, phase, span):
         staged = latency.stages(tally["stages"][number] for tally in tallies.values())
@@ -41,7 +41,7 @@ def of_run(args, start, tallies, blocks):
     return {
         "start": start,
         "phases": [of_phase(number, *each) for number, each in enumerate(zip(args.phases, spans))],
-        "told": [line for line, _ in told.most_common(3)],
+        "newcomers": sorted((each for tally in tallies.values() for each in tally["newcomers"]), key=lambda each: each["second"]),
         "blocks": blocks,
     }
 
@@ -80,6 +80,7 @@ def races(tallies, span):
     odds = wins.total() / entries.total()
     squares = sum((wins[place] - odds * count) ** 2 / count for place, count in entries.items())
     return {
+        "at_s": [round(due - span.start) for due in sorted(ends)],
         "ended_ms": [ends[due] for due in sorted(ends)],
         "entries": entries.total(),
         "wins": wins.total(),
@@ -166,6 +167,22 @@ def worst_lines(phase):
         )
 
 
+def window_lines(phase: dict) -> Iterator[str]:
+    """A line for every 10 s."""
+    row = lambda *cells: "".join(f"{cell:>10}" for cell in cells)
+    yield row("second", "commits/s", "p50 ms", "p99 ms", "no answer", "shakes/s", "lost", "back")
+    for window in phase["windows"]:
+        (first, stop), results = window["seconds"], window["results"]
+        rates = (f"{count / (stop - first):,.0f}" for count in (window["committed"], window["counts"].get("handshakes_total", 0)))
+        waits, unanswered = (ms(window[name]) for name in ("p50_ms", "p99_ms")), results["failed"] + results["unknown"]
+        yield row(first - phase["windows"][0]["seconds"][0], next(rates), *waits, unanswered, next(rates), *map(window.get, latency.GATEWAYS))
+
+
+def newcomer_text(newcomer: dict) -> str:
+    how = newcomer.get("trouble") or "{name} served {shards} shards after {served_after_s} s".format(**newcomer)
+    return f"== newcomer at second {newcomer['second']}: {how}"
+
+
 def phase_lines(phase):
     seconds, log, totals = phase["seconds"], phase["log"], phase["totals"]
     committed_per_s = phase["committed"] / seconds
@@ -182,6 +199,8 @@ def phase_lines(phase):
     )
     yield f"results   {listing(phase['results'].most_common())}"
     yield f"p99       of the worst second in each {step} s: {' '.join(map(ms, p99s))}"
+    if len(phase["windows"]) > 1:
+        yield from window_lines(phase)
     # Only the client library tells its stages, so freight has none.
     if any(map(any, phase["stages_ms"].values())):
         yield f"stages    p50/p99 ms: {listing((name, ms(*waits)) for name, waits in phase['stages_ms'].items())}"
@@ -189,7 +208,7 @@ def phase_lines(phase):
     yield from worst_lines(phase)
     if race := phase["races"]:
         yield (
-            f"races     ended after {ms(*race['ended_ms'])} ms; {race['wins']} wins in {race['entries']} entries, "
+            f"races     at {ms(*race['at_s'])} s ended after {ms(*race['ended_ms'])} ms; {race['wins']} wins in {race['entries']} entries, "
             f"unevenness among machines {race['unevenness']:.1f} (1 by chance)"
         )
     yield (
@@ -234,7 +253,7 @@ def phase_lines(phase):
 
 
 def text(result):
-    return "\n".join([line for phase in result["phases"] for line in phase_lines(phase)] + result["told"])
+    return "\n".join([line for phase in result["phases"] for line in phase_lines(phase)] + list(map(newcomer_text, result["newcomers"])))
 
 
 def verdict_text(verdict):
@@ -242,5 +261,6 @@ def verdict_text(verdict):
     counts = f"{verdict['ops']:,} operations, {verdict['committed']:,} commits and {verdict['reads']:,} reads"
     lines = [f"== check of every phase: {outcome}, with {verdict['violations']} violations in {counts}"]
     if verdict["troubles"]:
-        lines += [*verdict["troubles"][:10], "Where a history is missing, reads of its writes count as violations."]
-    return "\n".join(lines + verdict["complaints"])
+        lines += [f"{len(verdict['troubles'])} machines were left out:", *verdict["troubles"][:10]]
+        lines += [] if verdict["ok"] else ["Where a history is missing, reads of its writes count as violations."]
+    return "\n".join(lines + verdict["complaints"] + verdict["told"])

@@ -102,7 +102,7 @@ def windows(machines: list[list[Figures]], seconds: list[Figures]) -> list[Figur
         waits = latency.figures(seconds[first:stop])
         return {
             "seconds": [first, stop],
-            **{name: waits[name] for name in ("committed", "results", "p50_ms", "p99_ms")},
+            **{name: waits[name] for name in ("committed", "results", "p50_ms", "p99_ms", *latency.GATEWAYS)},
             "trace": stages.figures(counts),
             "machines": spreads([part["machine"] for part in parts]),
             "counts": {name: count for name, count in counts.items() if count and not stages.METRIC.match(name)},

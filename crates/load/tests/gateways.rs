@@ -51,6 +51,18 @@ fn book_through<F>(
 where
     F: Future<Output = Result<Response<String>, Infallible>> + Send + 'static,
 {
+    book_beside(None, answer, patience_seconds)
+}
+
+/// Likewise, where the broker's first gateway is at the URL `first`, if there is one.
+fn book_beside<F>(
+    first: Option<String>,
+    answer: impl Fn(Received, Request<Incoming>) -> F + Clone + Send + 'static,
+    patience_seconds: u64,
+) -> (bench::Report, Received)
+where
+    F: Future<Output = Result<Response<String>, Infallible>> + Send + 'static,
+{
     let (runtime, heard) = (tokio::runtime::Runtime::new().unwrap(), Received::default());
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), heard.clone());
@@ -63,9 +75,10 @@ where
 
     let dir = tempfile::tempdir().unwrap();
     let [list, trace, history] = ["peers.json", "trace", "history"].map(|name| dir.path().join(name));
-    let peers = [("b0", "rival"), ("b1", "liar"), ("b1", "one"), ("b1", "two")].map(
-        |(broker, token)| json!({"broker": broker, "liar": token == "liar", "http": url, "token": token}),
-    );
+    let peers = [("b0", "rival"), ("b1", "liar"), ("b1", "one"), ("b1", "two")].map(|(broker, token)| {
+        let url = first.as_ref().filter(|_| token == "one").unwrap_or(&url);
+        json!({"broker": broker, "liar": token == "liar", "http": url, "token": token})
+    });
     fs::write(list, json!(peers).to_string()).unwrap();
     let facility = json!({"id": 1, "at_ms": 0, "broker": 0, "place": "f", "op": "facility", "doors": 1});
     let appoint = json!({
@@ -138,4 +151,25 @@ fn an_unknown_is_repeated_under_its_key_through_the_brokers_own_honest_gateways(
     assert!(
         heard[0].2["start"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap() > jiff::Timestamp::now()
     );
+}
+
+#[test]
+fn a_caller_whose_gateway_dies_goes_to_another_with_the_same_key_and_that_wait_counts() {
+    let dying = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", dying.local_addr().unwrap());
+    let swallowed = std::thread::spawn(move || {
+        let (mut socket, mut request) = (dying.accept().unwrap().0, [0; 4096]);
+        let length = std::io::Read::read(&mut socket, &mut request).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        String::from_utf8_lossy(&request[..length]).into_owned()
+    });
+    let (report, heard) = book_beside(Some(url), answer, 60);
+    assert!(swallowed.join().unwrap().contains("idempotency-key: k\r\n"));
+    assert_eq!(
+        (report.results, report.retries),
+        ([(Ending::Booked, 1)].into(), 3),
+        "it was called only once"
+    );
+    assert!(report.p50_ms >= 1000.0);
+    assert!(heard.lock().iter().all(|(token, key, _)| token == "Bearer two" && key == "k"));
 }

@@ -111,13 +111,16 @@ pub fn run(args: &Args) -> Result<Report> {
     let plan = survey(trace, args.part)?;
     let history = create(&args.history)?;
     let timeline = args.timeline.as_deref().map(create).transpose()?;
-    let tally = if is_freight { freight::run(args, plan, history) } else { run_keys(args, plan, history) }?;
-    let timeline = timeline.map(|file| tally.write_timeline(BufWriter::new(file)));
-    timeline.transpose().context("cannot write the timeline")?;
-    Ok(tally.report())
+    let run = if is_freight { freight::run } else { run_keys };
+    Ok(run(args, plan, history, timeline)?.report())
 }
 
-fn run_keys(args: &Args, mut plan: Plan, mut history: File) -> Result<Tally> {
+fn write_timeline(tally: &Tally, file: Option<File>) -> Result<()> {
+    file.map_or(Ok(()), |file| tally.write_timeline(BufWriter::new(file)))
+        .context("cannot write the timeline")
+}
+
+fn run_keys(args: &Args, mut plan: Plan, mut history: File, timeline: Option<File>) -> Result<Tally> {
     let needed = plan.survey.ops_a_second().div_ceil(OPS_A_SECOND_A_CLIENT) as usize;
     let cores = thread::available_parallelism()?.get().max(2);
     let count = args.clients.map_or(needed.clamp(2, cores), |clients| clients as usize);
@@ -149,6 +152,7 @@ fn run_keys(args: &Args, mut plan: Plan, mut history: File) -> Result<Tally> {
     offices.into_iter().try_for_each(|office| runtimes[0].block_on(office)?)?;
     dealer.join().map_err(|_| anyhow!("the trace could not be read"))??;
     all_books.iter().for_each(|books| books.add_to(&mut tally));
+    write_timeline(&tally, timeline)?;
     Ok(tally)
 }
 

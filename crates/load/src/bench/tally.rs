@@ -46,6 +46,8 @@ struct Second {
     submitted: Waits,
     /// How many receipts were verified in this second.
     committed: u64,
+    /// How many gateways were found to be back, and to be lost. Only the whole run's tally has these.
+    gateways: [u64; 2],
 }
 
 #[derive(Default)]
@@ -134,6 +136,10 @@ impl Tally {
         }
     }
 
+    pub fn note_gateway(&mut self, at_us: u64, is_lost: bool) {
+        self.second(at_us).gateways[usize::from(is_lost)] += 1;
+    }
+
     /// Adds another client's part of the same run.
     pub fn absorb(&mut self, other: Self) {
         self.end_us = self.end_us.max(other.end_us);
@@ -212,7 +218,7 @@ impl Tally {
 
     /// One line of JSON for each second.
     pub fn write_timeline(&self, mut out: impl Write) -> io::Result<()> {
-        for (number, Second { results, bookings, stages, submitted, committed }) in
+        for (number, Second { results, bookings, stages, submitted, committed, gateways: [back, lost] }) in
             self.seconds.iter().enumerate()
         {
             let mut stages: Vec<_> = STAGES.into_iter().zip(stages.iter().map(Waits::counts)).collect();
@@ -221,6 +227,7 @@ impl Tally {
                 "second": number, "committed": committed, "results": results,
                 "p50_ms": bookings.percentile_ms(50), "p99_ms": bookings.percentile_ms(99),
                 "bookings_ms": bookings.counts(), "stages_ms": stages,
+                "gateways_lost": lost, "gateways_back": back,
             });
             lines::write(&mut out, &line)?;
         }

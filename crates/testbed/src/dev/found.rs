@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
@@ -19,6 +20,7 @@ use proofs::genesis::Founding;
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
 use proofs::settings;
 use proofs::{BrokerId, Contact, Genesis, Hash, PeerKey, Protocol, SecretKey, Shards};
+use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
 use super::ports::Claims;
@@ -177,23 +179,36 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
 async fn founded_elsewhere(registry: &Registry, own: &[PeerKey], machines: usize) -> Result<Option<Genesis>> {
     let voters = registry.peers().filter(|(_, peer)| peer.voter.is_some());
     let voters = Vec::from_iter(voters.filter_map(|(_, peer)| peer.contact()).take(machines));
-    let (first, caller) =
-        (voters.first().context("there is no voter")?, SecretKey::from_seed(rand::random()));
+    let first = voters.first().context("there is no voter")?;
     let is_founder = own.contains(&first.key);
     if !is_founder {
         warn!("waiting for the peer at {}", first.address);
     }
+    let others = voters.iter().filter(|voter| !own.contains(&voter.key)).cloned();
+    Ok(genesis_of(others.collect(), is_founder).await)
+}
+
+/// Asks `voters` until one gives its genesis. Only the founder stops if none of them is running.
+async fn genesis_of(mut voters: Vec<Contact>, is_founder: bool) -> Option<Genesis> {
+    let caller = SecretKey::from_seed(rand::random());
     loop {
-        let call =
-            async |voter: &Contact| Some((links::federation_of(voter, &caller).await?, [voter.clone()]));
-        let answers = join_all(voters.iter().filter(|voter| !own.contains(&voter.key)).map(call)).await;
-        match answers.into_iter().flatten().next() {
-            Some((id, voter)) => {
-                return Ok(Some(fetch_genesis(id, &voter).await?));
-            }
-            None if is_founder => return Ok(None),
-            None => tokio::time::sleep(std::time::Duration::from_millis(200)).await,
+        // Otherwise hundreds of machines would all fetch from the same voter.
+        voters.shuffle(&mut rand::rng());
+        let call = async |voter: &Contact| Some((links::federation_of(voter, &caller).await?, voter.clone()));
+        let running = Vec::from_iter(join_all(voters.iter().map(call)).await.into_iter().flatten());
+        if running.is_empty() && is_founder {
+            return None;
         }
+        for (id, voter) in running {
+            match fetch_genesis(id, std::slice::from_ref(&voter)).await {
+                Ok(genesis) => return Some(genesis),
+                Err(_) => warn!(
+                    "the peer at {} did not give the genesis file, so it or another will be asked again",
+                    voter.address
+                ),
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(rand::random_range(200..400))).await;
     }
 }
 
@@ -310,4 +325,40 @@ pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use links::{Config, Event, Lane, Links, Listener};
+    use proofs::codec::encode;
+    use protocol::wire::{Answer, AskId, Cannot, Message};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_voter_that_is_too_busy_to_give_the_genesis_is_asked_again_even_by_the_founder() {
+        let genesis = fixtures::found(&[(1, 1)], settings::Settings::default());
+        let listener = Listener::bind("127.0.0.1:0").unwrap();
+        let (address, secret) =
+            (listener.address().to_string().parse().unwrap(), SecretKey::from_seed([7; 32]));
+        let (heard, mut events) = tokio::sync::mpsc::unbounded_channel();
+        let config = Config { listener: Some(listener), ..Config::new(secret, genesis.id()) };
+        let links = Links::start(config, move |event| {
+            _ = heard.send(event);
+            std::future::ready(())
+        });
+        let voter = Contact { key: links.key(), address };
+        let front = Answer::Genesis(genesis.to_front());
+        let mut answers = vec![front, Answer::Cannot(Cannot::Busy)];
+        tokio::spawn(async move {
+            while let Some(event) = events.recv().await {
+                if let Event::Received { from, .. } = event {
+                    let answer =
+                        Message::Answer { id: AskId(0), advance: None, answer: answers.pop().unwrap() };
+                    links.send(&from, Lane::Urgent, encode(&answer).into());
+                }
+            }
+        });
+        assert_eq!(genesis_of(vec![voter], true).await.map(|it| it.id()), Some(genesis.id()));
+    }
 }

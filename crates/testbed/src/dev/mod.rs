@@ -5,6 +5,7 @@
 mod found;
 mod grow;
 mod process;
+mod proxy;
 mod ready;
 mod recover;
 
@@ -117,6 +118,10 @@ pub struct Args {
     /// What `harborline roots` printed for these rows. Without it, each machine hashes every shard
     #[arg(long, value_name = "FILE", help_heading = MACHINES)]
     pub roots: Option<PathBuf>,
+    /// For tests: let other machines call the gateways of this machine's founders, without TLS, at this port and the ones
+    /// after it
+    #[arg(long, hide = true, requires = "hosts")]
+    pub gateway_port: Option<u16>,
 }
 
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -147,6 +152,9 @@ pub async fn run(args: &Args) -> Result<()> {
     let Some(founded) = signals.until_stopped(Federation::found(args)).await else { return Ok(()) };
     let mut federation = Federation::resume(args, founded?).await?;
     let serve = async {
+        if let Some(port) = args.gateway_port {
+            proxy::start(&federation.dir, &federation.peers, port).await?;
+        }
         let height = federation.ready().await?;
         let (count, list) = (federation.peers.len(), federation.dir.join("peers.json"));
         say!("ready at height {height}: {count} peers, listed in {}", list.display());

@@ -96,6 +96,7 @@ impl Caller {
             let start_us = self.clock.us(Instant::now());
             let answer = timeout_at(backoff.deadline, broker.call(&request)).await;
             let end_us = self.clock.us(Instant::now());
+            let has_another_gateway = matches!(answer, Ok(Err(_))) && broker.live_gateways() > 0;
             let sent_nothing = matches!(answer, Ok(Ok(Reply { sent_nothing: true, .. })));
             let heard = answer.context("the gateway did not answer in time").flatten().and_then(
                 |Reply { status, body, retry_after, .. }| {
@@ -114,7 +115,7 @@ impl Caller {
                 _ => Outcome::Refused,
             };
             record.call.attempts.push(Attempt { start_us, end_us, outcome, height, ..Attempt::default() });
-            if result != Ending::Unknown || !backoff.wait().await {
+            if result != Ending::Unknown || !has_another_gateway && !backoff.wait().await {
                 // No one else has this request's key.
                 let may_be_saved = record.call.attempts.iter().any(|each| each.outcome == Outcome::Unknown);
                 record.call.result =

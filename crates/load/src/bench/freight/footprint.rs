@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::call::Caller;
@@ -19,8 +20,10 @@ use crate::history::Ending;
 use crate::lines::{self, Lines};
 
 const SETUPS_AT_ONCE: usize = 256;
-/// A broker's day can have thousands of appointments, so fewer days than runs are read at once.
-const DAYS_AT_ONCE_A_BROKER: usize = 4;
+/// A broker has hundreds of days with a few appointments, and a few days with hundreds. So each of its gateways is given lists
+/// of this many facilities at once, and every list counts as a quarter of that at least.
+const FACILITIES_AT_ONCE_A_GATEWAY: usize = 256;
+const DAYS_AT_ONCE_A_GATEWAY: usize = 4;
 
 /// What one part of a trace touches.
 #[derive(Default)]
@@ -86,9 +89,9 @@ impl Footprint {
         for (_, day, place) in &self.runs {
             paths.insert(format!("/v1/trailers/{place}/{}", caller.date(*day)?));
         }
-        let reader = Reader::new(caller.patience);
+        let reader = Reader::new(caller.patience, 1);
         let reads =
-            paths.into_iter().zip(0..).map(|(path, turn)| reader.read(brokers.acting_for(turn), path));
+            paths.into_iter().zip(0..).map(|(path, turn)| reader.read(brokers.acting_for(turn), path, 1));
         stream::iter(reads).buffer_unordered(WINDOW_MAX).try_for_each(async |IgnoredAny| Ok(())).await
     }
 
@@ -105,8 +108,11 @@ impl Footprint {
             #[serde(alias = "appointments")]
             bookings: Vec<Booking>,
         }
-        let (reader, mut unread) = (Reader::new(caller.patience), Vec::new());
-        let list = async |holder, path| reader.read::<Listing>(brokers.acting_for(holder), path).await;
+        let holders = BTreeSet::from_iter(self.days.keys().map(|(holder, _)| *holder));
+        let (reader, mut unread) = (Reader::new(caller.patience, holders.len()), Vec::new());
+        let list = async |holder, path, facilities| {
+            reader.read::<Listing>(brokers.acting_for(holder), path, facilities).await
+        };
         let mut write = |place: &str, holder, day, bookings| {
             let read_back =
                 ReadBack { place: place.to_owned(), holder, day: caller.first_day + day, bookings };
@@ -116,13 +122,20 @@ impl Footprint {
         // Day by day, so that the reads under way are spread over the brokers.
         let mut days = Vec::from_iter(&self.days);
         days.sort_by_key(|((_, day), _)| day);
-        let holders = BTreeSet::from_iter(self.days.keys().map(|(holder, _)| holder)).len();
+        let rooms = BTreeMap::from_iter(holders.into_iter().map(|holder| {
+            let size = brokers.acting_for(holder).live_gateways().max(1) * FACILITIES_AT_ONCE_A_GATEWAY;
+            (holder, (Semaphore::new(size), size))
+        }));
+        let least = FACILITIES_AT_ONCE_A_GATEWAY / DAYS_AT_ONCE_A_GATEWAY;
+        let at_once: usize = rooms.values().map(|(_, size)| size / least).sum();
         let days = days.into_iter().map(async |(&(holder, day), places)| {
-            let listing = list(holder, format!("/v1/appointments?day={}", caller.date(day)?)).await?;
+            let (room, size) = &rooms[&holder];
+            let _room = room.acquire_many(places.len().clamp(least, *size) as u32).await?;
+            let path = format!("/v1/appointments?day={}", caller.date(day)?);
+            let listing = list(holder, path, places.len() as u32).await?;
             anyhow::Ok((holder, day, places, listing))
         });
-        let mut days =
-            stream::iter(days).buffer_unordered((holders * DAYS_AT_ONCE_A_BROKER).clamp(1, WINDOW_MAX));
+        let mut days = stream::iter(days).buffer_unordered(at_once.clamp(1, WINDOW_MAX));
         while let Some(read) = days.next().await {
             let Ok((holder, day, places, listing)) = read.map_err(|why| unread.push(why)) else { continue };
             let mut held = BTreeMap::from_iter(places.iter().map(|place| (place, Vec::new())));
@@ -135,7 +148,7 @@ impl Footprint {
         }
 
         let runs = self.runs.iter().map(async |(holder, day, place)| {
-            let listing = list(*holder, format!("/v1/trailers/{place}/{}", caller.date(*day)?)).await?;
+            let listing = list(*holder, format!("/v1/trailers/{place}/{}", caller.date(*day)?), 1).await?;
             anyhow::Ok((*holder, *day, place, listing))
         });
         let mut runs = stream::iter(runs).buffer_unordered(WINDOW_MAX);

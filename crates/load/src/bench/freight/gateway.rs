@@ -1,24 +1,32 @@
 //! The honest gateways in a test federation's `peers.json`, and HTTP calls to them over connections that are kept.
+//!
+//! A gateway whose connection fails is left out, as by a load balancer, until its health check passes.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use http_body_util::BodyExt;
 use hyper::body::Bytes;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue, RETRY_AFTER};
 use hyper::{Method, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Part;
 use crate::bench::read_in;
+
+/// A machine that loses power closes no connection, so a quiet one is probed this often. So is a gateway that was lost.
+const PROBE_GAP: Duration = Duration::from_secs(1);
+const PROBES_UNANSWERED_MAX: u32 = 4;
 
 /// How many calls may be under way at a gateway that has this share of our files. Further calls queue, and their
 /// waits say so.
@@ -56,28 +64,67 @@ struct Gateway {
     authorization: HeaderValue,
     client: Client<HttpConnector, String>,
     connections: Semaphore,
+    is_lost: AtomicBool,
+    /// When it was lost, when it was back, when it was lost again, and so on.
+    changes: Mutex<Vec<Instant>>,
 }
 
 pub struct Broker {
     pub number: u32,
-    gateways: Vec<Gateway>,
+    gateways: Vec<Arc<Gateway>>,
     calls: AtomicUsize,
 }
 
 impl Broker {
-    /// Each call goes to the broker's next gateway, so a repeat tries another if there is one.
+    fn live(&self) -> impl Iterator<Item = &Arc<Gateway>> {
+        self.gateways.iter().filter(|gateway| !gateway.is_lost.load(Relaxed))
+    }
+
+    pub fn live_gateways(&self) -> usize {
+        self.live().count()
+    }
+
+    /// Each call goes to the broker's next live gateway, so a repeat tries another if there is one.
     pub async fn call(&self, request: &Request<'_>) -> Result<Reply> {
-        let gateway = &self.gateways[self.calls.fetch_add(1, Relaxed) % self.gateways.len()];
+        let turn = self.calls.fetch_add(1, Relaxed);
+        let live = turn.checked_rem(self.live_gateways()).and_then(|nth| self.live().nth(nth));
+        let gateway = live.unwrap_or(&self.gateways[turn % self.gateways.len()]);
         let _connection = gateway.connections.acquire().await?;
+        let reply = gateway.call(request).await;
+        if reply.is_err() && !gateway.is_lost.swap(true, Relaxed) {
+            gateway.changes.lock().push(Instant::now());
+            tokio::spawn(gateway.clone().await_health());
+        }
+        reply
+    }
+}
+
+impl Gateway {
+    async fn await_health(self: Arc<Self>) {
+        let health = Request::get("/v1/health".to_owned());
+        loop {
+            sleep(PROBE_GAP).await;
+            if let Ok(Ok(reply)) = timeout(PROBE_GAP * PROBES_UNANSWERED_MAX, self.call(&health)).await
+                && reply.status.is_success()
+            {
+                self.changes.lock().push(Instant::now());
+                return self.is_lost.store(false, Relaxed);
+            }
+        }
+    }
+
+    async fn call(&self, request: &Request<'_>) -> Result<Reply> {
         let mut head = hyper::Request::builder()
             .method(&request.method)
-            .uri(format!("{}{}", gateway.url, request.path))
-            .header(AUTHORIZATION, &gateway.authorization)
+            .uri(format!("{}{}", self.url, request.path))
+            // It listens on loopback, even if `dev` passes the call on from another machine.
+            .header(HOST, HeaderValue::from_static("localhost"))
+            .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(key) = request.key {
             head = head.header("idempotency-key", key);
         }
-        let answer = gateway.client.request(head.body(request.body.clone())?).await?;
+        let answer = self.client.request(head.body(request.body.clone())?).await?;
         let seconds =
             answer.headers().get(RETRY_AFTER).and_then(|text| text.to_str().ok()?.parse::<u32>().ok());
         let retry_after = seconds.map(|seconds| Duration::from_secs(seconds.into()));
@@ -105,17 +152,22 @@ impl Brokers {
             serde_json::from_slice(&read_in(dir, "peers.json")?).context("peers.json is damaged")?;
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        let mut gateways = BTreeMap::<u32, Vec<Gateway>>::new();
+        connector.set_keepalive(Some(PROBE_GAP));
+        connector.set_keepalive_interval(Some(PROBE_GAP));
+        connector.set_keepalive_retries(Some(PROBES_UNANSWERED_MAX));
+        let mut gateways = BTreeMap::<u32, Vec<Arc<Gateway>>>::new();
         for peer in peers.into_iter().filter(|peer| !peer.liar) {
             let number = peer.broker.strip_prefix('b').and_then(|number| number.parse().ok());
             let number: u32 = number.with_context(|| format!("{} is no test broker's name", peer.broker))?;
             if part.holds(number) {
-                gateways.entry(number).or_default().push(Gateway {
+                gateways.entry(number).or_default().push(Arc::new(Gateway {
                     url: peer.http,
                     authorization: format!("Bearer {}", peer.token).try_into()?,
                     client: Client::builder(TokioExecutor::new()).build(connector.clone()),
                     connections: Semaphore::new(0),
-                });
+                    is_lost: false.into(),
+                    changes: Mutex::default(),
+                }));
             }
         }
         ensure!(!gateways.is_empty(), "no broker of this part has an honest gateway in peers.json");
@@ -137,6 +189,15 @@ impl Brokers {
             let calls_max = calls_max(even.midpoint(load));
             broker.gateways.iter().for_each(|gateway| gateway.connections.add_permits(calls_max));
         }
+    }
+
+    /// Each moment at which a gateway was lost or was back, and whether it was lost.
+    pub fn changes(&self) -> Vec<(Instant, bool)> {
+        let gateways = self.0.iter().flat_map(|broker| &broker.gateways);
+        let of_one = |gateway: &Arc<Gateway>| {
+            gateway.changes.lock().clone().into_iter().zip([true, false].into_iter().cycle())
+        };
+        gateways.flat_map(of_one).collect()
     }
 
     /// That broker or, if it has no honest gateway, the one that always stands in for it.

@@ -25,7 +25,7 @@ use super::office::Books;
 use super::plan::Plan;
 use super::record::Clock;
 use super::tally::{Tally, Timed};
-use super::{Args, PAGES_AHEAD, UNDER_WAY_MAX, record_all};
+use super::{Args, PAGES_AHEAD, UNDER_WAY_MAX, record_all, write_timeline};
 use crate::Part;
 use crate::freight::{DAY_SECONDS, Op};
 use crate::history::Ending;
@@ -36,7 +36,7 @@ use crate::trace::Follows;
 const DAYS_AHEAD: u32 = 2;
 const OPS_A_SECOND_A_THREAD: u64 = 8000;
 
-pub fn run(args: &Args, mut plan: Plan, history: File) -> Result<Tally> {
+pub fn run(args: &Args, mut plan: Plan, history: File, timeline: Option<File>) -> Result<Tally> {
     let brokers = Arc::new(Brokers::of(&args.dir, args.part, &plan.survey.brokers)?);
     let footprint = Footprint::of(&plan.trace, args.part, &brokers)?;
     let threads = plan.survey.ops_a_second().div_ceil(OPS_A_SECOND_A_THREAD).max(1) as usize;
@@ -71,7 +71,7 @@ pub fn run(args: &Args, mut plan: Plan, history: File) -> Result<Tally> {
     let new_tally = || Tally::new(start_us, start_us + plan.survey.last_ms * 1000);
     let (mut tally, books) = (new_tally(), [Arc::new(Books::new(new_tally()))]);
     let (wanted, (tray, pages)) = (std::mem::take(&mut plan.survey.wanted), mpsc::channel(PAGES_AHEAD));
-    // Scripts read the peers' counters at these two lines, and the history at the second.
+    // Scripts read the peers' counters at these two lines, and the history and the timeline at the second.
     eprintln!("Set up. Offering the load.");
     let dispatcher =
         runtime.spawn(dispatch(pages, wanted, caller.clone(), brokers.clone(), books[0].clone()));
@@ -80,6 +80,8 @@ pub fn run(args: &Args, mut plan: Plan, history: File) -> Result<Tally> {
     runtime.block_on(dispatcher)??;
     dealer.join().map_err(|_| anyhow!("the trace could not be read"))??;
     books[0].add_to(&mut tally);
+    brokers.changes().into_iter().for_each(|(at, is_lost)| tally.note_gateway(caller.clock.us(at), is_lost));
+    write_timeline(&tally, timeline)?;
     eprintln!("The load has ended. Reading it back.");
     if args.read_back_on_eof {
         std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;

@@ -14,10 +14,12 @@ use super::gateway::{Broker, Reply, Request};
 
 /// A hundred drivers may begin together.
 const FIRST_WINDOW: usize = 8;
-pub const WINDOW_MAX: usize = 256;
+pub const WINDOW_MAX: usize = 1024;
 /// An answer within this time widens the window by one read. Any other ending narrows it by one. A long list takes over
 /// 2 s from a far site, however idle the federation is.
 const PROMPT: Duration = Duration::from_secs(8);
+/// Each facility in a list takes reads of its own, so a long list would otherwise narrow the window for being long.
+const PROMPT_A_FACILITY: Duration = Duration::from_millis(30);
 const PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Reader {
@@ -29,8 +31,10 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(patience: Duration) -> Self {
-        let (turns, window) = (Semaphore::new(FIRST_WINDOW), FIRST_WINDOW.into());
+    /// Each of so many `brokers` may begin at once.
+    pub fn new(patience: Duration, brokers: usize) -> Self {
+        let first = brokers.clamp(FIRST_WINDOW, 8 * FIRST_WINDOW);
+        let (turns, window) = (Semaphore::new(first), first.into());
         Self { patience, turns, window, answered_at: Instant::now().into() }
     }
 
@@ -45,9 +49,14 @@ impl Reader {
         }
     }
 
-    /// Reads `path`, again and again. While its gateway is slow or overloaded, that goes on until no read at all has worked
+    /// Reads `path`, which names about so many `facilities`, again and again. While its gateway is slow or overloaded, that goes on until no read at all has worked
     /// for [`REFUSALS_OUTLASTED`]. Any other trouble gets only the usual patience.
-    pub async fn read<T: DeserializeOwned>(&self, broker: &Broker, path: String) -> Result<T> {
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        broker: &Broker,
+        path: String,
+        facilities: u32,
+    ) -> Result<T> {
         let (request, mut call_time, mut failing_since) = (Request::get(path), self.patience, None);
         let what = || format!("b{} cannot read {}", broker.number, request.path);
         loop {
@@ -56,7 +65,7 @@ impl Reader {
             let (why, is_overload, retry_after) = match timeout(call_time, broker.call(&request)).await {
                 Ok(Ok(Reply { status, body, .. })) if status.is_success() => {
                     *self.answered_at.lock() = Instant::now();
-                    self.end_turn(turn, began.elapsed() < PROMPT);
+                    self.end_turn(turn, began.elapsed() < PROMPT + PROMPT_A_FACILITY * facilities);
                     return serde_json::from_slice(&body).with_context(what);
                 }
                 Ok(Ok(Reply { status, body, retry_after, .. })) => (
