@@ -30,6 +30,9 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [first-window](decisions/first-window.md) | A backlog for the log no longer cuts the load to far under what the log carries, and the other cures that were raced |
 | [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
 | [spare-lane](decisions/spare-lane.md) | The archive takes only what a line has left |
+| [an-even-edge](decisions/an-even-edge.md) | Keepers call the next pool from the draw on, so few links are made at an epoch's edge |
+| [snapshots-at-one-pace](decisions/snapshots-at-one-pace.md) | Inspecting snapshots at one pace and in larger messages, and copies of shards that yield |
+| [the-peaks-scenario](testing/the-peaks-scenario.md) | Races, a newcomer and a loss of power in one run on many machines, with a whole check |
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
 | [freights-pure-core](decisions/freights-pure-core.md) | Freight's rules as functions that wait for nothing |
 | [an-owners-move](decisions/an-owners-move.md) | The design by which an owner could move a visitor, which is not built |

@@ -93,7 +93,7 @@ In `a_slow_socket_holds_the_writer_back_and_is_kept_busy`, 17 MB were out of the
 | --- | --- |
 | A link learns its speed from delay, as LEDBAT does | Frames have no echo, so the delay must come from `TCP_INFO`, on Linux only, or from a new message. Folds share the background lanes and must not starve. [Snapshots still need it](../bugs/archive/snapshots-starved-rounds.md): a chunk of 256 KB is a second of a line of 2 Mbit/s |
 | The archivist takes its pace from how long its fetches take | A silent or distant holder looks like a slow line, and would slow repairs |
-| Members dial keepers from the draw on | `KeeperDialer` is already even, but needs the registry, which a new member has only [shortly before the edge](epoch-edge.md#bursts). It would first need the keepers' lists alone, with a proof |
+| Members dial keepers from the draw on | `KeeperDialer` is already even, but needs the registry, which a new member has only [shortly before the edge](epoch-edge.md#bursts). It would first need the keepers' lists alone, with a proof. [Keepers now call instead](an-even-edge.md) |
 
 Nothing here was run in a large pool under load. Among 20,000 peers the [slow first rounds](../measurements/where-the-time-goes.md#the-worst-seconds) came while archivists were still letting the pool settle, and with 35,000 to 48,000 handshakes a second.
 So the dials are the likelier cause there, and this schedule should not be expected to cure that edge.

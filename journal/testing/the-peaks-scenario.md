@@ -21,5 +21,6 @@ A run among 20,000 peers can be afforded once, and must have races, a newcomer, 
 It read 25,000 bookings a second while the machines were half idle, which would be 16 minutes for ten minutes of the peak. Each broker read four days at once, though it has seven gateways, and the busiest facility spreads its bookings over hundreds of days.
 Each gateway now gets four short lists at once, or one long one. The window that guards against overload also narrowed for any list that took 8 s, which at the peak a long list does by itself, so it now allows for the length.
 
-The same lists are read and judged as before. The gain is by arithmetic, up to sevenfold, and was not measured at size.
+The same lists are read and judged as before. At the peak a broker has about 770 days, of which 15 have over 100 facilities.
+Two brokers with seven gateways each read 413 short lists from one federation of 21 peers with `--site-delays`, alternately with the old driver: 14.2 and 15.6 s before, and 3.3 and 3.6 s now. That was a debug build on a busy machine. Long lists were not timed, nor anything at size.
 Reading by facility would need far fewer proofs, but would no longer check each holder's own copies of its claims, so we did not.

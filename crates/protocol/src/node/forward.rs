@@ -15,7 +15,7 @@ use proofs::codec::encoded_len;
 use proofs::registry::Registry;
 use proofs::{BrokerId, Hash, Height, PeerKey, Protocol, Shards};
 
-pub use self::dialer::KeeperDialer;
+pub use self::dialer::{KeeperDialer, is_busy};
 use self::ranking::Ranking;
 use crate::runtime::{Origin, Tick, ms};
 use crate::wire::forward::{self, ANSWER_BYTES_MAX, Forward, RANKS};

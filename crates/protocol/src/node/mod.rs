@@ -518,7 +518,7 @@ impl Roles {
         self.place.advance(cx, state, self.seat.fresh_height());
         self.herald.advance(cx, &self.place);
         if has_moved {
-            self.warmer.advance(cx, blocks, state);
+            self.warmer.advance(cx, blocks, state, self.place.is_front);
             self.keeper_dialer.advance(cx, blocks, state.map(|state| &*state.registry));
         }
         let archived = cx.federation().settings.closing(self.place.archive.archived);

@@ -2,10 +2,14 @@
 //!
 //! A member's voting key must be decoded before any certificate of its can be checked. And each round has a leader
 //! and collectors that most seats have never spoken to, so without this a handshake would precede nearly every vote.
+//!
+//! Every member also forwards reads to every shard's front keepers. A new member learns who those are only shortly before
+//! its epoch, while a keeper has the roster soon after the draw. So the keepers call.
 
-use proofs::Epoch;
+use proofs::{Epoch, Hash};
 
 use super::Context;
+use super::forward::is_busy;
 use crate::ledger::State;
 use crate::runtime::Effect;
 
@@ -22,8 +26,8 @@ pub struct Warmer {
 
 impl Warmer {
     /// Call this when the tip has moved by so many `blocks`. `state` is the seat's, if it has one that is fresh.
-    pub fn advance(&mut self, cx: &mut Context, blocks: usize, state: Option<&State>) {
-        self.call_members(cx, blocks);
+    pub fn advance(&mut self, cx: &mut Context, blocks: usize, state: Option<&State>, is_front_keeper: bool) {
+        self.call_members(cx, blocks, is_front_keeper);
         state.and_then(|state| self.call_fed_peers(cx, state));
     }
 
@@ -44,7 +48,7 @@ impl Warmer {
         Some(())
     }
 
-    fn call_members(&mut self, cx: &mut Context, blocks: usize) {
+    fn call_members(&mut self, cx: &mut Context, blocks: usize, is_front_keeper: bool) {
         let epoch = self.epoch.max(cx.chain.epoch());
         let Some(pool) = cx.chain.pool(epoch).cloned() else { return };
         if self.epoch != epoch {
@@ -55,15 +59,22 @@ impl Warmer {
         let ready_by = settings.closing(epoch.previous()).minus(settings.epoch_blocks / 16);
         let count = match ready_by.since(cx.chain.tip().height) as usize {
             0 => LATE_MEMBERS_A_BLOCK * blocks,
+            // Rounding up would crowd the calls into the first blocks. Rounding by lot keeps a large pool's even.
+            left if pool.is_large() => {
+                let lot = Hash::of("calls", &(cx.me.key, cx.chain.tip().height)).number() as usize;
+                ((pool.members().len() - self.done) * blocks + lot % left) / left
+            }
             left => ((pool.members().len() - self.done) * blocks).div_ceil(left),
         };
+        let keeps_for_all = is_front_keeper && pool.is_large() && epoch > cx.chain.epoch() && is_busy(cx);
         // Each starts at its own place, or all would call the same member at once.
         let me = pool.find(&cx.me.key);
-        let members = pool.members().cycle().skip(me.map_or(0, |me| me.0.into())).take(pool.members().len());
+        let first = me.map_or(cx.chain.own_place() % pool.members().len(), |me| me.0.into());
+        let members = pool.members().cycle().skip(first).take(pool.members().len());
         for (id, member) in members.skip(self.done).take(count) {
             member.voting.decode_ahead();
             // Of each two members, one calls the other.
-            if me.is_some_and(|me| me != id && (me.0 + id.0).is_multiple_of(2) == (me < id)) {
+            if me.map_or(keeps_for_all, |me| me != id && (me.0 + id.0).is_multiple_of(2) == (me < id)) {
                 cx.out.push(Effect::Dial(member.contact.key));
             }
         }

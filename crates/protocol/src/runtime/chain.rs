@@ -283,7 +283,8 @@ impl Chain {
         self.lacks_pool() && (!self.keeps_to_a_few() || height >= settings.drawing(tip.epoch).plus(turn))
     }
 
-    fn own_place(&self) -> usize {
+    /// A number of this peer's own, by which thousands spread out what they would otherwise do together.
+    pub fn own_place(&self) -> usize {
         u16::from_le_bytes([self.me.0[0], self.me.0[1]]).into()
     }
 

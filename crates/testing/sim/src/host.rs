@@ -463,11 +463,8 @@ impl Host {
                         self.release(outside, 0);
                     }
                 }
-                Effect::Learn(_)
-                | Effect::Introduce(_)
-                | Effect::Dial(_)
-                | Effect::HangUp(_)
-                | Effect::HoldBack(_) => {}
+                Effect::Dial(to) => outside.note_link(self.key, to),
+                Effect::Learn(_) | Effect::Introduce(_) | Effect::HangUp(_) | Effect::HoldBack(_) => {}
                 Effect::Disk(write) => {
                     process.writes.push(write);
                     if process.writes.len() == 1 {

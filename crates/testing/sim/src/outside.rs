@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use proofs::caller::Caller;
 use proofs::pass::Pass;
-use proofs::{Genesis, PeerKey, codec};
+use proofs::{Genesis, Height, PeerKey, codec};
 use protocol::runtime::Origin;
 use protocol::wire::{Answer, Message, Rejection, SeatMessage, keeper};
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +41,8 @@ pub struct Outside {
     /// What each client's link has shown of itself.
     pub(crate) callers: HashMap<PeerKey, Caller>,
     pub tap: Option<Tap>,
+    /// If a test has set this, the height at which each two keys first had need of a link, by a dial or by a message.
+    pub links: Option<BTreeMap<[PeerKey; 2], Height>>,
     pub(crate) digest: DefaultHasher,
 }
 
@@ -63,7 +65,14 @@ impl Outside {
         self.events.entry(self.now + ms).or_default().push((place, event));
     }
 
+    pub fn note_link(&mut self, from: PeerKey, to: PeerKey) {
+        if let Some(links) = &mut self.links {
+            links.entry([from.min(to), from.max(to)]).or_insert(self.oracle.saved);
+        }
+    }
+
     pub fn send(&mut self, from: Sender, to: &[PeerKey], message: &Message) {
+        to.iter().for_each(|to| self.note_link(from.1, *to));
         match self.tap.as_mut().and_then(|tap| tap(from.0, to, message)) {
             Some(others) => {
                 for (to, message) in &others {

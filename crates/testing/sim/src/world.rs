@@ -149,6 +149,7 @@ impl Sim {
             events: BTreeMap::new(),
             callers: HashMap::new(),
             tap: None,
+            links: None,
             digest: DefaultHasher::new(),
             genesis,
             places,

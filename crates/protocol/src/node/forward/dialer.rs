@@ -1,7 +1,8 @@
 //! A member of a large, busy pool opens links to every shard's front keepers before it has a read for them.
 //!
 //! Each member forwards a shard's reads so seldom that most would otherwise wait for a handshake, and a new pool would
-//! make all of those handshakes in its first seconds.
+//! make all of those handshakes in its first seconds. Most keepers [have called](crate::node::warm) by then, and a dial
+//! costs nothing where there is a link. This makes the rest: to release 0.2.0, to new keepers, and after a restart.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +20,11 @@ const LOOKS_A_BLOCK: usize = 32;
 /// Blocks of this size hold about 50 appointments a second. With fewer, most of the links would never be used.
 const BUSY_BLOCK_BYTES: u32 = 4 << 10;
 
+/// Whether there are enough reads to pay for a link between each member and each front keeper.
+pub fn is_busy(cx: &Context) -> bool {
+    cx.chain.tip().load >= BUSY_BLOCK_BYTES
+}
+
 #[derive(Default)]
 pub struct KeeperDialer {
     /// The last epoch that has this peer in its pool, and how many places in the keepers' lists have been looked at for it.
@@ -34,14 +40,14 @@ impl KeeperDialer {
             [cx.chain.epoch().next(), cx.chain.epoch()].into_iter().filter_map(|it| cx.chain.pool(it));
         let mut ours = pools.filter(|pool| pool.is_large() && pool.find(&cx.me.key).is_some());
         let Some(epoch) = ours.next().map(|pool| pool.epoch()) else { return self.hang_up(cx, blocks) };
-        let Some(registry) = registry.filter(|_| cx.chain.tip().load >= BUSY_BLOCK_BYTES) else { return };
+        let Some(registry) = registry.filter(|_| is_busy(cx)) else { return };
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.looked_at = 0;
             self.dialled.clear();
         }
         let shards = cx.federation().settings.shards.count();
         // Each member starts at its own shard, or all would call one keeper at once.
-        let start = usize::from(u16::from_le_bytes([cx.me.key.0[0], cx.me.key.0[1]]));
+        let start = cx.chain.own_place();
         // Every shard's first keeper is to have a link when the epoch begins.
         let blocks_left = cx.federation().settings.closing(epoch.previous()).since(cx.chain.tip().height);
         let hurried = shards.saturating_sub(self.looked_at).checked_div(blocks_left as usize).unwrap_or(0);

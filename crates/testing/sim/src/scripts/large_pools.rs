@@ -524,3 +524,44 @@ fn folds_keep_up_with_few_spare_witnesses_though_some_seats_never_sign() {
         );
     });
 }
+
+/// The draw is at block 125, and a new member has the registry from block 206 at the earliest. Archiving begins at 265.
+#[test]
+fn keepers_link_to_the_next_pool_evenly_from_the_draw_on_and_not_at_the_edge() {
+    let mut plan = large(250);
+    (plan.settings.shards, plan.settings.keepers_per_shard) = (Shards::new(32).unwrap(), 8);
+    play(plan, async |sim| {
+        sim.with(|world| world.outside.links = Some(BTreeMap::new()));
+        let office = &Office::open(sim, 0, Rc::default(), PATIENCE);
+        let write = async |writer: u64| {
+            while sim.oracle().saved < Height(262) {
+                let value = String::from_iter((0..16_000).map(|_| sim.within('!'..='~')));
+                let rows = [(slot(sim.now_ms() + writer), Some(text(value)))];
+                office.broker.request().put(&rows).await.unwrap();
+            }
+        };
+        futures::future::join_all((0..3).map(write)).await;
+        let front = BTreeSet::from_iter(at_places(sim, 0..FRONT_KEEPERS).into_iter().map(|(_, key)| key));
+        let pool = sim.with(|world| world.hosts[0].status().unwrap().0.pool);
+        let is_for_reads = |keeper, member| {
+            front.contains(keeper) && pool.find(keeper).is_none() && pool.find(member).is_some()
+        };
+        // New links in each ten blocks from the draw on: those of keepers outside the new pool to its members, and all.
+        let (mut keepers, mut all) = ([0; 14], [0; 14]);
+        let links = sim.with(|world| world.outside.links.take().unwrap());
+        for ([one, other], height) in links.iter().filter(|(_, height)| (120..260).contains(&height.0)) {
+            let step = (height.0 as usize - 120) / 10;
+            keepers[step] += usize::from(is_for_reads(one, other) || is_for_reads(other, one));
+            all[step] += 1;
+        }
+        let outside = front.iter().filter(|keeper| pool.find(keeper).is_none()).count();
+        let load = sim.with(|world| world.hosts[0].status().unwrap().0.tip.load);
+        println!(
+            "{outside} keepers, {} members, load {load}: {keepers:?}, all {all:?}",
+            pool.members().len()
+        );
+        let total: usize = keepers.iter().sum();
+        assert!(total > 500 && keepers.iter().all(|each| *each < total / 4), "{keepers:?}");
+        assert!(keepers[12..].iter().sum::<usize>() < total / 100, "{keepers:?}");
+    });
+}
