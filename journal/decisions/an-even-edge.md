@@ -22,6 +22,7 @@ While a large pool is busy, a front keeper dials each member of the next pool as
 A block's share of those calls is now rounded by lot. Rounding up would put two calls in each early block where the mean is 1.3.
 
 No message changes. The member holds such a link as a stranger's until it has the registry, and a peer keeps up to 4,096 of those. A keeper behind NAT now makes the call itself, and so needs no relay for it.
+A member behind NAT is not called, since a review found that 1,900 links would then go through its relay. It dials as before.
 
 Members still go through the keepers as before, since a dial costs nothing where there is a link. That covers keepers of release 0.2.0, keepers that are new, a load that begins late, and a member that has restarted.
 
@@ -36,7 +37,7 @@ Members still go through the keepers as before, since a dial costs nothing where
 | those keepers', now | 13 | 42 | 43 | 50 | 51 | 53 | 52 | 41 | 56 | 71 | 43 | 8 | 0 | 0 |
 | all peers', now | 58 | 139 | 180 | 205 | 357 | 331 | 365 | 383 | 373 | 410 | 240 | 86 | 1 | 8 |
 
-Among 20,000 peers, by arithmetic, 760,000 links take 310 to 440 blocks. That is about 10,000 a second, or 20,000 handshakes by the counters, and none is left for the edge.
+Among 20,000 peers, by arithmetic, 760,000 links take 310 to 440 blocks. That is about 10,000 a second, or 20,000 handshakes by the counters, and few are left for the edge.
 
 The other links were even already, by reading. Peers outside the pool dial their feeders as they get the roster, over 125 blocks. A gateway greets its next proxies 4 to 20 s apart, which `the_next_pools_links_are_made_a_few_at_a_time_and_none_at_the_edge` shows.
 

@@ -43,5 +43,5 @@ A quarter more is fetched than is inspected. None of this was measured on real p
 ## Copies of shards
 
 Copies were [once in the spare lane, and were taken out](spare-lane.md#on-real-lines), since beside any other upload a wiped keeper took minutes. Only the asker knows how badly it needs a copy, so it now marks its query's id, and the answer's lane follows that mark.
-A copy yields while eight fellows or more have not been seen to fail, and its last query was answered in time. A copy that starves times out, which counts against its fellows, and so it ends by hurrying.
+A copy yields while eight fellows or more have not been seen to refuse, lie or fall silent, and its last query was answered in time. A copy that starves times out, which counts against its fellows, and so it ends by hurrying.
 Federations of up to eight keepers a shard never yield. This was tested only in the keeper's state machine, and not on shaped lines.

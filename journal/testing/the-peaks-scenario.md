@@ -11,7 +11,7 @@ A run among 20,000 peers can be afforded once, and must have races, a newcomer, 
 | --- | --- | --- |
 | A broker's gateways were all on one machine, with its driver | A number of hosts that shares only a factor with the brokers, so two machines have each broker's gateways. One drives both | Moving peers between machines needs a new layout in `dev`. Spreading a broker over seven machines would leave eight drivers in all |
 | Gateways listen only on loopback | `dev` passes connections on, and dies with its machine | TLS and a token for each of 10,000 gateways would be the real thing, and would add minutes of set-up |
-| A machine that loses power closes no connection, so a call waited out its minute | TCP keepalives every second. A lost gateway is left out until its health check passes | A timeout for each call would also repeat calls that are only slow, and so add load in an overload |
+| A machine that loses power closes no connection, so a call waited out its minute | TCP keepalives every second, and a health check once a gateway has answered nothing for 4 s. A lost gateway is left out until its health check passes | A timeout for each call would also repeat calls that are only slow, and so add load in an overload |
 | A starved driver spoiled the check | The less starved machine of each pair drives, and only drivers check. Others get 30 s of grace | |
 | The summary came only after the read-back | It comes when the load ends, and `--again` checks from the files | |
 | 46 of 200 machines failed to fetch the genesis file from one voter | Each asks the voters in an order of its own, until one gives it | |

@@ -1,7 +1,8 @@
 """How machines pass each other data: each serves the files of one folder, read-only, and fetches from the others.
 
 A fetch waits until the file is there, so it is also how machines wait for each other. It ends early if the other
-machine has failed or gone. Anyone who can reach the port can read the files, which hold only made-up load.
+machine has failed or gone. Anyone who can reach the port can read the files, which hold made-up load
+and the tokens of the test federation's gateways.
 """
 
 import http.client

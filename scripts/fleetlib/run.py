@@ -24,6 +24,8 @@ from .exchange import Exchange
 
 # How long `bench` may go on after the last operation is due.
 DRAIN_SECONDS = 120
+# `bench` gives up by itself once no read works, and a dead machine is noticed by its socket.
+READ_BACK_SECONDS = 1200
 # How long after the load a newcomer that does not serve yet is waited for.
 NEWCOMER_SECONDS = 30
 SEEDS_A_RUN = 100
@@ -140,9 +142,9 @@ class Run:
             self.report(result, summary.text(result))
         self.exchange.publish("read_back", self.await_read_back())
         if self.is_first:
-            told = self.gather(tallies, "read_back")
+            told = self.gather(tallies, "read_back", READ_BACK_SECONDS)
             self.exchange.publish("finished", list(told))
-        finished = self.exchange.fetch(self.args.first, "finished", DRAIN_SECONDS + 2 * self.args.wait)
+        finished = self.exchange.fetch(self.args.first, "finished", DRAIN_SECONDS + READ_BACK_SECONDS + 2 * self.args.wait)
         self.check(finished)
         if not self.is_first:
             self.exchange.linger("farewell", 2 * self.args.wait)

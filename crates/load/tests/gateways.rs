@@ -173,3 +173,11 @@ fn a_caller_whose_gateway_dies_goes_to_another_with_the_same_key_and_that_wait_c
     assert!(report.p50_ms >= 1000.0);
     assert!(heard.lock().iter().all(|(token, key, _)| token == "Bearer two" && key == "k"));
 }
+
+#[test]
+fn a_caller_whose_gateway_hangs_goes_to_another() {
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (report, _) = book_beside(Some(format!("http://{}", paused.local_addr().unwrap())), answer, 60);
+    assert_eq!((report.results, report.retries), ([(Ending::Booked, 1)].into(), 3));
+    assert!(report.p50_ms >= 8000.0);
+}

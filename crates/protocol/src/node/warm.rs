@@ -6,6 +6,7 @@
 //! Every member also forwards reads to every shard's front keepers. A new member learns who those are only shortly before
 //! its epoch, while a keeper has the roster soon after the draw. So the keepers call.
 
+use proofs::registry::VIA;
 use proofs::{Epoch, Hash};
 
 use super::Context;
@@ -20,6 +21,8 @@ const LATE_MEMBERS_A_BLOCK: usize = 16;
 pub struct Warmer {
     epoch: Epoch,
     done: usize,
+    /// The last epoch before which the log was seen to be busy. One light block must not leave some members uncalled.
+    busy_before: Epoch,
     /// The last epoch for which we have called the peers that our seats feed.
     feeding: Epoch,
 }
@@ -66,15 +69,20 @@ impl Warmer {
             }
             left => ((pool.members().len() - self.done) * blocks).div_ceil(left),
         };
-        let keeps_for_all = is_front_keeper && pool.is_large() && epoch > cx.chain.epoch() && is_busy(cx);
+        if epoch > cx.chain.epoch() && is_busy(cx) {
+            self.busy_before = epoch;
+        }
+        let keeps_for_all = is_front_keeper && pool.is_large() && self.busy_before == epoch;
         // Each starts at its own place, or all would call the same member at once.
         let me = pool.find(&cx.me.key);
         let first = me.map_or(cx.chain.own_place() % pool.members().len(), |me| me.0.into());
         let members = pool.members().cycle().skip(first).take(pool.members().len());
         for (id, member) in members.skip(self.done).take(count) {
             member.voting.decode_ahead();
+            // A member behind NAT calls the keepers itself, or all of those links would go through its relay.
+            let is_called = keeps_for_all && !member.contact.address.starts_with(VIA);
             // Of each two members, one calls the other.
-            if me.map_or(keeps_for_all, |me| me != id && (me.0 + id.0).is_multiple_of(2) == (me < id)) {
+            if me.map_or(is_called, |me| me != id && (me.0 + id.0).is_multiple_of(2) == (me < id)) {
                 cx.out.push(Effect::Dial(member.contact.key));
             }
         }

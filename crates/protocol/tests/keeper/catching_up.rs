@@ -262,15 +262,22 @@ fn a_run_that_no_fellow_gives_is_rebuilt_though_they_give_their_tree() {
 
 #[test]
 fn a_copy_yields_to_bookings_unless_its_shard_is_short_of_live_keepers() {
-    // Whether the first and the last chunk that an empty keeper is sent can wait.
-    let yields = |fellows: usize, dead: usize| {
+    // Whether the last chunk that an empty keeper is sent can wait. The first fellows are dead, or refuse.
+    let yields = |fellows: usize, dead: usize, refusing: usize| {
         let (mut world, sent) = (large(fellows + 1), Rc::new(RefCell::new(Vec::new())));
         world.traffic_until_serving(fellows);
-        for machine in &mut world.machines {
+        for (index, machine) in world.machines.iter_mut().enumerate() {
             let sent = sent.clone();
-            machine.lie = Some(Box::new(move |message| {
-                if let Message::Answer { answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. } = &message {
-                    sent.borrow_mut().push(message.can_wait());
+            machine.lie = Some(Box::new(move |mut message| {
+                let can_wait = message.can_wait();
+                if let Message::Answer { answer: answer @ Answer::Keeper(keeper::Answer::Chunk(_)), .. } =
+                    &mut message
+                {
+                    if index < refusing {
+                        *answer = Answer::Cannot(Cannot::NotHeld);
+                    } else {
+                        sent.borrow_mut().push(can_wait);
+                    }
                 }
                 Some(message)
             }));
@@ -279,9 +286,10 @@ fn a_copy_yields_to_bookings_unless_its_shard_is_short_of_live_keepers() {
         world.machines[fellows].disk = Arc::default();
         world.start(fellows);
         world.traffic_until_serving(fellows);
-        let sent = sent.take();
-        [sent[0], sent[sent.len() - 1]]
+        sent.take().pop().unwrap()
     };
-    assert_eq!([yields(8, 0), yields(7, 0)], [[true; 2], [false; 2]]);
-    assert!(!yields(8, 7)[1]);
+    assert_eq!(
+        [yields(8, 0, 0), yields(7, 0, 0), yields(8, 7, 0), yields(8, 0, 7)],
+        [true, false, false, false]
+    );
 }

@@ -1,6 +1,6 @@
 //! The honest gateways in a test federation's `peers.json`, and HTTP calls to them over connections that are kept.
 //!
-//! A gateway whose connection fails is left out, as by a load balancer, until its health check passes.
+//! A gateway that hangs, or whose connection fails, is left out, as by a load balancer, until its health check passes.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use http_body_util::BodyExt;
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue, RETRY_AFTER};
@@ -27,6 +27,7 @@ use crate::bench::read_in;
 /// A machine that loses power closes no connection, so a quiet one is probed this often. So is a gateway that was lost.
 const PROBE_GAP: Duration = Duration::from_secs(1);
 const PROBES_UNANSWERED_MAX: u32 = 4;
+const SILENCE_MAX: Duration = PROBE_GAP.saturating_mul(PROBES_UNANSWERED_MAX);
 
 /// How many calls may be under way at a gateway that has this share of our files. Further calls queue, and their
 /// waits say so.
@@ -65,6 +66,9 @@ struct Gateway {
     client: Client<HttpConnector, String>,
     connections: Semaphore,
     is_lost: AtomicBool,
+    answered_at: Mutex<Instant>,
+    /// Held while one of its waiting calls asks whether it hangs.
+    probing: tokio::sync::Mutex<()>,
     /// When it was lost, when it was back, when it was lost again, and so on.
     changes: Mutex<Vec<Instant>>,
 }
@@ -90,7 +94,10 @@ impl Broker {
         let live = turn.checked_rem(self.live_gateways()).and_then(|nth| self.live().nth(nth));
         let gateway = live.unwrap_or(&self.gateways[turn % self.gateways.len()]);
         let _connection = gateway.connections.acquire().await?;
-        let reply = gateway.call(request).await;
+        let reply = tokio::select! {
+            reply = gateway.call(request) => reply,
+            () = gateway.hangs(), if self.gateways.len() > 1 => Err(anyhow!("the gateway answers nothing at all")),
+        };
         if reply.is_err() && !gateway.is_lost.swap(true, Relaxed) {
             gateway.changes.lock().push(Instant::now());
             tokio::spawn(gateway.clone().await_health());
@@ -100,11 +107,26 @@ impl Broker {
 }
 
 impl Gateway {
+    /// Returns once it has long answered no call, nor a health check. To give up on a call that is only slow would add to an
+    /// overload.
+    async fn hangs(&self) {
+        loop {
+            sleep(SILENCE_MAX).await;
+            let (_turn, health) = (self.probing.lock().await, Request::get("/v1/health".to_owned()));
+            let is_silent = self.answered_at.lock().elapsed() >= SILENCE_MAX;
+            if is_silent
+                && (self.is_lost.load(Relaxed) || timeout(SILENCE_MAX, self.call(&health)).await.is_err())
+            {
+                return;
+            }
+        }
+    }
+
     async fn await_health(self: Arc<Self>) {
         let health = Request::get("/v1/health".to_owned());
         loop {
             sleep(PROBE_GAP).await;
-            if let Ok(Ok(reply)) = timeout(PROBE_GAP * PROBES_UNANSWERED_MAX, self.call(&health)).await
+            if let Ok(Ok(reply)) = timeout(SILENCE_MAX, self.call(&health)).await
                 && reply.status.is_success()
             {
                 self.changes.lock().push(Instant::now());
@@ -125,6 +147,7 @@ impl Gateway {
             head = head.header("idempotency-key", key);
         }
         let answer = self.client.request(head.body(request.body.clone())?).await?;
+        *self.answered_at.lock() = Instant::now();
         let seconds =
             answer.headers().get(RETRY_AFTER).and_then(|text| text.to_str().ok()?.parse::<u32>().ok());
         let retry_after = seconds.map(|seconds| Duration::from_secs(seconds.into()));
@@ -166,6 +189,8 @@ impl Brokers {
                     client: Client::builder(TokioExecutor::new()).build(connector.clone()),
                     connections: Semaphore::new(0),
                     is_lost: false.into(),
+                    answered_at: Instant::now().into(),
+                    probing: Default::default(),
                     changes: Mutex::default(),
                 }));
             }

@@ -59,6 +59,8 @@ pub struct Search {
     chunks: usize,
     /// Since the last good answer.
     misses: usize,
+    /// The fellows whose last answer in this search was a refusal, a lie or nothing.
+    unhelpful: BTreeSet<PeerKey>,
     misfits: usize,
     quiet_until: Tick,
     /// How many copies have been begun since the last rest, and how many rests there have been.
@@ -291,7 +293,8 @@ impl Holding {
             }
             return;
         }
-        let live = self.fellows.iter().filter(|fellow| !context.silent.contains(&fellow.key)).count();
+        let has_failed = |key| context.silent.contains(key) || self.search.unhelpful.contains(key);
+        let live = self.fellows.iter().filter(|fellow| !has_failed(&fellow.key)).count();
         let can_wait = query.is_for_chunk() && self.search.misses == 0 && live >= FELLOWS_TO_SPARE;
         let id = if can_wait { context.ask_unhurried(fellow, query) } else { context.ask(fellow, query) };
         if is_large {
@@ -303,6 +306,9 @@ impl Holding {
 
     fn missed(&mut self, context: &Context) {
         let rounds = self.failed_rounds();
+        let asked = self.search.fellow.checked_rem(self.fellows.len()).map(|nth| self.fellows[nth].key);
+        self.search.unhelpful.retain(|key| self.fellows.iter().any(|fellow| fellow.key == *key));
+        self.search.unhelpful.extend(asked);
         self.search.fellow += 1;
         self.search.misses += 1;
         if self.failed_rounds() > rounds {
@@ -358,6 +364,7 @@ impl Holding {
         }
         (self.search.misses, self.search.asked, self.search.overdue) = Default::default();
         context.silent.retain(|fellow| *fellow != of);
+        self.search.unhelpful.remove(&of);
         context.downloads.helped(of, bytes, context.now.since(at));
     }
 
