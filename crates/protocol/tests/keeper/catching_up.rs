@@ -1,5 +1,7 @@
 //! A keeper that has missed runs, or lost its rows, gets them back from fellows that may lie.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -256,4 +258,38 @@ fn a_run_that_no_fellow_gives_is_rebuilt_though_they_give_their_tree() {
     world.wait(600);
     assert!(world.is_serving(0));
     world.assert_right(0);
+}
+
+#[test]
+fn a_copy_yields_to_bookings_unless_its_shard_is_short_of_live_keepers() {
+    // Whether the last chunk that an empty keeper is sent can wait. The first fellows are dead, or refuse.
+    let yields = |fellows: usize, dead: usize, refusing: usize| {
+        let (mut world, sent) = (large(fellows + 1), Rc::new(RefCell::new(Vec::new())));
+        world.traffic_until_serving(fellows);
+        for (index, machine) in world.machines.iter_mut().enumerate() {
+            let sent = sent.clone();
+            machine.lie = Some(Box::new(move |mut message| {
+                let can_wait = message.can_wait();
+                if let Message::Answer { answer: answer @ Answer::Keeper(keeper::Answer::Chunk(_)), .. } =
+                    &mut message
+                {
+                    if index < refusing {
+                        *answer = Answer::Cannot(Cannot::NotHeld);
+                    } else {
+                        sent.borrow_mut().push(can_wait);
+                    }
+                }
+                Some(message)
+            }));
+        }
+        (0..dead).for_each(|index| world.stop(index));
+        world.machines[fellows].disk = Arc::default();
+        world.start(fellows);
+        world.traffic_until_serving(fellows);
+        sent.take().pop().unwrap()
+    };
+    assert_eq!(
+        [yields(8, 0, 0), yields(7, 0, 0), yields(8, 7, 0), yields(8, 0, 7)],
+        [true, false, false, false]
+    );
 }
