@@ -64,8 +64,8 @@ pub use read::registry::NoOneBroker;
 pub use read::watch::{Changes, Displaced, Watch, Witness};
 pub use read::{At, Listing, Rows};
 pub use rpc::meter::{
-    REPLAY_WORDS, count_fetched, is_replay, note_retry_after, with_commits, with_has_sent, with_replay,
-    with_retry_after,
+    REPLAY_WORDS, count_fetched, is_replay, note_retry_after, on_behalf, with_commits, with_has_sent,
+    with_replay, with_retry_after,
 };
 pub use rpc::transport::Transport;
 pub use state::host::{Host, HostView};

@@ -72,7 +72,7 @@ function describe(appointment, version, signal) {
 function rebook({ facility, start, minutes, load, load_type, details, private: own }) {
   const isPast = Date.parse(start) < Date.now();
   const { notes, ...others } = typeof details?.notes === "string" ? details : { notes: "" };
-  const carried = { load, details: notes === "" ? details : others, private: own };
+  const carried = { load, facility, details: notes === "" ? details : others, private: own };
   openBooking({ facility, day: isPast ? today() : dayOf(start), start: isPast ? undefined : start, minutes, load, load_type, notes, carried });
 }
 

@@ -52,8 +52,8 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
   });
   notes.addEventListener("input", () => (areNotesOld = false));
 
-  /** The fields of an earlier appointment go only with its own load. */
-  const fields = () => (carried?.load === load.value ? carried : {});
+  /** The fields of an earlier appointment go only with its own load, and to the owner that has had them. */
+  const fields = () => (carried?.load === load.value && isSame(carried.facility, finder.facility()) ? carried : {});
   const details = () => ({ ...fields().details, ...(notes.value && { notes: notes.value }) });
 
   const entered = () => ({

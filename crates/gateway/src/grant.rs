@@ -15,6 +15,9 @@ use super::shares::Total;
 const PREFIXED: [(Scope, &str); 3] =
     [(Scope::Calendar, "hlc_"), (Scope::Gate, "hlg_"), (Scope::Dispatch, "hld_")];
 
+/// Ends a token that expires, and its digest. Release 0.2.0 would ignore the date, and so must not find that digest.
+pub(super) const EXPIRES: &str = "_x";
+
 /// What a token may do. From `read` on, each scope includes those before it, but only `gate`, `book` and `admin` may mark.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, clap::ValueEnum,
@@ -127,7 +130,8 @@ fn store<S: Serializer>(token: &Token, to: S) -> Result<S::Ok, S::Error> {
 /// Digests are compared, so that the time a look-up takes says nothing about a token.
 pub(super) fn digest(secret: &str) -> String {
     let prefix = Scope::of_prefix(secret).and_then(Scope::prefix).unwrap_or_default();
-    format!("{prefix}{}", Hash::of("token", secret))
+    let suffix = if secret.ends_with(EXPIRES) { EXPIRES } else { "" };
+    format!("{prefix}{}{suffix}", Hash::of("token", secret))
 }
 
 pub(super) fn new_secret(prefix: &str) -> String {

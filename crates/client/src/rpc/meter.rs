@@ -2,6 +2,7 @@
 //! was refused for overload, whether it has sent anything, what it has saved, and whether its answer is an old one.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,7 +15,7 @@ tokio::task_local! {
     static RETRY_AFTER: Cell<Option<Duration>>;
     static HAS_SENT: Cell<bool>;
     static IS_REPLAY: Cell<bool>;
-    static ON_COMMIT: Box<dyn Fn(Position) + Send + Sync>;
+    static ON_COMMIT: Arc<dyn Fn(Position) + Send + Sync>;
 }
 
 /// What follows the words of a refusal that [is a replay](is_replay).
@@ -58,7 +59,12 @@ pub fn with_commits<T>(
     note: impl Fn(Position) + Send + Sync + 'static,
     work: impl Future<Output = T>,
 ) -> impl Future<Output = T> {
-    ON_COMMIT.scope(Box::new(note), work)
+    ON_COMMIT.scope(Arc::new(note), work)
+}
+
+/// `work` for another task, whose commits are still the present task's.
+pub fn on_behalf<T, F: Future<Output = T>>(work: F) -> impl Future<Output = T> + use<T, F> {
+    ON_COMMIT.scope(ON_COMMIT.try_with(Arc::clone).unwrap_or_else(|_| Arc::new(drop)), work)
 }
 
 pub(crate) fn note_commit(position: Position) {

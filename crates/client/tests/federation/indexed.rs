@@ -43,7 +43,7 @@ async fn pages(index: Option<&Index>, desk: &Freight, search: &Value) -> (Vec<Ap
 }
 
 async fn until_complete(index: &Index, desk: &Freight) {
-    for _ in 0..100 {
+    for _ in 0..200 {
         if pages(Some(index), desk, &json!({"limit": 100})).await.1 {
             return;
         }
@@ -250,6 +250,36 @@ async fn an_index_that_was_closed_for_long_catches_up_with_both_parties_changes(
     for (search, id) in [(json!({"q": "dit"}), &ids[0]), (json!({"state": "evicted"}), &ids[1])] {
         let (found, is_indexed) = pages(Some(&index), desk, &search).await;
         assert_eq!((Vec::from_iter(found.iter().map(|it| &it.id)), is_indexed), (vec![id], true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_does_not_wait_for_a_change_when_its_broker_is_quiet() {
+    let (dock, index) = (Dock::with_two_facilities().await, Index::in_memory());
+    dock.book(1, ("A".into(), 600, 30)).await.unwrap();
+    until_complete(&index, &dock.desks[1]).await;
+    for _ in 0..5 {
+        let height = crate::harness::put(&dock.brokers[1], "dock/tick", "tock").await;
+        let (began, desk) = (tokio::time::Instant::now(), dock.desks[1].at_least(height));
+        let (found, is_indexed) = pages(Some(&index), &desk, &json!({"q": "L"})).await;
+        assert!(
+            found.len() == 1 && is_indexed && began.elapsed() < Duration::from_millis(500),
+            "{:?}",
+            began.elapsed()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owners_list_of_visitors_does_not_search_its_own_private_fields_and_reaches_past_days() {
+    let mut dock = Dock::with_two_facilities().await;
+    let own =
+        json!({"facility": "F", "start": time(600), "minutes": 30, "load": "L", "private": {"rate": 2345}});
+    dock.desks[0].book(&parse(own), None).await.unwrap();
+    dock.wait_until(3 * 24 * 60).await;
+    let gate = dock.desks[0].dock("F").unwrap();
+    for (q, count) in [("L", 1), ("234", 0)] {
+        assert_eq!(gate.visits(&parse(json!({"to": DAY, "q": q}))).await.unwrap().appointments.len(), count);
     }
 }
 

@@ -276,6 +276,8 @@ impl Freight {
                 let some = rest.by_ref().take(OPENED_AT_ONCE).collect();
                 for (placed, load) in self.open_all(some, header_of(snapshot).height).await? {
                     has_unopened |= load.is_none();
+                    // Whoever works an owner's gate must not spell out that firm's private fields.
+                    let load = load.map(|it| Load { private: it.private.filter(|_| !names_holders), ..it });
                     found.extend(load.is_some_and(|load| wanted.admits_load(&load)).then_some(placed));
                 }
             }

@@ -1,16 +1,14 @@
-//! A token that expires goes as a revoked one does, with all that was made with it.
-//!
-//! Nothing is logged, since any copy of the file of tokens has the same date.
+//! A token that expires is revoked, with all that was made with it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
 
-use super::take_with_successors;
+use super::drop_revoked;
+use crate::Gateway;
 use crate::grant::Grant;
 use crate::refusal::Refusal;
-use crate::{Gateway, webhooks};
 
 /// A timer stands still while a laptop sleeps, so the clock is read this often.
 const LOOK_PAUSE: Duration = Duration::from_secs(10);
@@ -33,12 +31,10 @@ pub fn arrange(gateway: &Arc<Gateway>, grant: &Grant) {
         while !grant.token.has_expired() {
             tokio::time::sleep(date.duration_since(Timestamp::now()).unsigned_abs().min(LOOK_PAUSE)).await;
         }
-        let (tokens, hooks) = (&gateway.tokens.by_digest, &gateway.webhooks);
-        let gone = tokens.change_in_memory(|all| take_with_successors(all, |digest| digest == grant.digest));
-        hooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, |_| false));
+        drop_revoked(&gateway.tokens, &gateway.webhooks, &[]);
         tracing::info!(name = grant.token.name, "a token has expired");
         // The tokens are saved last, so that the next start does again whatever has not been saved.
-        _ = hooks.change(|_| Ok(())).and_then(|()| tokens.change(|_| Ok(())));
+        _ = gateway.webhooks.change(|_| Ok(())).and_then(|()| gateway.tokens.by_digest.change(|_| Ok(())));
     }));
 }
 

@@ -20,7 +20,7 @@ use self::first_digests::FirstDigests;
 use self::revocations::Revocations;
 use self::sessions::Sessions;
 use crate::body::Body;
-use crate::grant::{Grant, check_name, digest, new_secret};
+use crate::grant::{EXPIRES, Grant, check_name, digest, new_secret};
 pub use crate::grant::{Revoked, Scope, Token};
 use crate::refusal::Refusal;
 use crate::stored::Stored;
@@ -100,6 +100,10 @@ impl Tokens {
         for (digest, grant) in by_digest.rows().iter_mut() {
             (grant.digest, grant.is_from_disk) = (digest.clone(), true);
             grant.token.scope = Scope::of_prefix(digest).unwrap_or(grant.token.scope);
+            if digest.ends_with(EXPIRES) {
+                // Release 0.2.0 drops the date when it saves the file.
+                grant.token.expires_at.get_or_insert_default();
+            }
         }
         Ok(Self {
             owner: Grant::new(token, owner, String::new()),
@@ -147,11 +151,15 @@ fn take_with_successors(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&
     taken
 }
 
-/// Drops the tokens and webhooks that old files have brought back: those noted as revoked, those among `logged`, and
-/// all that was made with them. A disk that cannot be written does not keep any of them.
+/// Drops the tokens and webhooks that old files have brought back: those noted as revoked, those among `logged`, those
+/// that have expired, and all that was made with them. A disk that cannot be written does not keep any of them.
 pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logged: &[String]) {
     let revocations = &tokens.revocations;
-    let is_revoked = |digest: &str| revocations.has(digest) || logged.iter().any(|it| it == digest);
+    let expired = Vec::from_iter(
+        tokens.by_digest.rows().values().filter(|it| it.token.has_expired()).map(|it| it.digest.clone()),
+    );
+    let is_revoked =
+        |digest: &str| revocations.has(digest) || logged.iter().chain(&expired).any(|it| it == digest);
     let gone = tokens.by_digest.change_in_memory(|all| take_with_successors(all, is_revoked));
     let mut digests = webhooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, is_revoked));
     digests.extend(gone.into_iter().map(|grant| grant.digest));
@@ -190,7 +198,7 @@ pub async fn create_token(
     check_name(&name)?;
     let expires_at = expiry::date(expires_in_seconds, &by)?;
     gateway.tokens.revocations.check_room()?;
-    let secret = new_secret(scope.prefix().unwrap_or(PREFIX));
+    let secret = new_secret(scope.prefix().unwrap_or(PREFIX)) + expires_at.map_or("", |_| EXPIRES);
     let grant = gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(client::Kind::Refused, why));
         if by.revoked.is_cancelled() {

@@ -12,7 +12,7 @@ use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
-use crate::error::quoted;
+use crate::error::{quoted, require};
 use crate::fetch::copies::rows_ever;
 use crate::fetch::stories::Sighted;
 use crate::fetch::survey::Doors;
@@ -75,10 +75,16 @@ impl Freight {
 }
 
 impl Dock {
-    /// Every broker's appointments here that `search` asks for. Without a first day, it looks from 24 hours ago on.
+    /// Every broker's appointments here that `search` asks for. Without a day, it looks from 24 hours ago on.
     #[boxed]
     pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
-        self.list(&search.parse()?).await
+        let wanted = search.parse()?;
+        require!(
+            wanted.admits_facility(&self.id.label()),
+            "this list is of {}: leave `facility` out",
+            self.id
+        );
+        self.list(&wanted).await
     }
 
     /// Those that start from the day `first` to the day `last`, but for the cancelled ones.
@@ -90,10 +96,10 @@ impl Dock {
 
     async fn list(&self, wanted: &Wanted) -> Result<Appointments, Error> {
         let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
+        let has_days = wanted.days != [None; 2];
         let stories = async {
             let [first, last] = wanted.pages();
-            let pages =
-                [if wanted.days[0].is_some() { first } else { first.max(since.page()).min(last) }, last];
+            let pages = [if has_days { first } else { first.max(since.page()).min(last) }, last];
             let mut sighted = by_appointment(self.sightings(snapshot, vec![pages]).await?.1);
             if wanted.has_cancelled() {
                 self.add_old_cancellations(snapshot, pages, &mut sighted).await?;
@@ -102,7 +108,7 @@ impl Dock {
         };
         let stories = self.freight.client().bulk_read(Box::pin(stories));
         let mut found = parts::visits(&stories.await?);
-        found.retain(|it| wanted.days[0].is_some() || it.span.end > since);
+        found.retain(|it| has_days || it.span.end > since);
         self.freight.choose(snapshot, wanted, found, true).await
     }
 

@@ -33,6 +33,10 @@ const RETRY_PAUSE: Duration = Duration::from_secs(5);
 const REMAKE_PAUSE: Duration = Duration::from_secs(600);
 /// A crash loses about this much work. The index shares its disk with the peer's WAL, so it seldom syncs.
 const SYNC_PAUSE: Duration = Duration::from_secs(30);
+/// For a keeper that lacks the newest block.
+const LAG_PAUSE: Duration = Duration::from_millis(20);
+/// A keeper with no change to tell holds its answer, unless it is asked from over a quarter of the window back.
+pub const PROMPT_BLOCKS: u64 = proofs::transaction::WINDOW_BLOCKS / 4 + 2;
 const OWNERS_AT_ONCE: usize = 8;
 /// From this time on is always.
 pub const ALWAYS: Time = Time(0);
@@ -81,19 +85,29 @@ impl Seen {
         }
     }
 
-    /// Adds the copies after `from`, up to `to` at least. Returns how far that is.
-    pub async fn follow(&mut self, freight: &Freight, mut from: Height, to: Height) -> Result<Height, Error> {
+    /// Adds the copies after `from`, up to `to` at least. Returns how far that is. Unless it `is_prompt`, it may wait some
+    /// seconds for a change.
+    pub async fn follow(
+        &mut self,
+        freight: &Freight,
+        [mut from, to]: [Height; 2],
+        is_prompt: bool,
+    ) -> Result<Height, Error> {
         let (client, holder) = (freight.client(), freight.broker_id());
+        let origin = client.genesis().federation().settings.origin;
         while from < to {
             let owners = self.owners.clone();
             let watched = match owners.may_be_anyone {
                 true => Watched::Folder(Copies(holder).folder()),
                 false => Watched::Copies { holder, owners: owners.known.iter().copied().collect() },
             };
-            let changes = client.watch(watched, client.vouched_place(from)).next_or(|_| true).await?;
-            changes.rows.iter().for_each(|copy| self.add(copy));
+            let asked = if is_prompt { from.min(to.minus(PROMPT_BLOCKS).max(origin)) } else { from };
+            let changes = client.watch(watched, client.vouched_place(asked)).next_or(|_| true).await?;
+            changes.rows.iter().filter(|copy| copy.position.height > from).for_each(|copy| self.add(copy));
+            if changes.to.height() <= from {
+                sleep(LAG_PAUSE).await;
             // A new claim's owner may have amended that claim within these very blocks.
-            if self.owners == owners {
+            } else if self.owners == owners {
                 from = changes.to.height();
             }
         }
@@ -228,20 +242,21 @@ impl Keeper {
     }
 
     async fn step(&mut self) -> Result<(), Trouble> {
-        if self.known(|known| known.stale.0.is_empty() && known.progress.height.is_some())? {
+        let has_work = self.known(|known| !known.stale.0.is_empty() || known.progress.height.is_none())?;
+        if !has_work {
             sleep(STEP_PAUSE).await;
         }
-        self.advance().await?;
+        self.advance(has_work).await?;
         self.refresh().await
     }
 
     /// Notes as stale what has been touched, or has lapsed, up to the newest block.
-    async fn advance(&self) -> Result<(), Trouble> {
+    async fn advance(&self, has_work: bool) -> Result<(), Trouble> {
         let freight = &self.freight;
         let (from, owners) = self.known(|known| (known.progress.height, known.progress.owners.clone()))?;
         let (tip, mut seen) = (freight.client().latest().await?, Seen::new(owners));
         let to = match from.filter(|from| tip.height.since(*from) <= BEHIND_BLOCKS_MAX) {
-            Some(from) => seen.follow(freight, from, tip.height).await?,
+            Some(from) => seen.follow(freight, [from, tip.height], has_work).await?,
             None => seen.list(freight, from, tip.height).await.map(|()| tip.height)?,
         };
         let touched = freight.ids_touched(&freight.at_tip().snapshot().await?, seen.touched).await?;

@@ -9,7 +9,7 @@ use memchr::memmem::Finder;
 use parking_lot::Mutex;
 use proofs::claims::Label;
 
-use super::keeping::{Seen, blocking};
+use super::keeping::{PROMPT_BLOCKS, Seen, blocking};
 use super::store::{Damaged, Entry, Reading, Store, Summary, Unparsed};
 use super::{BEHIND_BLOCKS_MAX, Known};
 use crate::fetch::survey::header_of;
@@ -116,12 +116,14 @@ pub async fn search(
         snapshot.rows(any_key).await?;
     }
     let (snapshot, header) = (&snapshot, header_of(&snapshot));
-    if header.height.since(indexed) > BEHIND_BLOCKS_MAX {
+    let is_young =
+        header.height.since(freight.client().genesis().federation().settings.origin) < PROMPT_BLOCKS;
+    if is_young || header.height.since(indexed) > BEHIND_BLOCKS_MAX {
         return Ok(None);
     }
     let read = async {
         let mut seen = Seen::new(progress.owners);
-        seen.follow(freight, indexed, header.height).await?;
+        seen.follow(freight, [indexed, header.height], true).await?;
         // A later row is of a claim that the snapshot has, or else of none that matters.
         let mut outdated = freight.ids_touched(snapshot, seen.touched).await?;
         outdated.merge(stale);
