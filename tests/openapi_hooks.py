@@ -26,6 +26,9 @@ def keep_rules_between_fields(context, case, kwargs):
         case.query["to"] = case.query["from"]
     if operation == "book_batch":
         case.body["csv"] = None if case.body.get("appointments") else SHEET
+        # These fit only some sheets. test_stops.py covers them.
+        for name in ("xlsx", "columns", "date_order", "private", "sync", "give_up_approval", "rebook"):
+            case.body.pop(name, None)
         # These lists name columns that the sheet has, and that a booking does not need.
         for names in ("share", "ignore"):
             if case.body.get(names):

@@ -229,6 +229,35 @@ def test_a_trip_is_booked_whole_or_not_at_all(federation, desk, facility):
     assert len(ours(federation, "b0", facility)) == 2
 
 
+def test_an_export_is_kept_in_step_by_a_mapping_that_the_browser_keeps(federation, desk, facility):
+    page = desk("b0")
+    totals = page.locator(".totals .tag")
+
+    def choose(*rows):
+        text = "\n".join(["Order,stop,facility,day,minutes,start,status,Rate", *(f"{facility}-{nth},1,{facility},{DAY},60,{row}" for nth, row in enumerate(rows))])
+        page.get_by_label("Spreadsheet").set_input_files({"name": "export.csv", "mimeType": "text/csv", "buffer": text.encode()})
+
+    go(page, "Our day")
+    go(page, "Book a spreadsheet")
+    page.get_by_label("Keep each row's stop in step").check()
+    page.get_by_text("Mapping of columns: none").click()
+    page.get_by_label("Load", exact=True).fill("Order")
+    page.get_by_label("for our firm alone").fill("Rate")
+    button(page, "Save this mapping").click()
+    choose("8:00,New,2300", "9:00,New,2300", "10:00,New,2300")
+    button(page, "Change 3 stops").click()
+    expect(totals).to_have_text(["3 Booked"])
+    page.reload()
+    page.get_by_label("Keep each row's stop in step").check()
+    choose(f"12:00,New,{MARKUP}", "9:00,Cancelled,2300", "10:00,New,2300")
+    expect(totals).to_have_text(["1 To be moved", "1 To be cancelled", "1 Unchanged"])
+    expect(page.locator(".batch")).to_contain_text(f"Rate (private): 2300 → {MARKUP}")
+    look_over(page, "sync")
+    button(page, "Change 2 stops").click()
+    expect(totals).to_have_text(["1 Moved", "1 Cancelled", "1 Unchanged"])
+    assert [(each["start"], each["private"]) for each in ours(federation, "b0", facility)] == [(at("10:00"), {"Rate": "2300"}), (at("12:00"), {"Rate": MARKUP})]
+
+
 def test_a_sheet_and_a_series_book_only_what_is_missing(federation, desk, facility):
     rivals = federation.book("b1", facility, at("09:00"), "in the way", door="1")
     rows = [f"{facility},{DAY},{clock},60,{load},1" for clock, load in [("8:00", MARKUP), ("9:00", "Café"), ("soon", "S-3")]]

@@ -65,11 +65,12 @@ pub fn row(row: &Row, start: &str) -> bool {
         | frozen::parse_cell(&facility(), row).is_some()
         | Booked::parse(row).is_some()
         | MovedTo::parse(row).is_some()
+        | crate::model::stop::StopRow::parse(row).is_some()
         | Id::held_in(value).is_some()
         | crate::parse_recipient(&text).map(seal).is_some()
         | key.open(&row.key, value).is_some()
         | PairKeys::default().open(&row.key, value, std::slice::from_ref(&key)).is_some()
-        | Load::parse(value.as_bytes()).is_some()
+        | Load::open(value.as_bytes(), &row.key, &PairKeys::default(), std::slice::from_ref(&key)).is_some()
 }
 
 /// The body of any request, or a day or a version from its URL. An appointment is tried at a facility with `plan`.
@@ -89,6 +90,8 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
         from_slice::<crate::BatchRequest>(bytes),
         read_sheet(&text, crate::typed::Reading::Present, Default::default()),
     );
+    _ = from_slice(bytes).map(|stop| crate::rules::stop_order::StopOrder::parse(("L", "1"), &stop).is_ok());
+    _ = (crate::sheet::workbook::to_csv(bytes, None), crate::DateOrder::Mdy.rewrite(&text));
     _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
     _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));
     appointment.as_ref().is_ok_and(|it| book(&it.start, it.minutes) & seal(&it.load, it.details.as_ref()))

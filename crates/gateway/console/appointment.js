@@ -16,7 +16,7 @@ import { capital, condition, holdsDoor, isLive, remedy, stateTag } from "./state
 import { story } from "./story.js";
 import { dayInWords, dayOf, exactClock, length, when } from "./time.js";
 
-const SHOWN = ["state", "start", "minutes", "door", "stranded", "load", "details", "load_type", "reason", "lapses_at", "arrived_at", "completed_at"];
+const SHOWN = ["state", "start", "minutes", "door", "stranded", "load", "details", "private", "stop", "load_type", "reason", "lapses_at", "arrived_at", "completed_at"];
 
 export const looksAlike = (one, other) => SHOWN.every((name) => JSON.stringify(one[name]) === JSON.stringify(other[name]));
 
@@ -69,7 +69,9 @@ function describe(appointment, version, signal) {
 
 const detailsIn = (appointment) => [
   ...[
+    ["Stop", appointment.stop],
     ["Type", appointment.load_type],
+    ...Object.entries(appointment.private ?? {}).map(([name, value]) => [`${name} (private)`, typeof value === "string" ? value : JSON.stringify(value)]),
     ["Arrived", appointment.arrived_at && when(appointment.arrived_at)],
     ["Completed", appointment.completed_at && when(appointment.completed_at)],
     ["Owner's reason", appointment.reason],

@@ -88,9 +88,10 @@ export function request(method, path, body, words, form) {
  * failure. A booking names its `load`. Returns the answer, with `isSaved`, or nothing if the result is not known.
  * With `readBack`, the result names the appointment as its `path` gives it once the write is saved, after that `verb`.
  * One that `mustBeFirst` is not saved if the gateway finds that its load has a door or pallets there. The answer's `twin` then says what it has.
+ * One that `isRepeatable` makes something match, and so needs no stored answer.
  */
 async function send(method, path, body, words) {
-  const sent = { method, path, body, words, scope: session.scope, name: (words.mustBeFirst ? "harborline-first:" : "") + crypto.randomUUID() };
+  const sent = { method, path, body, words, scope: session.scope, name: (words.mustBeFirst ? "harborline-first:" : words.isRepeatable ? "harborline-generated:" : "") + crypto.randomUUID() };
   const earlier = words.load && asides().find((each) => isSame(each.words.load, words.load));
   if (earlier && JSON.stringify([earlier.path, earlier.body]) === JSON.stringify([path, body])) return takeUp(earlier);
   if (earlier) {

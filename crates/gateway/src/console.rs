@@ -36,7 +36,7 @@ const FILES: &[(&str, &str, &str)] = files! {
         "main.js" "dom.js" "gateway.js" "session.js" "live.js" "place.js" "time.js" "panel.js" "request.js" "news.js"
         "day.js" "doors.js" "booking.js" "appointment.js" "story.js" "facilities.js" "trailers.js" "seats.js"
         "operator.js" "chart.js" "health.js" "governance.js" "finder.js" "notices.js" "states.js" "stranded.js"
-        "question.js" "words.js" "pallets.js" "rebooking.js" "columns.js";
+        "question.js" "words.js" "pallets.js" "rebooking.js" "columns.js" "mapping.js";
 };
 
 /// Names this program's pages. A page stays open through an upgrade, and must not go on with the old release's mistakes.

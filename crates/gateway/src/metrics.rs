@@ -77,7 +77,9 @@ impl Metrics {
             self.writes.get_or_create(&[("result", result.map_or(INVALID, label).into())]).inc();
         };
         let of_row = |Row { result }: &Row| match result {
-            RowResult::Booked | RowResult::Already | RowResult::Free => Some(Ending::Booked),
+            RowResult::Booked | RowResult::Done | RowResult::Already | RowResult::Free => {
+                Some(Ending::Booked)
+            }
             RowResult::Taken => Some(Ending::Taken),
             RowResult::Denied => Some(Ending::Denied),
             RowResult::Invalid => None,

@@ -60,6 +60,12 @@ pub fn add_to(document: &mut Value) {
         ("AppointmentRequest/properties/load", words.clone()),
         ("AppointmentRequest/properties/latest_start", schema::time()),
         ("AppointmentRequest/properties/load_type", NAME.clone()),
+        ("StopRequest/properties/facility", NAME.clone()),
+        ("StopRequest/properties/door", NAME.clone()),
+        ("StopRequest/properties/start", schema::time()),
+        ("StopRequest/properties/latest_start", schema::time()),
+        ("StopRequest/properties/load_type", NAME.clone()),
+        ("StopRequest/properties/adopt", json!({"pattern": "^[0-9a-fA-F]{20}$"})),
         ("LoadChanges/properties/load", words.clone()),
         ("TripSpace/properties/trailer", NAME.clone()),
         ("TripSpace/properties/day", schema::day()),
@@ -82,8 +88,10 @@ pub fn add_to(document: &mut Value) {
     // Generators of clients take an object that says nothing of its properties for one that has none.
     let shapes =
         document["components"]["schemas"].as_object_mut().into_iter().flat_map(|all| all.values_mut());
-    for details in shapes.filter_map(|shape| shape.pointer_mut("/properties/details")) {
-        details["additionalProperties"] = true.into();
+    for (name, field) in shapes.filter_map(|shape| shape.get_mut("properties")?.as_object_mut()).flatten() {
+        if name == "details" || name == "private" && field["type"] != "array" {
+            field["additionalProperties"] = true.into();
+        }
     }
     add_to_freights_parameters(document);
 

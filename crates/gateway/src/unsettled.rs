@@ -32,6 +32,7 @@ pub async fn admit(gateway: Arc<Gateway>, caller: Caller, request: Request, next
     // These answer with what they saved, and so have no `result` to look at.
     let saves_plan = [Method::PUT, Method::PATCH].contains(method)
         && !path.starts_with("/v1/barred/")
+        && !path.starts_with("/v1/loads/")
         && !path.starts_with("/v1/appointments/");
     let status = if saves_plan || path == "/v1/appointment-batches" {
         StatusCode::GATEWAY_TIMEOUT

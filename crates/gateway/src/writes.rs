@@ -318,6 +318,11 @@ fn check_writable<'a>(by: &Grant, keys: impl IntoIterator<Item = &'a Key>) -> Re
                 "nothing changed: {key} is where request keys are kept. Choose another key"
             )));
         }
+        if freight::is_stop(key) {
+            return Err(Refusal::bad(format!(
+                "nothing changed: {key} is where a load's stops are kept. Choose another key"
+            )));
+        }
         if freight::lists_pages(key) {
             return Err(Refusal::bad(format!(
                 "nothing changed: {key} is where an appointment's moves are kept. Choose another key"

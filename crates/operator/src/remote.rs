@@ -136,6 +136,11 @@ impl Remote {
         Self { wait: Duration::from_secs(1), ..self }
     }
 
+    /// For a request that makes many transactions.
+    pub fn waiting(self, wait: Duration) -> Self {
+        Self { wait: self.wait.max(wait), ..self }
+    }
+
     pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<T> {
         Ok(serde_json::from_reader(io::BufReader::new(self.open(path, query, Some(self.wait))?))?)
     }

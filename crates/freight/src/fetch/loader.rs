@@ -185,6 +185,10 @@ impl Loader<'_> {
                 let found = freight.other_doors(search, &load, &taker, read).await?;
                 facts.other_doors.insert(load, found);
             }
+            Need::FormerNames(stop) => {
+                let names = freight.former_names(&stop, freight.present_key(tx, ask).await?).await?;
+                facts.former_names.insert(stop, names);
+            }
             Need::Deeds(id, run) => {
                 if let Some(which) = &run {
                     freight.check_old_runs(tx, ask, which).await?;

@@ -8,6 +8,7 @@ pub mod loads;
 pub mod recipient;
 pub mod site;
 pub mod spacing;
+pub mod stops;
 pub mod stories;
 pub mod survey;
 pub mod upcoming;

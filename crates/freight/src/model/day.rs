@@ -22,6 +22,14 @@ const MONTHS: [&str; 12] = [
     "december",
 ];
 
+const SHORT_YEAR: &str = "is not a day with a four-digit year, as in 2027-01-04";
+const SWAPPABLE: &str = "is ambiguous, since the day and the month could be swapped";
+
+/// Whether a refusal with these `words` is of a date that would have one meaning in a stated order.
+pub fn needs_order(words: &str) -> bool {
+    words.contains(SHORT_YEAR) || words.contains(SWAPPABLE)
+}
+
 /// How many days ahead the word at the start of `text` is, and what follows that word.
 fn relative(text: &str) -> Option<(i32, &str)> {
     [("yesterday", -1), ("today", 0), ("tomorrow", 1)].into_iter().find_map(|(word, ahead)| {
@@ -59,19 +67,16 @@ pub fn parse_day(text: &str) -> Result<Date, Error> {
         [all] if number(all, 8..=8).is_some() => [date(&all[..4], &all[4..6], &all[6..]), None],
         [year, month, day] if number(year, 4..=4).is_some() => [date(year, month, day), None],
         [_, _, year] if number(year, 2..=2).is_some() => {
-            return Err(refusal(text, "is not a day with a four-digit year, as in 2027-01-04"));
+            return Err(refusal(text, SHORT_YEAR));
         }
         [first, second, year] => [date(year, first, second), date(year, second, first)],
         _ => [None, None],
     };
     let is_other_year = |word: &&str| number(word, 4..=4).is_some_and(|year| !YEARS.contains(&(year as i16)));
     match readings {
-        [Some(one), Some(other)] if one != other => Err(refusal(
-            text,
-            format_args!(
-                "is ambiguous, since the day and the month could be swapped. Write {one} or {other}"
-            ),
-        )),
+        [Some(one), Some(other)] if one != other => {
+            Err(refusal(text, format_args!("{SWAPPABLE}. Write {one} or {other}")))
+        }
         [Some(day), _] | [_, Some(day)] => match named_weekday {
             Some(named) if named != day.weekday().to_monday_zero_offset() as usize => {
                 Err(refusal(text, format_args!("contradicts itself, since {day} is a {:?}", day.weekday())))

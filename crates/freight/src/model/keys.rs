@@ -7,6 +7,7 @@ use crate::model::name::{Id, Name};
 /// The held namespaces in which protocol version 1 kept freight.
 pub const NAMESPACES: [&str; 2] = ["facility", "space"];
 const PAGES: &str = "/.freight/pages/";
+const STOPS: &str = "/.freight/stops/";
 
 pub fn key(text: String) -> Key {
     Key::new(&text).expect("names are short and printable")
@@ -30,6 +31,22 @@ pub fn pages(broker: &str, id: Id) -> Key {
 /// Whether `key` lies where some broker lists the pages that its appointments have been moved to.
 pub fn lists_pages(key: &Key) -> bool {
     key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(PAGES)
+}
+
+/// The row that leads from a stop's hidden `name` to its appointment.
+pub fn stop(broker: &str, name: Id) -> Key {
+    let name = name.digits();
+    key(format!("@{broker}{STOPS}{}/{}", &name[..2], &name[2..]))
+}
+
+/// The folder of the stops whose hidden names begin with the byte `first`.
+pub fn stops(broker: &str, first: u8) -> Folder {
+    folder(format!("@{broker}{STOPS}{first:02x}/"))
+}
+
+/// Whether `key` lies where some broker keeps its stops.
+pub fn is_stop(key: &Key) -> bool {
+    key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(STOPS)
 }
 
 /// The days on which version 1 had any run, as the broker found them.

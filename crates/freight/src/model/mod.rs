@@ -22,6 +22,7 @@ pub mod rules;
 pub mod same;
 pub mod sealing;
 pub mod site;
+pub mod stop;
 pub mod time;
 pub mod title;
 pub mod version;

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | [alike](Load::likeness) | their names differ at most in case, and their details only in spelling | a request a repeat |
 //! | [the same](Load::is_same) | their names share a [reading](Load::readings) | another door a second one |
+//! | one | their names have the same [strictest reading](strictest_reading) | their stops of one name the same stop |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,6 +72,24 @@ fn decimal(name: &str) -> Option<String> {
     })
 }
 
+/// `name` in lower case, and the same without a fraction that a spreadsheet has given a whole number.
+fn lowered(name: &str) -> (String, String) {
+    let name = String::from_iter(name.trim().to_lowercase().nfkd());
+    let is_number = |text: &str| text.chars().all(|each| each.is_ascii_digit() || ",. '".contains(each));
+    // Three zeros may be thousands.
+    let whole = match name.rsplit_once(['.', ',']) {
+        Some((whole, "0" | "00")) if is_number(whole) => whole.to_owned(),
+        _ => name.clone(),
+    };
+    (name, whole)
+}
+
+/// The one of a name's [readings](Load::readings) that keeps its numbers apart. Stored keys are made from it, so it must not change.
+pub fn strictest_reading(name: &str) -> String {
+    let (name, whole) = lowered(name);
+    Some(apart(&whole)).filter(|reading| !reading.is_empty()).unwrap_or(name)
+}
+
 /// Splits `items` into the smallest groups that keep every two of the same load at the same place together, each in order.
 pub fn by_load<T, P: Ord + Clone>(items: Vec<T>, key: impl Fn(&T) -> (P, &Load)) -> Vec<Vec<T>> {
     fn root(parents: &[usize], nth: usize) -> usize {
@@ -109,14 +128,8 @@ impl Load {
     ///
     /// No single form would do. One that joined all of these pairs could count no zero, and would take `L10` for `L100`.
     pub fn readings(&self) -> BTreeSet<String> {
-        let name = String::from_iter(self.load.trim().to_lowercase().nfkd());
-        let is_number = |text: &str| text.chars().all(|each| each.is_ascii_digit() || ",. '".contains(each));
-        // Three zeros may be thousands.
-        let whole = match name.rsplit_once(['.', ',']) {
-            Some((whole, "0" | "00")) if is_number(whole) => whole,
-            _ => &name,
-        };
-        BTreeSet::from_iter([joined(whole), apart(whole)].into_iter().chain(decimal(&name)))
+        let (name, whole) = lowered(&self.load);
+        BTreeSet::from_iter([joined(&whole), apart(&whole)].into_iter().chain(decimal(&name)))
     }
 
     /// A short hash of each reading.

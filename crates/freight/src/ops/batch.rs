@@ -3,13 +3,17 @@
 mod foresight;
 mod former;
 mod key;
+mod rounds;
 mod steps;
+mod sync;
 mod unbound;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use async_recursion::async_recursion as boxed;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use client::{Ending, Kind};
 use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
@@ -25,6 +29,7 @@ use self::steps::Steps;
 use crate::error::require;
 use crate::json::json;
 use crate::model::ask::key_of_part;
+use crate::model::day::needs_order;
 use crate::model::load::Load;
 use crate::model::name::Name;
 use crate::model::same::{by_load, respell_numbers};
@@ -36,14 +41,16 @@ use crate::rules::order::{Doubt, Forecast, Order, Source, ask_of_row, introduce}
 use crate::rules::turns::{limited_reach, neighbours, rank, whole_pages};
 use crate::rules::twin::other_appointment;
 use crate::sheet::columns::Choices;
+use crate::sheet::dates::DateOrder;
 use crate::sheet::reader::{Sheet, read_sheet};
 use crate::sheet::row::{BOOKINGS_MAX, Row, Typed, key_of_row};
+use crate::sheet::workbook;
 use crate::typed::Reading;
-use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
+use crate::{Appointment, AppointmentRequest, Difference, Error, Freight, Saved, StopChange};
 
 pub(crate) const WEEKS_MAX: u32 = 260;
 
-/// What is to be booked. It has `appointments` or `csv`.
+/// What is to be booked. It has `appointments`, `csv` or `xlsx`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct BatchRequest {
@@ -53,6 +60,31 @@ pub struct BatchRequest {
     /// A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type`,
     /// `latest_start` and `hold_seconds`. Another column goes into the details only if it is in `share`.
     pub csv: Option<String>,
+    /// An Excel workbook in base64, in place of `csv`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub xlsx: Option<String>,
+    /// Which sheet of `xlsx`, if it has several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sheet: Option<String>,
+    /// The heading of each field that the spreadsheet has under another name, as in `{"load": "Order #"}`. The fields are those of `csv`,
+    /// and `stop`, `end`, `status`, `cancelled` and `time_zone`.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns: BTreeMap<String, String>,
+    /// How to read a date such as `01/12/27`. Without it, only a date that has one meaning is taken.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date_order: Option<DateOrder>,
+    /// The columns that go into the private fields, which only this broker can read.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "Vec::is_empty")]
+    pub private: Vec<String>,
+    /// Make each row's `load` and `stop` match, as `PUT /v1/loads/{load}/stops/{stop}` does. A row whose status is Cancelled cancels its stop.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "std::ops::Not::not")]
+    pub sync: bool,
+    /// With `sync`, as for one stop.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "std::ops::Not::not")]
+    pub give_up_approval: bool,
+    /// With `sync`, as for one stop.
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "std::ops::Not::not")]
+    pub rebook: bool,
     /// The columns of `csv` that go into the details, which the facility's owner can read. Any other stays with this gateway.
     /// Send it even if it is empty: a gateway of release 0.2.0, which would share every column, then refuses the request.
     #[serde(deserialize_with = "or_default")]
@@ -100,6 +132,9 @@ pub struct Batch {
     /// The columns of `csv` that go into the details.
     #[serde(default)]
     pub shared: Vec<String>,
+    /// Those that go into the private fields.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub private: Vec<String>,
     /// Its other columns, which the facility's owner is not shown.
     #[serde(default)]
     pub left_out: Vec<String>,
@@ -115,7 +150,18 @@ pub struct BatchRow {
     /// The load that the row names, whatever its result.
     pub load: String,
     pub result: RowResult,
-    /// Why it was not booked. Empty if it was.
+    /// With `sync`, the stop that the row names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub stop: Option<String>,
+    /// With `sync`, what was done, or would be. A row that is refused has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub change: Option<StopChange>,
+    /// With `sync`, how that changes the appointment that the stop had.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub differences: Vec<Difference>,
+    /// Why it was not booked. Empty if it was, unless a sync has something to report.
     pub message: String,
     /// As it is now. In a dry run, one that is `free` has an empty id.
     pub appointment: Option<Appointment>,
@@ -141,9 +187,11 @@ enum Spelling {
 #[serde(rename_all = "snake_case")]
 pub enum RowResult {
     Booked,
-    /// An earlier run had booked it.
+    /// A sync has cancelled it.
+    Done,
+    /// An earlier run had booked it, or it needed no change.
     Already,
-    /// In a dry run, it would have been booked.
+    /// In a dry run, it would have been booked or changed.
     Free,
     Taken,
     Denied,
@@ -250,11 +298,22 @@ impl BatchRequest {
         require!(self.csv.is_some() == self.appointments.is_empty(), "give either appointments or csv");
         require!((1..=WEEKS_MAX).contains(&weeks), "a series has 1 to {WEEKS_MAX} weeks");
         let sheet = match &self.csv {
-            Some(csv) => read_sheet(csv, reading, Choices { share: &self.share, ignore: &self.ignore })?,
+            Some(csv) => {
+                let Self { share, private, ignore, columns, date_order, sync, .. } = self;
+                let (headings, date_order, has_stops) = (Some(columns), *date_order, *sync);
+                read_sheet(csv, reading, Choices { share, private, ignore, headings, date_order, has_stops })?
+            }
             None => {
                 require!(
                     self.share.is_empty() && self.ignore.is_empty(),
                     "only a csv has columns to share or ignore"
+                );
+                require!(
+                    self.private.is_empty()
+                        && self.columns.is_empty()
+                        && self.date_order.is_none()
+                        && !self.sync,
+                    "only a csv or an xlsx can be synced, or has private columns, headings or an order of dates"
                 );
                 let listed = (1..).zip(&self.appointments).take(BOOKINGS_MAX + 1);
                 let rows =
@@ -269,6 +328,23 @@ impl BatchRequest {
         Ok(sheet)
     }
 
+    /// The same with the sheet of its workbook as CSV, if it has a workbook.
+    fn unpacked(&self) -> Result<Option<Self>, Error> {
+        let Some(xlsx) = &self.xlsx else { return Ok(None) };
+        require!(
+            self.csv.is_none() && self.appointments.is_empty(),
+            "give only one of appointments, csv and xlsx"
+        );
+        let file = BASE64_STANDARD
+            .decode(xlsx)
+            .map_err(|_| Error::Invalid("xlsx is a workbook's bytes in base64".into()))?;
+        Ok(Some(Self {
+            csv: Some(workbook::to_csv(&file, self.sheet.as_deref())?),
+            xlsx: None,
+            ..self.clone()
+        }))
+    }
+
     /// The same with one spelling for each number in its details, unless that is no change.
     fn respelled(&self) -> Option<Self> {
         let mut batch = Some(self).filter(|it| !it.appointments.is_empty())?.clone();
@@ -280,21 +356,14 @@ impl BatchRequest {
 
 impl BatchRow {
     fn new((row, week): Origin, outcome: Outcome) -> Self {
-        let (row, load) = (row.number, row.load.clone());
         let outcome = outcome.map(|mut it| Saved { value: it.current.take().unwrap_or(it.value), ..it });
         let message = outcome.as_ref().err().map(Error::to_string).unwrap_or_default();
         let result = match &outcome {
             Ok(Saved { value: now, .. }) if !now.state.holds_door() => {
                 let message = format!("It was booked under this request key, and is now {}.", now.state);
                 return Self {
-                    row,
-                    week,
-                    load,
-                    result: RowResult::Failed,
-                    message,
                     appointment: Some(now.clone()),
-                    other: None,
-                    repeat: false,
+                    ..Self::saying((row, week), RowResult::Failed, message)
                 };
             }
             Ok(Saved { is_repeat: true, .. }) => RowResult::Already,
@@ -308,19 +377,59 @@ impl BatchRow {
                 Ending::Invalid => RowResult::Invalid,
             },
         };
-        let (other, repeat) = (other_appointment(&message), matches!(outcome, Err(Error::Replayed(_))));
-        Self { row, week, load, result, message, appointment: outcome.ok().map(|it| it.value), other, repeat }
+        let repeat = matches!(outcome, Err(Error::Replayed(_)));
+        Self {
+            appointment: outcome.ok().map(|it| it.value),
+            repeat,
+            ..Self::saying((row, week), result, message)
+        }
+    }
+
+    fn saying((row, week): Origin, result: RowResult, message: String) -> Self {
+        let (load, other) = (row.load.clone(), other_appointment(&message));
+        let (stop, change, differences, appointment, repeat) = Default::default();
+        Self {
+            row: row.number,
+            week,
+            load,
+            result,
+            stop,
+            change,
+            differences,
+            message,
+            appointment,
+            other,
+            repeat,
+        }
     }
 }
 
 impl Freight {
-    /// Books each row.
+    /// Books each row, or with `sync` makes each row's stop match.
     ///
     /// Running it again books only what is missing: a row whose appointment still stands is left alone,
     /// even if that has been moved or edited, and one whose load has any other appointment there is refused. Under a `request_key` the batch is one request, whatever its `offset` and `limit`:
     /// each row keeps its first result, a refusal included, and other rows are refused.
     #[boxed]
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
+        let unpacked = batch.unpacked()?;
+        let batch = unpacked.as_ref().unwrap_or(batch);
+        require!(
+            batch.sync || !batch.rebook && !batch.give_up_approval,
+            "only a sync can rebook, or give up an approval"
+        );
+        let mut ended = match batch.sync {
+            true => self.sync_sheet(batch, request_key).boxed().await?,
+            false => self.book_either_way(batch, request_key).boxed().await?,
+        };
+        let lacks_order = |it: &&mut BatchRow| batch.csv.is_some() && needs_order(&it.message);
+        for row in ended.rows.iter_mut().filter(lacks_order) {
+            row.message += " Or state the order of the sheet's dates (`date_order`, `--date-order`).";
+        }
+        Ok(ended)
+    }
+
+    async fn book_either_way(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let respelled = request_key.filter(|_| self.respells_numbers()).and_then(|_| batch.respelled());
         let present =
             self.book_spelled(respelled.as_ref().unwrap_or(batch), Spelling::Present, request_key).boxed();
@@ -419,7 +528,13 @@ impl Freight {
         let ended = valid.iter().zip(outcomes).filter(|((step, ..), _)| *step == Step::This);
         rows.extend(ended.map(|((_, origin, _), outcome)| BatchRow::new(*origin, outcome)));
         rows.sort_by_key(|it| (it.row, it.week));
-        Ok(Batch { total, rows, shared: columns.shared, left_out: columns.left_out })
+        Ok(Batch {
+            total,
+            rows,
+            shared: columns.shared,
+            private: columns.private,
+            left_out: columns.left_out,
+        })
     }
 
     /// Those of `orders` that yield are last, and wait for the others.

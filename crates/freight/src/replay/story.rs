@@ -378,8 +378,12 @@ impl Story {
         if self.steps[0].moment.position.unwrap_or_default().generation >= generation {
             return false;
         }
-        let amendments =
-            self.claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| is_holders(entry));
+        // A move that edits the load too has those notes between its claims and its releases.
+        let counts = |entry: &&Entry| {
+            is_holders(entry)
+                || entry.party() == Party::Holder && matches!(Remark::in_entry(entry), Some(Remark::Load(_)))
+        };
+        let amendments = self.claims.iter().flat_map(|claim| &claim.amendments).filter(counts);
         let made =
             |claim: &Claim| if let Target::Claim(position) = claim.target { Some(position) } else { None };
         let rows = BTreeSet::from_iter(
@@ -406,6 +410,11 @@ impl Story {
     /// The appointment as it is.
     pub fn newest(&self) -> Placed {
         self.revision(self.last())
+    }
+
+    /// The appointment as its holder last booked, moved or cancelled it, whatever the facility's owner has done since.
+    pub fn as_holder_left(&self) -> Placed {
+        self.revision(self.steps.iter().rposition(|step| step.by_holder).unwrap_or(0))
     }
 
     /// Where the appointment was after revision `index`, or where it last was if it had ended.

@@ -19,6 +19,7 @@ use crate::model::lineage::{Dated, Lineage};
 use crate::model::load::Load;
 use crate::model::name::{Id, Name};
 use crate::model::site::{Published, Site, Terms};
+use crate::model::stop::StopName;
 use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
 use crate::replay::appointment::no_appointment;
@@ -68,6 +69,7 @@ pub struct Facts {
     pub swept: BTreeMap<(Label, Page), Arc<Retold>>,
     pub carriers: BTreeMap<LoadAt, (Page, BTreeSet<Id>)>,
     pub other_doors: BTreeMap<LoadAt, Arc<OtherDoors>>,
+    pub former_names: BTreeMap<StopName, Vec<Id>>,
     pub deeds: Option<List<claims::Name, PUBLICATIONS_MAX>>,
     pub sealed: Option<Value>,
     pub random_ids: Vec<Id>,
@@ -102,6 +104,8 @@ pub enum Need {
     /// The appointments that may have had the load, of those in the pages from some first one on.
     Carriers(LoadAt),
     OtherDoors(LoadAt, Taker),
+    /// The names that a stop's row has under the broker's earlier sealing keys.
+    FormerNames(StopName),
     /// The deeds with which the facility is made, or else the trailer of this run.
     Deeds(Name, Option<Which>),
     /// A load that is sealed for this key, to the broker and to the owner of a facility.

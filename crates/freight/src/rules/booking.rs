@@ -94,7 +94,7 @@ impl Attempt<'_> {
         self.place(survey, (Id::stand_in(planned.len()), order), planned, Vec::new())
     }
 
-    fn place_as_forecast(
+    pub fn place_as_forecast(
         &self,
         survey: &Survey,
         (id, order): (Id, &Order),
@@ -123,13 +123,24 @@ impl Attempt<'_> {
         planned: &[Spot],
         guards: Vec<Guard>,
     ) -> Result<Placing, Stop> {
+        self.place_without(survey, (id, order), (planned, &[]), guards)
+    }
+
+    /// The same, as if the claims that are `ended` were gone.
+    pub fn place_without(
+        &self,
+        survey: &Survey,
+        (id, order): (Id, &Order),
+        (planned, ended): (&[Spot], &[Claim]),
+        guards: Vec<Guard>,
+    ) -> Result<Placing, Stop> {
         let (survey, candidates) = self.candidates_for(survey, (id, &order.wanted), planned)?;
         require!(
             order.hold_seconds.is_none() || !candidates.needs_approval(),
             "{} approves each booking, and a request keeps its door meanwhile. Leave out hold_seconds",
             survey.site.id()
         );
-        let space = self.free_space(survey.pages_read(), candidates.reach(), &[])?;
+        let space = self.free_space(survey.pages_read(), candidates.reach(), ended)?;
         let mut claims = self.take_door(survey, space, &candidates, id)?;
         claims.guards = list(claims.guards.into_iter().chain(guards))?;
         let lapse = |seconds| Time((self.log_time.0.div_ceil(1000) + u64::from(seconds)) * 1000);

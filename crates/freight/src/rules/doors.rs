@@ -163,6 +163,11 @@ impl Wanted {
         Self { start, latest: start, door, ..self.clone() }
     }
 
+    /// The same at just that `start`.
+    pub fn starting_at(&self, start: Minute) -> Self {
+        self.exactly(start, self.door.clone())
+    }
+
     pub fn is_window(&self) -> bool {
         self.latest > self.start
     }
@@ -363,6 +368,17 @@ impl Placing {
         Spot { facility: self.site().id().label(), id: self.id, span, lane }
     }
 
+    /// What it gets if no rival is quicker.
+    pub fn start_and_door(&self) -> (Minute, Name) {
+        let (span, lane) = self.hoped_for();
+        (Minute::of_claim(span.start()), self.door_of(lane).clone())
+    }
+
+    fn door_of(&self, lane: Lane) -> &Name {
+        let door = self.site().door_lanes.iter().position(|each| *each == Some(lane));
+        &self.candidates.schedule.doors[door.expect("a grant is among its take's lanes")]
+    }
+
     /// The appointment as it would be if no rival were quicker.
     pub fn foreseen(&self, load: Load) -> Appointment {
         self.show(self.hoped_for(), Some(load))
@@ -399,9 +415,8 @@ impl Placing {
     }
 
     fn show(&self, (span, lane): (claims::Span, Lane), load: Option<Load>) -> Appointment {
-        let Self { id, candidates: Candidates { schedule, site, .. }, hold, sequence, .. } = self;
-        let door = site.door_lanes.iter().position(|each| *each == Some(lane));
-        let door = &schedule.doors[door.expect("a grant is among its take's lanes")];
+        let Self { id, candidates: Candidates { schedule, .. }, hold, sequence, .. } = self;
+        let door = self.door_of(lane);
         let (span, state) = (Span::of_claim(span), State::awaiting(hold.map(|hold| hold.confirmer)));
         Appointment {
             id: id.digits(),
@@ -420,6 +435,11 @@ impl Placing {
 }
 
 impl Attempt<'_> {
+    pub fn needs_approval_at(&self, site: &Site) -> bool {
+        site.published.as_ref().is_some_and(|it| it.schedule.plan.requires_approval)
+            && site.resource().owner != self.broker
+    }
+
     /// What the plan allows of `wanted` for appointment `id`, and a survey of all of that. The bookings that are `planned`
     /// count as made. The transaction depends on the plan, so it conflicts with any edit.
     pub fn candidates_for<'s>(
@@ -432,8 +452,7 @@ impl Attempt<'_> {
         let published = self.published(&survey.site)?;
         let (mut candidates, schedule) =
             (Candidates::new(survey, published, wanted, self.now)?, &published.schedule);
-        candidates.needs_approval =
-            schedule.plan.requires_approval && survey.site.resource().owner != self.broker;
+        candidates.needs_approval = self.needs_approval_at(&survey.site);
         let is_here = |it: &&Spot| it.facility.as_str() == schedule.id.folded();
         let reach = candidates.reach();
         for spot in planned.iter().filter(|it| Span::of_claim(it.span).overlaps(reach)).filter(is_here) {

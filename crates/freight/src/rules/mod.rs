@@ -7,6 +7,7 @@
 //! | a booking, or a row of a batch | `book` | [`booking`] |
 //! | a trip | `book_trip` | [`trip`] |
 //! | a holder's change | `move_to`, `cancel`, `confirm`, `edit_load` | [`moving`] |
+//! | a stop that is to match a firm's own record | `sync` | [`stop`] |
 //! | an owner's approval, mark or eviction | `rule` | [`ruling`] |
 //! | an edit of a plan | `save_plan` | [`plan`] |
 //! | a holder's note of a stranding | `note_untold` | [`notes`] |
@@ -15,6 +16,7 @@
 //! A new request is one more such method, and one call of `submit`. If it must read something new, that is one more
 //! [`Need`](attempt::Need).
 
+pub mod adoption;
 pub mod attempt;
 pub mod booking;
 pub mod doors;
@@ -27,6 +29,8 @@ pub mod plan;
 pub mod room;
 pub mod ruling;
 pub mod space;
+pub mod stop;
+pub mod stop_order;
 pub mod taking;
 pub mod trip;
 pub mod turns;

@@ -2,7 +2,7 @@
 //! conflicts with any other change to it.
 
 use proofs::claims::{
-    self, Against, Amendment, Area, Claim, Claims, Edit, Guard, Lane, Note, Party, Refusal, Wish,
+    self, Against, Amendment, Area, Claim, Claims, Edit, Guard, Hold, Lane, Note, Party, Refusal, Wish,
 };
 use proofs::codec::List;
 use serde::{Deserialize, Serialize};
@@ -13,16 +13,18 @@ use crate::model::booked::MovedTo;
 use crate::model::load::Load;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
+use crate::model::same::strictest_reading;
+use crate::model::site::Site;
 use crate::model::version::{DIGEST_MIN, Replaces};
 use crate::model::{keys, time};
-use crate::replay::story::{self, LEAP, Placed};
+use crate::replay::story::{self, LEAP, Placed, Remarks, Story};
 use crate::replay::stretch::{outside, page_of};
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
 use crate::rules::doors::{Placing, Wanted};
 use crate::rules::room::list;
 use crate::rules::taking::{FreeSpace, amend};
 use crate::rules::twin;
-use crate::{Details, Error, State};
+use crate::{ChangeKind, Details, Error, State};
 
 /// Where an appointment is to go, at the same facility.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -71,6 +73,15 @@ pub struct LoadChanges {
     pub replaces: Option<u64>,
 }
 
+/// What a change does to an appointment besides any move.
+#[derive(Clone, Copy, Default)]
+pub struct Revising<'a> {
+    /// A new load.
+    pub load: Option<&'a Load>,
+    /// Whether it makes a hold permanent.
+    pub confirms: bool,
+}
+
 fn ended(id: Id) -> Error {
     Error::Conflict(format!("appointment {id} has ended, so it can no longer be moved or cancelled"))
 }
@@ -101,6 +112,23 @@ impl Placed {
     /// The state that a cancellation leaves it in. One that was evicted, or has lapsed, stays so.
     pub fn ending(&self) -> State {
         if matches!(self.state, State::Evicted | State::Lapsed) { self.state } else { State::Cancelled }
+    }
+
+    /// The revision that its holder's cancellation makes of this newest one.
+    pub fn cancelled(&self) -> Self {
+        self.followed_by(ChangeKind::Cancelled, (State::Cancelled, None), self.remarks.clone())
+    }
+
+    /// The next revision, if that stays at the same place.
+    fn followed_by(
+        &self,
+        change: ChangeKind,
+        (state, hold): (State, Option<Hold>),
+        remarks: Remarks,
+    ) -> Self {
+        let sequence = self.next_sequence;
+        let version = remarks.in_version(story::version(self.id, &self.door, self.span, state, sequence));
+        Self { state, hold, change, sequence, version, remarks, ..self.clone() }
     }
 
     /// Fails unless this newest revision has a live claim.
@@ -140,7 +168,7 @@ impl Placed {
 
 impl Placed {
     /// Seats deny a booking with an owner that has left, but not an amendment, which could seal a load to that owner.
-    fn check_owner_is_member(&self) -> Result<(), Error> {
+    pub fn check_owner_is_member(&self) -> Result<(), Error> {
         if self.is_owner_gone {
             Err(client::Error::ClaimDenied(Refusal::OwnerExpelled).into())
         } else {
@@ -163,29 +191,58 @@ impl Attempt<'_> {
         self.check_changeable(&old, to.replaces)?;
 
         // The load is read now, so that nothing can fail once the move is saved.
+        let (_, load) = self.opened(&[(story, story.last())])?[0];
+        let placing = self.relocate(story, (wanted, to.give_up_approval), Revising::default())?;
+        Ok(Decision::storing((placing, load.clone()), &revision))
+    }
+
+    /// Refuses to trade `old`, if that is firm, for a request at `site`, or to give up the approval that it has.
+    pub fn check_keeps_approval(&self, old: &Placed, site: &Site) -> Result<(), Error> {
+        let (facility, lost) = match (self.needs_approval_at(site), self.needs_approval_at(&old.site)) {
+            _ if old.state != State::Booked => return Ok(()),
+            (true, _) => (site.id(), "its confirmed door and become a request, which may lapse"),
+            (false, true) => (old.site.id(), "its approved door there"),
+            (false, false) => return Ok(()),
+        };
+        Err(Error::Conflict(format!(
+            "{facility} approves each move, so appointment {} would lose {lost}. To move it all the same, send a new request with \
+             give_up_approval, or --give-up-approval",
+            old.id
+        )))
+    }
+
+    /// Moves the appointment of `story`, which can be changed, to the earliest start that is `wanted` and free.
+    pub fn relocate(
+        &self,
+        story: &Story,
+        (wanted, give_up_approval): (&Wanted, bool),
+        revising: Revising,
+    ) -> Result<Placing, Stop> {
         let (old, load) = self.opened(&[(story, story.last())])?[0];
-        let wanted =
-            &wanted.moving((&old.door, old.span.minutes()), load.as_ref(), old.site.published.as_ref());
-        let survey = self.survey(old.site.id(), wanted.span())?;
-        let (survey, candidates) = self.candidates_for(survey, (id, wanted), &[])?;
-        if old.state == State::Booked && candidates.needs_approval() && !to.give_up_approval {
-            return Err(Error::Conflict(format!(
-                "{} approves each move, so appointment {id} would lose its confirmed door and become a request, which may \
-                 lapse. To move it all the same, send a new request with give_up_approval, or --give-up-approval",
-                old.site.id()
-            )).into());
+        let (id, load) = (old.id, revising.load.or(load.as_ref()));
+        let moving = &wanted.moving((&old.door, old.span.minutes()), load, old.site.published.as_ref());
+        let survey = self.survey(old.site.id(), moving.span())?;
+        let (survey, candidates) = self.candidates_for(survey, (id, moving), &[])?;
+        if !give_up_approval {
+            self.check_keeps_approval(old, &survey.site)?;
+        }
+        let mut space = self.free_space(survey.pages_read(), candidates.reach(), &old.claims)?;
+        if wanted.is_window()
+            && let Some((earliest, ..)) = candidates.free_in(&space).first()
+        {
+            let wanted = &wanted.starting_at(time::Minute::of_claim(earliest.start()));
+            return self.relocate(story, (wanted, give_up_approval), revising);
         }
         let (span, lane) = candidates.best();
-        if let Some(load) = &load {
+        if let Some(load) = load {
             let then = time::Span::of_claim(span);
             self.check_first_change(old.site.resource(), (load, then), twin::Wish::Move(id, then))?;
         }
         // All of an appointment's claims lapse together, so a request takes all of its time anew.
-        let hold = old.hold.filter(|hold| hold.confirmer == Party::Holder);
+        let hold = old.hold.filter(|hold| hold.confirmer == Party::Holder && !revising.confirms);
         let keeps_claims =
             survey.lane(&old.door) == Some(lane) && hold == old.hold && !candidates.needs_approval();
 
-        let mut space = self.free_space(survey.pages_read(), candidates.reach(), &old.claims)?;
         // An answer of "taken" rests on the appointment's door and length, too.
         let (resource, against) = (old.site.resource(), Against::RowsOf(self.broker));
         space.rest_on(old.claims.iter().map(|claim| Guard {
@@ -197,7 +254,9 @@ impl Attempt<'_> {
             Some(parts) => (space.take_each(id, parts)?, Some(span)),
             None => (self.take_door(survey, space, &candidates, id)?, None),
         };
-        let amendments = list(taking.amendments.iter().cloned().chain(old.giving_up(kept)))?;
+        // A claim that has been released takes no more notes.
+        let (notes, remarks) = self.noting_load(old, revising.load)?;
+        let amendments = list(taking.amendments.iter().cloned().chain(notes).chain(old.giving_up(kept)))?;
         let deadline = old
             .hold
             .map(|hold| hold.lapse)
@@ -206,10 +265,10 @@ impl Attempt<'_> {
             .min();
         let claims = story.survey.admit(self.broker, Claims { amendments, deadline, ..taking })?;
         let mut placing = Placing::new(id, candidates, claims, hold, old.next_sequence)?;
-        placing.remarks = old.remarks.clone();
+        placing.remarks = remarks;
         self.claim(placing.claims.clone());
         self.file_pages(old, span)?;
-        Ok(Decision::storing((placing, load.clone()), &revision))
+        Ok(placing)
     }
 
     /// Makes sure that the appointment's id leads to each page of `span`.
@@ -260,13 +319,7 @@ impl Attempt<'_> {
         placed.check_live()?;
         placed.check_owner_is_member()?;
         match placed.state {
-            State::Held => {
-                let (amendments, deadline) =
-                    (list(placed.amend_all(Edit::Confirm))?, placed.hold.map(|hold| hold.lapse));
-                self.claim(
-                    story.survey.admit(self.broker, Claims { amendments, deadline, ..Claims::default() })?,
-                );
-            }
+            State::Held => _ = self.revise(story, Revising { load: None, confirms: true })?,
             State::Requested => {
                 return Err(Error::Conflict(format!(
                     "only the facility's owner can approve appointment {id}"
@@ -281,7 +334,7 @@ impl Attempt<'_> {
 
     /// An appointment that has ended is the facility's record of what was booked, whether or not a truck came. The client's
     /// header may be old, so each change also gives the seats that deadline.
-    fn check_changeable(&self, placed: &Placed, replaces: Option<u64>) -> Result<(), Stop> {
+    pub fn check_changeable(&self, placed: &Placed, replaces: Option<u64>) -> Result<(), Stop> {
         if placed.span.end <= self.now {
             return Err(ended(placed.id).into());
         }
@@ -311,7 +364,10 @@ impl Attempt<'_> {
         };
         let details = changes.details.clone().or_else(|| Some(old.as_ref()?.details.parse()));
         let private = changes.private.clone().or_else(|| Some(old.as_ref()?.private.as_ref()?.parse()));
+        // A door that is given to another load is no longer its stop's.
+        let same = old.as_ref().filter(|old| strictest_reading(&old.load) == strictest_reading(name));
         let new = Load::new(name, details.as_ref())?
+            .at_stop(same.and_then(|old| old.stop.as_deref()))?
             .with_private(private.as_ref())?
             .of_type(old.as_ref().and_then(|old| old.load_type.as_deref()))?;
         if Some(&new) == old.as_ref() {
@@ -323,21 +379,40 @@ impl Attempt<'_> {
                 old.as_ref().filter(|old| old.is_same(&new)).map_or(twin::Wish::Door, twin::Wish::Respelling);
             self.check_first_change(placed.site.resource(), (&new, placed.span), wish)?;
         }
-        let sealing = || Need::SealedLoad(new, keys::edited_load(self.name, id), placed.site.title.clone());
-        let sealed = or_need(self.facts.sealed.as_ref(), sealing)?;
-        // A booking that a recovery lost, and that was sent again, goes through the same sequences once more.
-        let may_recur = self.lineage.follows_another && placed.next_sequence < LEAP;
+        self.revise(story, Revising { load: Some(&new), confirms: false })?;
+        Ok(Decision::of(()))
+    }
+
+    /// Changes the live appointment of `story` where it stands. Gives the revision that this makes.
+    pub fn revise(&self, story: &Story, Revising { load, confirms }: Revising) -> Result<Placed, Stop> {
+        let old = story.newest();
+        let (notes, remarks) = self.noting_load(&old, load)?;
         let claims = Claims {
-            amendments: list(
-                Remark::load(sealed)
-                    .chain(may_recur.then(Remark::in_version))
-                    .map(|piece| placed.note(piece)),
-            )?,
-            deadline: placed.hold.map(|hold| hold.lapse),
+            amendments: list(notes.into_iter().chain(old.amend_all(Edit::Confirm).filter(|_| confirms)))?,
+            deadline: old.hold.map(|hold| hold.lapse),
             ..Claims::default()
         };
         self.claim(story.survey.admit(self.broker, claims)?);
-        Ok(Decision::of(()))
+        Ok(match confirms {
+            true => old.followed_by(ChangeKind::Confirmed, (State::Booked, None), remarks),
+            false => old.followed_by(ChangeKind::Edited, (old.state, old.hold), remarks),
+        })
+    }
+
+    /// The notes that give `placed` any `new` load, and its remarks after those.
+    fn noting_load(&self, placed: &Placed, new: Option<&Load>) -> Result<(Vec<Amendment>, Remarks), Stop> {
+        let mut remarks = placed.remarks.clone();
+        let Some(new) = new else { return Ok((Vec::new(), remarks)) };
+        placed.check_owner_is_member()?;
+        let place = keys::edited_load(self.name, placed.id);
+        let sealing = || Need::SealedLoad(new.clone(), place, placed.site.title.clone());
+        let sealed = or_need(self.facts.sealed.as_ref(), sealing)?;
+        // A booking that a recovery lost, and that was sent again, goes through the same sequences once more.
+        let may_recur = self.lineage.follows_another && placed.next_sequence < LEAP;
+        remarks.load = Some(sealed.clone());
+        remarks.is_load_in_version |= may_recur;
+        let pieces = Remark::load(sealed).chain(may_recur.then(Remark::in_version));
+        Ok((pieces.map(|piece| placed.note(piece)).collect(), remarks))
     }
 }
 

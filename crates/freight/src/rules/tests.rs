@@ -1,11 +1,13 @@
-//! Generated histories of one facility, with real seats and no processes. The requests of one block all read the same state, and race.
+//! Generated histories of a facility or two, with real seats and no processes. The requests of one block all read the same state, and race.
+
+mod stops;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use fixtures::Log;
 use fixtures::claims::dock;
-use proofs::claims::{Entry, Page};
+use proofs::claims::{Entry, Kind, Page, Resource};
 use proofs::codec::List;
 use proofs::outcome::Verdict;
 use proofs::row::Row;
@@ -21,12 +23,14 @@ use super::booking::Booking;
 use super::doors::{Placing, Wanted};
 use super::order::Order;
 use super::plan::Edit;
+
 use crate::model::ask::{Ask, Parsing};
 use crate::model::booked::{Booked, MovedTo};
 use crate::model::keys;
 use crate::model::lineage::Lineage;
 use crate::model::load::Load;
 use crate::model::name::{Id, Name};
+use crate::model::pair::PairKeys;
 use crate::model::site::Site;
 use crate::model::time::Minute;
 use crate::model::title::Title;
@@ -41,12 +45,13 @@ use crate::{
 
 const OWNER: u32 = 0;
 const LIMIT: usize = 6;
-/// Only forms book these, and they are two loads.
+const FACILITIES: [&str; 2] = ["ord", "dtw"];
+/// Only forms and first stops book these, and they are two loads.
 const FORMS_LOADS: [&str; 4] = ["48213-01", "48213-1", "7.000", "7"];
 
-/// The state at one height. Nothing is encrypted, and a request's record is always a row of its own.
+/// The state at one height. Every load is sealed under one key, and a request's record is always a row of its own.
 struct Proved {
-    survey: Arc<Survey>,
+    surveys: Vec<Arc<Survey>>,
     stories: BTreeMap<Whose, Story>,
 }
 
@@ -54,28 +59,48 @@ struct Proved {
 struct World {
     log: Log,
     booked: BTreeSet<Whose>,
+    facilities: usize,
+    /// How often every broker has replaced its sealing key.
+    rekeyings: u32,
 }
 
-/// A transaction, and the booking or the move that it makes.
-type Sent = (SignedTransaction, Option<(u32, Placing)>);
+/// A transaction, and the bookings or the move that it makes, in the order of its takes.
+type Sent = (SignedTransaction, Vec<(u32, Placing)>);
 
-fn facility() -> Name {
-    Name::new("facility", "ord").unwrap()
+static SEALING: LazyLock<(Key, PairKeys, [SealingKey; 1])> =
+    LazyLock::new(|| (Key::new("a/b").unwrap(), PairKeys::default(), [secret(99)]));
+
+fn facility(nth: usize) -> Name {
+    Name::new("facility", FACILITIES[nth]).unwrap()
 }
 
-fn secret(broker: u32) -> SealingKey {
-    SealingKey::from_seed([broker as u8; 32])
+fn resource(id: &Name) -> Resource {
+    Resource { name: id.of_kind(Kind::Facility), owner: BrokerId(OWNER) }
 }
 
-fn in_the_clear(load: &Load) -> Value {
-    Value::new(crate::json::json(load)).unwrap()
+fn secret(seed: u32) -> SealingKey {
+    SealingKey::from_seed([seed as u8; 32])
+}
+
+fn sealed(load: &Load) -> Value {
+    let (place, pairs, [key]) = &*SEALING;
+    load.seal(place, pairs, key, key.public())
 }
 
 fn opened(story: &Story, index: usize) -> Opened {
-    let placed = story.revision(index);
-    let load =
-        placed.remarks.load.as_ref().or(placed.sealed.as_ref()).and_then(|it| Load::parse(it.as_bytes()));
-    (placed, load)
+    let (placed, (place, pairs, keys)) = (story.revision(index), &*SEALING);
+    let text =
+        placed.remarks.load.as_ref().or(placed.sealed.as_ref()).and_then(|it| pairs.open(place, it, keys));
+    (placed, text.and_then(|text| Load::open(&text, place, pairs, keys)))
+}
+
+/// The row that leads to the appointment of `placing`, which is new.
+fn record(broker: u32, placing: &Placing, load: &Load) -> (Key, Value) {
+    let wishes = placing.claims.takes[0].wishes.iter();
+    let pages = BTreeSet::from_iter(wishes.flat_map(|it| it.span().pages()).map(|(page, _)| page));
+    let (tag, name) = (placing.id.tag(), placing.site().resource().name.clone());
+    let booked = Booked { tag, name, pages: List::first_of(pages), sealed: sealed(load) };
+    (keys::record(&format!("b{broker}"), placing.id), client::unnamed_result(&booked.to_result()).unwrap())
 }
 
 /// Evenings and nights, so that many appointments cross midnight.
@@ -92,28 +117,49 @@ impl World {
         self.log.list(&key.folder()).into_iter().find(|row| row.key == *key)
     }
 
-    fn proved(&self) -> Proved {
-        let (rows, header) = (self.log.list(&dock().folder()), self.log.certified(self.log.tip.id.height.0));
-        let title = Title::new(&facility(), None, &[self.row(&dock().name.deed_key())]).unwrap();
-        let namings = Vec::from_iter(rows.iter().filter(|it| dock().lane_names().contains(&it.key)).cloned());
-        let site = Site::new(title, &namings, rows.iter().find(|it| it.key == dock().plan_key(None)));
+    fn new(facilities: usize) -> Self {
+        let mut world = Self { facilities, ..Self::default() };
+        for nth in 0..facilities {
+            world.log.submit(world.log.deed(OWNER, &resource(&facility(nth)).name).sign());
+        }
+        for nth in 0..facilities {
+            world
+                .log
+                .submit(world.save_plan(&world.proved(), &facility(nth), &["A", "B", "C"], false).unwrap().0);
+        }
+        world
+    }
+
+    fn survey(&self, id: &Name) -> Arc<Survey> {
+        let dock = resource(id);
+        let (rows, header) = (self.log.list(&dock.folder()), self.log.certified(self.log.tip.id.height.0));
+        let title = Title::new(id, None, &[self.row(&dock.name.deed_key())]).unwrap();
+        let namings = Vec::from_iter(rows.iter().filter(|it| dock.lane_names().contains(&it.key)).cloned());
+        let site = Site::new(title, &namings, rows.iter().find(|it| it.key == dock.plan_key(None)));
         let first = Minute::parse("2027-01-31T00:00:00Z").unwrap().page();
-        let pages = first.through(Page::LAST).take(4);
-        let survey = Arc::new(Survey::new(site.into(), header, pages, &[rows.into()], []));
+        Arc::new(Survey::new(site.into(), header, first.through(Page::LAST).take(4), &[rows.into()], []))
+    }
+
+    fn proved(&self) -> Proved {
+        let (surveys, mut stories) =
+            (Vec::from_iter((0..self.facilities).map(|nth| self.survey(&facility(nth)))), BTreeMap::new());
         let file = |&whose @ (holder, id): &Whose| {
             let holder = format!("b{}", holder.0);
             let booked = Booked::parse(&self.row(&keys::record(&holder, id)).unwrap()).unwrap();
             let moved =
                 self.row(&keys::pages(&holder, id)).and_then(|it| MovedTo::parse(&it)).unwrap_or_default();
             let pages = booked.pages.iter().chain(moved.0.iter()).copied().collect();
-            (whose, Filed { facility: facility(), pages, booked: Some(booked), old: None })
+            let facility = Name::of_label(&booked.name.label).unwrap();
+            (whose, Filed { facility, pages, booked: Some(booked), old: None })
         };
-        let filed = self.booked.iter().map(file).collect();
-        let claims = filing::claims_of(&survey, &filed, &BTreeMap::new());
-        let generation = &Generation { number: 0, beginnings: Arc::default() };
-        let stories =
-            filing::stories(&survey, filed, claims, generation).map(|it| (it.whose(), it)).collect();
-        Proved { survey, stories }
+        let mut all = Vec::from_iter(self.booked.iter().map(file));
+        for survey in &surveys {
+            let filed = all.extract_if(.., |(_, it)| it.facility == *survey.site.id()).collect();
+            let claims = filing::claims_of(survey, &filed, &BTreeMap::new());
+            let generation = &Generation { number: 0, beginnings: Arc::default() };
+            stories.extend(filing::stories(survey, filed, claims, generation).map(|it| (it.whose(), it)));
+        }
+        Proved { surveys, stories }
     }
 
     /// What the loader does, with no waiting.
@@ -123,11 +169,13 @@ impl World {
         (broker, ask): (u32, &Ask),
         rule: Decide<T>,
     ) -> Result<(T, Draft), Error> {
-        let (header, name, mut facts) = (&proved.survey.header, &format!("b{broker}"), Facts::default());
+        let (header, name, mut facts) = (&proved.surveys[0].header, &format!("b{broker}"), Facts::default());
+        let keys = Vec::from_iter((0..=self.rekeyings).map(|nth| secret(broker + 10 * nth)));
+        let survey = |id: &Name| proved.surveys.iter().find(|it| it.site.id() == id).unwrap();
         let asker = Asker {
             broker: BrokerId(broker),
             name,
-            keyring: Keyring { keys: vec![secret(broker)], height: Height(0) }.into(),
+            keyring: Keyring { keys: keys.clone(), height: Height(0) }.into(),
             lineage: Lineage::default(),
             now: Minute::of_block(header.time),
             protocol: header.protocol,
@@ -144,15 +192,15 @@ impl World {
             };
             match need {
                 Need::Names(all) => facts.names.extend(all.iter().map(|it| (*it, format!("b{}", it.0)))),
-                Need::Secret => facts.secret = Some(secret(broker)),
+                Need::Secret => facts.secret = keys.last().cloned(),
                 Need::Rows(keys) => facts.rows.extend(keys.iter().map(|key| (key.clone(), self.row(key)))),
-                Need::Site(_) => {
-                    facts.site = Some((Some(proved.survey.site.clone()), asker.lineage.date(header)))
+                Need::Site(id) => {
+                    facts.site = Some((Some(survey(&id).site.clone()), asker.lineage.date(header)))
                 }
                 Need::Pages(id, span) => {
-                    facts.surveys.push((id.label(), span.pages(), Survey::clone(&proved.survey)))
+                    facts.surveys.push((id.label(), span.pages(), Survey::clone(survey(&id))))
                 }
-                Need::Ahead(..) => facts.ahead = Some((Survey::clone(&proved.survey), true)),
+                Need::Ahead(id, ..) => facts.ahead = Some((Survey::clone(survey(&id)), true)),
                 Need::Stories(ids) => facts.stories.extend(ids.iter().map(|id| (*id, own(id).cloned()))),
                 Need::Opened(all) => {
                     facts.opened.extend(all.iter().map(|it| (*it, opened(own(&it.0).unwrap(), it.1))))
@@ -161,13 +209,19 @@ impl World {
                     let live = proved
                         .stories
                         .values()
-                        .filter(|it| it.whose().0.0 == broker && it.newest().state.holds_door());
+                        .filter(|it| it.whose().0.0 == broker && *it.survey.site.resource() == load.0)
+                        .filter(|it| it.newest().state.holds_door());
                     let ends = live.map(|it| [opened(it, 0), opened(it, it.last())]).collect();
                     let others =
                         OtherDoors { search: client::entropy(), ends, in_the_way: Default::default() };
                     facts.other_doors.insert(load, others.into());
                 }
-                Need::SealedLoad(load, ..) => facts.sealed = Some(in_the_clear(&load)),
+                Need::SealedLoad(load, ..) => facts.sealed = Some(sealed(&load)),
+                Need::FormerNames(stop) => {
+                    let names = keys.iter().rev().skip(1).map(|key| stop.hidden_by(key)).collect();
+                    facts.former_names.insert(stop, names);
+                }
+                Need::RandomId => facts.random_ids.push(Id::random()),
                 Need::NoOtherMaker(..) => facts.has_no_other_maker = true,
                 _ => panic!("no request here needs that"),
             }
@@ -176,7 +230,11 @@ impl World {
     }
 
     fn sign(&self, broker: u32, draft: Draft) -> Option<SignedTransaction> {
-        let mut signing = self.log.claim(broker, Arc::unwrap_or_clone(draft.claims?));
+        let mut signing = match draft.claims {
+            Some(claims) => self.log.claim(broker, Arc::unwrap_or_clone(claims)),
+            None if draft.writes.is_empty() => return None,
+            None => self.log.draft(broker, ""),
+        };
         let write = |(key, value)| Write { key, value: Some(value), basis: Basis::Unread };
         let reads = BTreeSet::from_iter(draft.reads)
             .into_iter()
@@ -191,10 +249,10 @@ impl World {
 
     fn submit<T>(&self, proved: &Proved, broker: u32, rule: Decide<T>) -> Option<Sent> {
         let (_, draft) = self.decide(proved, (broker, &Ask::of(None, &()).unwrap()), rule).ok()?;
-        Some((self.sign(broker, draft)?, None))
+        Some((self.sign(broker, draft)?, Vec::new()))
     }
 
-    fn save_plan(&self, proved: &Proved, doors: &[&str], requires_approval: bool) -> Option<Sent> {
+    fn save_plan(&self, proved: &Proved, id: &Name, doors: &[&str], requires_approval: bool) -> Option<Sent> {
         let hours = BTreeMap::from(
             ["mon", "tue", "wed", "thu", "fri", "sat", "sun"].map(|it| (it, ["00:00", "24:00"])),
         );
@@ -205,7 +263,7 @@ impl World {
             requires_approval,
             ..serde_json::from_value(plan).unwrap()
         };
-        let (id, plan, replaces) = (&facility(), &|_: Option<&Plan>| Ok(plan.clone()), Default::default());
+        let (plan, replaces) = (&|_: Option<&Plan>| Ok(plan.clone()), Default::default());
         let edit = &Edit { id, plan, replaces, stranding: Stranding::Allow, is_blind: false };
         self.submit(proved, OWNER, &|it| it.save_plan(edit))
     }
@@ -227,12 +285,32 @@ impl World {
         let decided =
             self.decide(proved, (broker, &order.ask(key.as_deref()).unwrap()), &|it| it.book(order, &[]));
         let (Booking::New(placing), mut draft) = decided.ok()? else { return None };
-        let wishes = placing.claims.takes[0].wishes.iter();
-        let pages = BTreeSet::from_iter(wishes.flat_map(|it| it.span().pages()).map(|(page, _)| page));
-        let (tag, pages, sealed) = (placing.id.tag(), List::first_of(pages), in_the_clear(&order.load));
-        let record = client::unnamed_result(&Booked { tag, name: dock().name, pages, sealed }.to_result());
-        draft.writes.push((keys::record(&format!("b{broker}"), placing.id), record.unwrap()));
-        Some((self.sign(broker, draft)?, Some((broker, *placing))))
+        draft.writes.push(record(broker, &placing, &order.load));
+        Some((self.sign(broker, draft)?, vec![(broker, *placing)]))
+    }
+
+    /// Adds a block of all that has been `sent`, and checks it. Says of each transaction whether it has committed.
+    fn run(&mut self, proved: &mut Proved, sent: Vec<Sent>, seed: u64) -> Vec<bool> {
+        let ((sent, placed), mut answers): ((Vec<_>, Vec<_>), _) = (sent.into_iter().unzip(), Vec::new());
+        let verdicts = self.log.add(&sent);
+        for (verdict, placed) in verdicts.iter().zip(placed) {
+            let Some(Verdict::Claimed(grants)) = verdict else { continue };
+            for (nth, (broker, placing)) in placed.into_iter().enumerate() {
+                let whose = (BrokerId(broker), placing.id);
+                self.booked.insert(whose);
+                answers.push((whose, placing.granted(*grants, proved.surveys[0].header.protocol, nth, None)));
+            }
+        }
+        let before = std::mem::replace(proved, self.proved());
+        proved.check(&before, seed);
+        for (whose, answer) in answers {
+            let revision = proved.stories[&whose].revision(answer.sequence as usize);
+            assert_eq!(gist(answer), gist(revision.show(None)), "seed {seed}");
+        }
+        verdicts
+            .into_iter()
+            .map(|it| matches!(it, Some(Verdict::Claimed(_) | Verdict::Committed { .. })))
+            .collect()
     }
 
     fn request(&self, proved: &Proved, random: &mut StdRng) -> Option<Sent> {
@@ -250,7 +328,7 @@ impl World {
                 let ask = &Ask::of(None, &()).unwrap();
                 let (decision, draft) =
                     self.decide(proved, (broker, ask), &|it| it.move_to(id, wanted, to)).ok()?;
-                Some((self.sign(broker, draft)?, Some((broker, decision.value.0))))
+                Some((self.sign(broker, draft)?, vec![(broker, decision.value.0)]))
             }
             4 => self.submit(proved, broker, &|it| it.cancel(id, None)),
             5 | 6 => self.submit(proved, broker, &|it| it.confirm(id)),
@@ -263,11 +341,16 @@ impl World {
                 let state = *[State::Booked, State::Arrived, State::Completed, State::Evicted]
                     .choose(random)
                     .unwrap();
-                self.submit(proved, OWNER, &|it| it.rule((&facility(), story), (state, None), (None, None)))
+                self.submit(proved, OWNER, &|it| {
+                    it.rule((story.survey.site.id(), story), (state, None), (None, None))
+                })
             }
-            _ => {
-                self.save_plan(proved, &["A", "B", "C"][random.random_range(0..2)..], random.random_bool(0.3))
-            }
+            _ => self.save_plan(
+                proved,
+                story.survey.site.id(),
+                &["A", "B", "C"][random.random_range(0..2)..],
+                random.random_bool(0.3),
+            ),
         }
     }
 }
@@ -279,7 +362,7 @@ fn gist(it: Appointment) -> impl PartialEq + std::fmt::Debug {
 
 impl Proved {
     fn check(&self, before: &Self, seed: u64) {
-        let stretches = self.survey.stretches();
+        let stretches = Vec::from_iter(self.surveys.iter().flat_map(|it| it.stretches()));
         assert!(
             stretches.iter().all(|it| it.state != State::Queued),
             "seed {seed}: an honest claim is queued"
@@ -303,12 +386,12 @@ impl Proved {
                 "seed {seed}: the facility's day disagrees with an appointment"
             );
             if newest.state.holds_door() {
-                *days.entry((whose.0, newest.day())).or_default() += 1;
+                let place = (whose.0, newest.site.id().label());
+                *days.entry((place.clone(), newest.day())).or_default() += 1;
                 let load = load.unwrap();
-                let is_second =
-                    forms.iter().any(|(holder, other)| *holder == whose.0 && other.is_same(&load));
+                let is_second = forms.iter().any(|(its, other)| *its == place && other.is_same(&load));
                 assert!(!is_second, "seed {seed}: load {} has a second door", load.load);
-                forms.extend((load.load != "L").then_some((whose.0, load)));
+                forms.extend(FORMS_LOADS.contains(&&*load.load).then_some((place, load)));
             }
         }
         assert!(days.values().all(|count| *count <= LIMIT), "seed {seed}: {days:?}");
@@ -319,31 +402,12 @@ impl Proved {
 fn requests_that_race_keep_every_rule_and_each_answer_is_a_revision() {
     let (mut changes, mut conflicts) = (BTreeSet::new(), 0);
     for seed in 0..24 {
-        let (mut world, random) = (World::default(), &mut StdRng::seed_from_u64(seed));
-        world.log.submit(world.log.deed(OWNER, &dock().name).sign());
-        world.log.submit(world.save_plan(&world.proved(), &["A", "B", "C"], false).unwrap().0);
+        let (mut world, random) = (World::new(1), &mut StdRng::seed_from_u64(seed));
         let mut proved = world.proved();
         for _ in 0..20 {
-            let (sent, placed): (Vec<_>, Vec<_>) =
-                (0..8).filter_map(|_| world.request(&proved, random)).unzip();
-            let mut answers = Vec::new();
-            for (verdict, placed) in world.log.add(&sent).into_iter().zip(placed) {
-                let Some(Verdict::Claimed(grants)) = verdict else {
-                    conflicts += 1;
-                    continue;
-                };
-                if let Some((broker, placing)) = placed {
-                    let whose = (BrokerId(broker), placing.id);
-                    world.booked.insert(whose);
-                    answers.push((whose, placing.granted(grants, proved.survey.header.protocol, 0, None)));
-                }
-            }
-            let before = std::mem::replace(&mut proved, world.proved());
-            proved.check(&before, seed);
-            for (whose, answer) in answers {
-                let revision = proved.stories[&whose].revision(answer.sequence as usize);
-                assert_eq!(gist(answer), gist(revision.show(None)), "seed {seed}");
-            }
+            let sent = (0..8).filter_map(|_| world.request(&proved, random)).collect();
+            conflicts +=
+                world.run(&mut proved, sent, seed).iter().filter(|has_committed| !**has_committed).count();
         }
         let rows = world.log.list(&dock().folder());
         assert!(rows.iter().filter_map(Entry::parse).count() > 20, "seed {seed} has saved little");

@@ -7,6 +7,8 @@
 //! A row or a form that has no twin would take a *second door* if its load has any appointment at the facility that is still to
 //! be kept, and that is no other row's twin. It is then refused, unless its sender has asked for that.
 //!
+//! A [stop](super::adoption) adopts such an appointment instead, and is refused only if it cannot tell which.
+//!
 //! [`same`](crate::model::same) compares the loads, and [`lock`](super::lock) keeps both answers true until the request is saved.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +25,7 @@ use crate::model::zone;
 use crate::replay::filing::Retold;
 use crate::replay::story::{Opened, Placed};
 use crate::replay::survey::Survey;
-use crate::rules::attempt::{Attempt, Need, Stop, or_need};
+use crate::rules::attempt::{Attempt, Need, OtherDoors, Stop, or_need};
 use crate::rules::lock::Lock;
 use crate::rules::order::{Order, Source};
 use crate::{Appointment, Error, Saved, State};
@@ -61,6 +63,19 @@ pub enum Wish<'a> {
 pub fn other_appointment(words: &str) -> Option<String> {
     let (_, rest) = words.split_once(ALREADY_HAS)?;
     Id::parse(rest.split([' ', ',']).next()?).map(|id| id.to_string())
+}
+
+impl Placed {
+    /// Whether a truck may yet come to it, if it has a door. One that is stranded counts, since a later plan may restore it.
+    pub fn is_awaited(&self, now: Minute) -> bool {
+        self.state != State::NoShow && now < self.span.end
+    }
+
+    /// The refusal of a request that it is in the way of. The `rest` says why.
+    pub fn is_in_the_way(&self, rest: &str) -> Error {
+        let Appointment { id, door, start, minutes, .. } = self.show(None);
+        Error::Conflict(format!("{ALREADY_HAS}{id} at door {door}, {start} for {minutes} minutes, {rest}"))
+    }
 }
 
 /// An appointment at one revision.
@@ -166,10 +181,9 @@ impl Standing {
             && !(order.source.is_alone() && is_spent())
     }
 
-    /// Whether a truck may yet come to it with `load`. One that is stranded counts, since a later plan may restore it.
+    /// Whether a truck may yet come to it with `load`.
     fn awaits(&self, load: &Load, now: Minute) -> bool {
-        let Placed { state, span, .. } = self.newest.placed;
-        self.newest.has_same(load) && state != State::NoShow && now < span.end
+        self.newest.has_same(load) && self.newest.placed.is_awaited(now)
     }
 
     /// Whether the row `order` may have booked it, though it is over or has gone to another load.
@@ -203,17 +217,11 @@ impl Standing {
         }
     }
 
-    fn refusal(&self, rest: &str, now: Minute) -> Error {
-        let Appointment { id, door, start, minutes, .. } = self.as_now(now);
-        Error::Conflict(format!("{ALREADY_HAS}{id} at door {door}, {start} for {minutes} minutes, {rest}"))
-    }
-
     /// The refusal of a request whose twin this would be, but for `why`.
-    fn is_no_use(&self, why: &str, now: Minute) -> Error {
-        self.refusal(
-            &format!("which {why}. Change or cancel that one, or book this by itself under a request key"),
-            now,
-        )
+    fn is_no_use(&self, why: &str) -> Error {
+        self.newest.placed.is_in_the_way(&format!(
+            "which {why}. Change or cancel that one, or book this by itself under a request key"
+        ))
     }
 
     fn bars(&self, wish: Wish, now: Minute) -> Error {
@@ -225,7 +233,7 @@ impl Standing {
             ),
             Wish::Door | Wish::Move(..) | Wish::Respelling(_) => format!("at {}", self.as_now(now).facility),
         };
-        self.refusal(&rest, now)
+        self.newest.placed.is_in_the_way(&rest)
     }
 }
 
@@ -244,10 +252,15 @@ fn augment(
 }
 
 impl Attempt<'_> {
+    /// The appointments with a door that may carry the load of `lock`.
+    pub fn doors_of_load(&self, lock: &Lock) -> Result<&OtherDoors, Stop> {
+        let (load, taker) = ((lock.resource.clone(), lock.load.fingerprints()), lock.taker()?);
+        or_need(self.facts.other_doors.get(&load).map(Arc::as_ref), || Need::OtherDoors(load.clone(), taker))
+    }
+
     /// Refuses the `wish` of a request for the load of `lock`, if that would be a second door. Gives the name of its search.
     pub fn check_no_second_door(&self, lock: &Lock, wish: Wish) -> Result<&[u8], Stop> {
-        let (load, taker, now) = ((lock.resource.clone(), lock.load.fingerprints()), lock.taker()?, self.now);
-        let others = or_need(self.facts.other_doors.get(&load), || Need::OtherDoors(load.clone(), taker))?;
+        let (others, now) = (self.doors_of_load(lock)?, self.now);
         let (parts, withheld) = match wish {
             Wish::Row(order) => (order.parts().0, &*order.withheld),
             Wish::Door | Wish::Move(..) | Wish::Respelling(_) => (&[][..], &BTreeSet::new()),
@@ -376,7 +389,7 @@ impl Attempt<'_> {
         let owned_by = |part| matched.iter().filter(move |(owner, _)| *owner == part).map(|(_, it)| it);
         let Some(twin) = owned_by(Some(own)).next() else {
             if let Some(held) = owned_by(None).find(|it| it.fits(order, now) && it.is_too_weak_for(order)) {
-                return Err(held.is_no_use("is only held, and can be confirmed", now).into());
+                return Err(held.is_no_use("is only held, and can be confirmed").into());
             }
             let other = owned_by(None).find(|it| order.must_be_first && it.may_be_of(order));
             return other.map_or(Ok(None), |other| Err(other.bars(Wish::Row(order), now).into()));
@@ -386,7 +399,7 @@ impl Attempt<'_> {
         let is_shifted = newest.is_placed_for(order) && !newest.meets(order) && !first.meets(order);
         let shift = || is_shifted.then(|| "was booked for this time by the facility's earlier clocks".into());
         if let Some(flaw) = twin.flaw(now).or_else(shift) {
-            return Err(twin.is_no_use(&flaw, now).into());
+            return Err(twin.is_no_use(&flaw).into());
         }
         let saved =
             |value, placed: &Placed| Saved::earlier(value, placed.height(self.lineage).unwrap_or_default());

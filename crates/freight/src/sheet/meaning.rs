@@ -81,7 +81,12 @@ const LIVE: &str = "new open active book confirm schedul plan tender accept cove
 /// These may stand beside a word for a live status.
 const NEUTRAL: &str = "to be for appt appointment load carrier";
 
-const CANCELLED: &str = "says that it is cancelled, and a sheet cancels nothing. Remove the row, and cancel any appointment that it has";
+/// A row cancels its stop only by a cell that has just one of these words. `Rejected` and `Cancel requested` are less sure.
+const CANCELLING: &str =
+    "cancel cancelled canceled cxl cxld cncl void voided delete deleted remove removed tonu";
+
+const CANCELLED: &str = "says that it is cancelled, or may be. Only a sheet that is synced cancels, and only by a column `status` that \
+    has just Cancelled, Void or Deleted. Otherwise remove the row, and cancel any appointment that it has";
 
 /// A column of some [`Kind`].
 pub struct Bearing {
@@ -89,6 +94,8 @@ pub struct Bearing {
     pub kind: Kind,
     name: String,
     is_common: bool,
+    /// Whether its heading is just that of its kind, and so is not of another stop, or of an invoice.
+    is_plain: bool,
 }
 
 /// What such columns say of one row's times, which can be worked out only by its facility's clocks.
@@ -137,7 +144,29 @@ impl Bearing {
         let telling = || TELLING_WORDS.iter().find(|(_, all)| !gist.contains(UNITS) && is_listed(all, has));
         let (kind, _) = listed.or_else(telling)?;
         let is_common = listed.is_none() || COMMON_HEADINGS.contains(&&*gist);
-        Some(Self { at, kind: *kind, name: name.chars().take(60).collect(), is_common })
+        Some(Self {
+            at,
+            kind: *kind,
+            name: name.chars().take(60).collect(),
+            is_common,
+            is_plain: listed.is_some(),
+        })
+    }
+
+    /// A column that its sender has said to be of `kind`.
+    pub fn stated(at: usize, name: &str, kind: Kind) -> Self {
+        Self { at, kind, name: name.chars().take(60).collect(), is_common: false, is_plain: true }
+    }
+
+    /// Whether this column of `record` says, beyond doubt, that the row is cancelled.
+    pub fn cancels(&self, record: &StringRecord) -> bool {
+        let cell = plain(&record[self.at]);
+        let says = |words| self.is_plain && is_listed(words, |word| word == cell);
+        match self.kind {
+            Kind::Status => says(CANCELLING),
+            Kind::Cancelled => says(CANCELLING) || says("y yes true t 1 x"),
+            _ => false,
+        }
     }
 }
 
@@ -196,7 +225,7 @@ fn looks_like_a_zone(cell: &str) -> bool {
 }
 
 /// Whether `load` is what a spreadsheet leaves of one that it has taken for a number, a date or a formula.
-fn is_destroyed(load: &str) -> bool {
+pub fn is_destroyed(load: &str) -> bool {
     let are_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let is_rounded = load.to_lowercase().split_once("e+").is_some_and(|(digits, power)| {
         let (whole, fraction) = digits.split_once(['.', ',']).unwrap_or((digits, "0"));

@@ -1,5 +1,6 @@
 //! From a spreadsheet of appointments to requests.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use csv::StringRecord;
@@ -8,13 +9,18 @@ use crate::error::{quoted, require};
 use crate::model::same::folded_column;
 use crate::rules::order::Doubt;
 use crate::sheet::columns::{self, Choices, Columns};
-use crate::sheet::meaning::{Bearing, Kind, Meaning, day_in, may_head_loads};
+use crate::sheet::dates::DateOrder;
+use crate::sheet::meaning::{Bearing, Kind, Meaning, day_in, is_destroyed, may_head_loads};
 use crate::sheet::row::{BOOKINGS_MAX, Row, Typed};
 use crate::typed::{Reading, Table, TypedTime, looks_like_a_time, parse_day};
 use crate::{AppointmentRequest, Details, Error};
 
 const COLUMNS: [&str; 9] =
     ["facility", "start", "load", "day", "minutes", "door", "load_type", "latest_start", "hold_seconds"];
+
+/// The other fields that a sender can name a column for, besides `stop`.
+const BEARING: [(&str, Kind); 4] =
+    [("end", Kind::End), ("status", Kind::Status), ("cancelled", Kind::Cancelled), ("time_zone", Kind::Zone)];
 
 /// Every row's details repeat the names of its columns.
 const COLUMN_BYTES_MAX: usize = 1024;
@@ -33,6 +39,9 @@ struct Reader<'a> {
     fields: [Option<usize>; 9],
     others: Vec<(usize, &'a str)>,
     bearing: Vec<Bearing>,
+    /// Those of `bearing` that the sender has named.
+    stated: Vec<usize>,
+    stop: Option<usize>,
     may_lack_zeros: bool,
     /// Why the column that is taken for the load may be the wrong one.
     doubt: Option<Doubt>,
@@ -42,22 +51,55 @@ struct Reader<'a> {
 /// to find what was saved.
 pub fn read_sheet(text: &str, reading: Reading, choices: Choices) -> Result<Sheet, Error> {
     let is_present = reading == Reading::Present;
-    let choices = if is_present { choices } else { Choices::default() };
+    let Choices { headings, date_order, .. } = choices;
+    let choices = if is_present { choices } else { Choices { headings, date_order, ..Choices::default() } };
+    let fields = Vec::from_iter(COLUMNS.into_iter().chain(["stop"]).chain(BEARING.map(|(field, _)| field)));
+    for (field, heading) in headings.into_iter().flatten() {
+        require!(
+            fields.contains(&&**field),
+            "{} is no field of a row. Those are {}",
+            quoted(field),
+            fields.join(", ")
+        );
+        require!(!heading.trim().is_empty(), "name the column that has `{field}`");
+    }
     let is_booking = |cells: &[&str], line: &[&str]| {
         !cells.contains(&"")
             && if is_present { looks_like_a_time(cells[1], line) } else { cells[1].contains(':') }
     };
+    let required = Vec::from_iter(COLUMNS[..3].iter().map(|field| choices.heading(field).unwrap_or(field)));
     let table =
-        &Table::read(text.trim_start_matches('\u{feff}'), &COLUMNS[..3], &is_booking, BOOKINGS_MAX, reading)
+        &Table::read(text.trim_start_matches('\u{feff}'), &required, &is_booking, BOOKINGS_MAX, reading)
             .map_err(Error::Invalid)?;
     let reader = Reader::new(table, is_present, choices)?;
-    let columns = Columns::new(&table.header, reader.others.iter().map(|(_, name)| *name), choices)?;
+    let mut columns = Columns::new(&table.header, reader.others.iter().map(|(_, name)| *name), choices)?;
+    columns
+        .left_out
+        .retain(|name| reader.stated.iter().chain(&reader.stop).all(|at| table.header[*at] != **name));
     let row = |(number, record): &(usize, StringRecord)| {
-        let load = reader.fields[2].and_then(|at| record.get(at)).unwrap_or_default();
-        let first = reader.request(record, false).and_then(|request| Typed::new(request, reading));
-        Row::new(*number, load, if is_present { reader.meant(record, first, &columns) } else { first })
+        let cell = |at: Option<usize>| at.and_then(|at| record.get(at)).unwrap_or_default();
+        let typed = reader.dated(record, date_order).and_then(|record| {
+            let first = reader.request(&record, false).and_then(|request| Typed::new(request, reading));
+            if is_present { reader.meant(&record, first, &columns) } else { first }
+        });
+        let load = cell(reader.fields[2]);
+        let is_cancelled = choices.has_stops && !is_destroyed(load) && reader.is_cancelled(record);
+        Row { stop: cell(reader.stop).into(), is_cancelled, ..Row::new(*number, load, typed) }
     };
     Ok(Sheet { rows: table.rows.iter().map(row).collect(), columns })
+}
+
+/// Where `field` is: under the heading that the sender has given, or else under its own name.
+fn column_of(table: &Table, field: &str, choices: Choices) -> Result<Option<usize>, Error> {
+    let Some(heading) = choices.heading(field) else {
+        return table
+            .column(field)
+            .and_then(|at| table.check_spelling(field).map(|()| at))
+            .map_err(Error::Invalid);
+    };
+    let at = table.column(heading).map_err(Error::Invalid)?;
+    require!(at.is_some(), "the sheet has no column {} to take `{field}` from", quoted(heading));
+    Ok(at)
 }
 
 impl<'a> Reader<'a> {
@@ -78,10 +120,24 @@ impl<'a> Reader<'a> {
                 )));
             }
         }
-        for name in COLUMNS {
-            table.column(name).and_then(|_| table.check_spelling(name)).map_err(Error::Invalid)?;
+        let mut fields = [None; 9];
+        for (at, field) in fields.iter_mut().zip(COLUMNS) {
+            *at = column_of(table, field, choices)?;
         }
-        let fields = COLUMNS.map(|name| table.column(name).ok().flatten());
+        let names_stops = choices.has_stops || choices.heading("stop").is_some();
+        let stop = if names_stops { column_of(table, "stop", choices)? } else { None };
+        require!(
+            stop.is_some() || !choices.has_stops,
+            "to be synced, a sheet needs a column `stop`, which tells a load's stops apart, as 1 and 2 or PU and DEL do. If it has \
+             another heading, name that (`columns`, `--column stop=HEADING`)"
+        );
+        let mut bearing = Vec::new();
+        for (field, kind) in BEARING.into_iter().filter(|(field, _)| choices.heading(field).is_some()) {
+            bearing.extend(
+                column_of(table, field, choices)?.map(|at| Bearing::stated(at, &table.header[at], kind)),
+            );
+        }
+        let stated = Vec::from_iter(bearing.iter().map(|it| it.at));
         others.retain(|(at, _)| !fields.contains(&Some(*at)));
         let times = [fields[1], fields[7]].into_iter().flatten();
         let mut times = times.flat_map(|at| table.rows.iter().filter_map(move |(_, record)| record.get(at)));
@@ -89,14 +145,47 @@ impl<'a> Reader<'a> {
 
         let ignored = columns::folded(choices.ignore);
         let heeded = || others.iter().filter(|(_, name)| !ignored.contains(&folded_column(name)));
-        let bearing = heeded().filter_map(|(at, name)| Bearing::of(*at, name)).collect();
-        let rival = heeded().find(|(_, name)| !named.contains_key("load") && may_head_loads(name));
+        let unstated = heeded().filter(|(at, _)| !stated.contains(at) && Some(*at) != stop);
+        bearing.extend(unstated.filter_map(|(at, name)| Bearing::of(*at, name)));
+        let is_sure = named.contains_key("load") || choices.heading("load").is_some();
+        let rival = heeded().find(|(_, name)| !is_sure && may_head_loads(name));
         let doubt = rival.map(|(_, name)| {
             Doubt::Unsure(format!(
                 "its load may be in the column `{name:.60}`. Call the right column just `load`"
             ))
         });
-        Ok(Self { table, is_present, fields, others, bearing, may_lack_zeros, doubt })
+        Ok(Self { table, is_present, fields, others, bearing, stated, stop, may_lack_zeros, doubt })
+    }
+
+    /// `record`, with its dates read in any stated `order`.
+    fn dated<'r>(
+        &self,
+        record: &'r StringRecord,
+        order: Option<DateOrder>,
+    ) -> Result<Cow<'r, StringRecord>, Error> {
+        let Some(order) = order else { return Ok(Cow::Borrowed(record)) };
+        let has_dates = |at: usize| {
+            [1, 3, 7].iter().any(|field| self.fields[*field] == Some(at))
+                || self
+                    .bearing
+                    .iter()
+                    .any(|it| it.at == at && [Kind::Day, Kind::Time, Kind::End].contains(&it.kind))
+        };
+        let cells = record
+            .iter()
+            .enumerate()
+            .map(|(at, cell)| if has_dates(at) { order.rewrite(cell) } else { Ok(cell.into()) });
+        cells.collect::<Result<_, _>>().map(Cow::Owned)
+    }
+
+    /// If the sender has named the column that says so, no other can.
+    fn is_cancelled(&self, record: &StringRecord) -> bool {
+        let tells = |it: &&Bearing| [Kind::Status, Kind::Cancelled].contains(&it.kind);
+        let is_stated = |it: &&Bearing| self.stated.contains(&it.at);
+        let any_is_stated = self.bearing.iter().filter(tells).any(|it| is_stated(&it));
+        self.table.check_width(record).is_ok()
+            && self.doubt.is_none()
+            && self.bearing.iter().filter(|it| !any_is_stated || is_stated(it)).any(|it| it.cancels(record))
     }
 
     /// What `record` asks for. Release 0.2.0 made the `first` of it, which names the row's request key and its id.

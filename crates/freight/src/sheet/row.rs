@@ -29,6 +29,10 @@ pub struct Row {
     /// Known even if the row makes no request.
     pub load: String,
     pub typed: Result<Typed, Error>,
+    /// Only in a sheet of stops.
+    pub stop: String,
+    /// Likewise: whether it says, beyond doubt, that its stop is cancelled.
+    pub is_cancelled: bool,
 }
 
 /// What a row asks for, as far as that can be told without reading the log.
@@ -64,7 +68,13 @@ pub(crate) fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<St
 impl Row {
     pub fn new(number: usize, load: &str, typed: Result<Typed, Error>) -> Self {
         // Every week of a series repeats the load, so one that is too long to book is cut.
-        Self { number, load: load.chars().take(LOAD_BYTES_MAX).collect(), typed }
+        Self {
+            number,
+            load: load.chars().take(LOAD_BYTES_MAX).collect(),
+            typed,
+            stop: String::new(),
+            is_cancelled: false,
+        }
     }
 }
 
@@ -103,7 +113,8 @@ impl Typed {
         (meaning, columns): (Meaning, &Columns),
         first: Option<Self>,
     ) -> Result<Self, Error> {
-        request.details = request.details.map(|cells| columns.details(cells));
+        let [details, private] = columns.split(request.details.take().unwrap_or_default());
+        (request.details, request.private) = (Some(details), Some(private));
         let (withheld, is_newly_read, first) =
             (columns.withheld.clone(), first.is_none(), first.map(Box::new));
         Ok(Self { meaning, withheld, is_newly_read, first, ..Self::new(request, Reading::Present)? })

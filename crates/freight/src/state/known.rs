@@ -21,6 +21,7 @@ use crate::replay::survey::Expelled;
 use crate::rules::attempt::{LoadAt, OtherDoors};
 use crate::state::loads::LoadIndex;
 use crate::state::pages::Pages;
+use crate::state::stops::EarlierStops;
 use crate::{Error, SealingKey};
 
 type CellsRead = (claims::Name, [Page; 2], Option<usize>);
@@ -78,6 +79,7 @@ pub struct Known {
     /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
     pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
     pub batches: Batches,
+    pub earlier_stops: Mutex<Option<Arc<EarlierStops>>>,
 }
 
 /// One request's search for its loads' other doors.

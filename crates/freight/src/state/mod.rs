@@ -6,3 +6,4 @@ pub mod loads;
 pub mod markers;
 pub mod pages;
 pub mod plans;
+pub mod stops;

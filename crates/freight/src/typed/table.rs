@@ -31,7 +31,7 @@ struct Header {
 
 /// Case does not count in the name of a column, and a space may stand for `_`.
 fn is_named(cell: &str, name: &str) -> bool {
-    cell.trim().replace(' ', "_").eq_ignore_ascii_case(name)
+    cell.trim().replace(' ', "_").eq_ignore_ascii_case(&name.replace(' ', "_"))
 }
 
 /// What is the same in `load_type`, `LoadType` and `Load-Type *`. A unit, as in `Load $`, makes another column.

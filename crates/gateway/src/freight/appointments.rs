@@ -43,7 +43,9 @@ pub struct Checks {
     warn: bool,
 }
 
-fn in_words(appointment @ Appointment { id, facility, door, start, minutes, .. }: &Appointment) -> String {
+pub fn in_words(
+    appointment @ Appointment { id, facility, door, start, minutes, .. }: &Appointment,
+) -> String {
     let condition = appointment.condition().map(|words| format!(", {words}")).unwrap_or_default();
     format!("{id}: door {door} at {facility}, {start} for {minutes} minutes{condition}")
 }
@@ -94,7 +96,7 @@ pub async fn book_trip(
     )
 }
 
-/// Book each row of a list or a spreadsheet, once or in several weeks.
+/// Book each row of a list or a spreadsheet, once or in several weeks, or make each row's stop match.
 ///
 /// Sent again with no `Idempotency-Key`, it books only what is missing. Under a key, each row keeps its first result.
 #[utoipa::path(

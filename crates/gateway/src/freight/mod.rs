@@ -4,19 +4,23 @@ mod appointments;
 mod dock;
 mod facilities;
 pub mod lease;
+mod stops;
 mod trailers;
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::http::HeaderMap;
-use freight::{Appointment, ChangeKind, Error, Freight, Replaces, Saved, Secret, Space, State};
+use freight::{
+    Appointment, ChangeKind, Difference, Error, Freight, Replaces, Saved, Secret, Space, State, StopChange,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::stops::Stop;
 use super::once::Once;
 use super::reads::Since;
 use super::refusal::{Refusal, mark_replay};
@@ -38,13 +42,22 @@ pub struct FreightAnswer {
     /// The appointment that was booked or moved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub appointment: Option<Appointment>,
+    /// For a stop, what was done to make it match.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub change: Option<StopChange>,
+    /// For a stop, how that changed the appointment that it had. A repeat has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub differences: Vec<Difference>,
+    /// Whether a stop has just taken an appointment that its load had already.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub adopted: bool,
     /// The appointments of a trip, in the order that they were asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub appointments: Vec<Appointment>,
     /// For a repeated trip, its appointments as they are now, if any part has changed since.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub current_appointments: Vec<Appointment>,
-    /// With `warn`, each other appointment that the same load has at that time, in words.
+    /// With `warn`, each other appointment that the same load has at that time, in words. For a stop, what the facility's owner has done.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
     /// How many of a broker's appointments were evicted.
@@ -143,6 +156,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(appointments::confirm_appointment))
         .routes(routes!(appointments::book_trip))
         .routes(routes!(appointments::book_batch))
+        .routes(routes!(stops::get_stop, stops::put_stop, stops::cancel_stop))
         .routes(routes!(dock::list_visits))
         .routes(routes!(dock::get_visit))
         .routes(routes!(dock::set_state))
@@ -179,6 +193,9 @@ impl FreightAnswer {
             warnings,
             evicted,
             remaining: None,
+            change: None,
+            differences: Vec::new(),
+            adopted: false,
             appointment,
             space,
             current,

@@ -9,8 +9,6 @@ use futures::{FutureExt, StreamExt, stream};
 use proofs::registry::Topic;
 
 use crate::model::ask::{Ask, Decision};
-use crate::model::name::Name;
-use crate::model::time::Minute;
 use crate::ops::limited::{AT_ONCE, Outcome, outwait_overload};
 use crate::ops::write::Written;
 use crate::rules::attempt::Decide;
@@ -20,7 +18,7 @@ use crate::rules::order::{Forecast, Order, Source};
 use crate::{Appointment, Error, Freight, Saved};
 
 /// So many rows of one day are placed on one read of that day.
-const PLACED_AT_ONCE: usize = 512;
+pub const PLACED_AT_ONCE: usize = 512;
 
 /// Which step of a batch a row belongs to.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,8 +57,7 @@ impl Freight {
         for ((step, order), foreseen) in contested.iter_mut().zip(foreseen) {
             match (*step, foreseen) {
                 (Step::This, Ok(Booking::New(placing))) => {
-                    let Appointment { start, door, .. } = placing.foreseen(order.load.clone());
-                    let (start, door) = (Minute::parse(&start)?, Name::new("door", &door)?);
+                    let (start, door) = placing.start_and_door();
                     order.forecast = Some(Forecast::Gets(order.wanted.exactly(start, Some(door)).into()));
                 }
                 (Step::Other, Ok(Booking::New(placing))) => {
@@ -125,7 +122,7 @@ impl Freight {
     }
 
     /// Seats deny a kiosk, and everyone once the log is closed.
-    async fn denial_of_any_write(&self) -> Result<Option<client::Error>, Error> {
+    pub(super) async fn denial_of_any_write(&self) -> Result<Option<client::Error>, Error> {
         if !self.broker().may_write().await? {
             return Ok(Some(client::Error::SignerDenied));
         }
@@ -189,7 +186,7 @@ impl Freight {
 }
 
 /// Makes a result of a refusal, so that no request key stores it.
-fn unstored<T>(decided: Result<T, Error>) -> Result<Result<T, Error>, Error> {
+pub fn unstored<T>(decided: Result<T, Error>) -> Result<Result<T, Error>, Error> {
     match decided {
         Err(trouble @ Error::Client(_)) => Err(trouble),
         decided => Ok(decided),

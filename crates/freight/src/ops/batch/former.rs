@@ -64,10 +64,7 @@ impl Freight {
             return Ok((Sheet { rows: present?, columns }, digest));
         }
         let mut rows = present.unwrap_or_else(|why| {
-            former
-                .iter()
-                .map(|row| Row { number: row.number, load: row.load.clone(), typed: Err(why.clone()) })
-                .collect()
+            former.iter().map(|row| Row::new(row.number, &row.load, Err(why.clone()))).collect()
         });
         for (_, (row, old)) in rows.iter_mut().zip(former).enumerate().filter(|(at, _)| saved.contains(at)) {
             row.typed = match key {

@@ -16,7 +16,11 @@ fn sheet_in(zone: &str, text: &str, share: &[&str], ignore: &[&str]) -> String {
         Err(why) => format!("{} invalid: {why}\n", row.number),
     };
     let [share, ignore] = &[share, ignore].map(|names| Vec::from_iter(names.iter().map(ToString::to_string)));
-    match read_sheet(&text.replace('@', "F,2027-02-01"), Reading::Present, Choices { share, ignore }) {
+    match read_sheet(
+        &text.replace('@', "F,2027-02-01"),
+        Reading::Present,
+        Choices { share, ignore, ..Choices::default() },
+    ) {
         Ok(sheet) => sheet.rows.into_iter().map(show).collect(),
         Err(why) => format!("refused: {why}"),
     }

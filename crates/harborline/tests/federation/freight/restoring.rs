@@ -991,3 +991,37 @@ fn a_request_key_gives_its_first_result_after_a_recovery_has_dropped_the_peer_th
     assert_eq!(book(&federation, "last", "09:00", "p0"), last);
     assert_eq!(book(&federation, "early", "08:00", "p0"), early);
 }
+
+#[test]
+fn a_stop_keeps_its_one_appointment_through_a_rekey_a_revocation_and_a_restore() {
+    let old = Federation::start("--peers 2 --shards 2");
+    for facility in ["F", "G"] {
+        old.peers[0].expect(200, &format!("PUT /v1/facilities/{facility}"), plan(&["A", "B"]));
+    }
+    old.settle();
+    // A stop that has lost its row would still adopt its appointment at the same facility, so each step goes to the other.
+    let put = |load: &str, facility: &str| {
+        format!(
+            "appointment stop put {load} 1 {facility} {} --minutes 30 --private {{\"rate\":2300}} --json",
+            at("09:00")
+        )
+    };
+    let left = |answer: Json| answer["differences"][0]["from"].clone();
+    for load in ["L1", "L2"] {
+        has(&old.run(&format!("{} --dir p1", put(load, "F"))).json(0), json!({"change": "booked"}));
+    }
+    for words in ["keygen b1.root --name b1", "rekey b1.root --broker b1", "revoke b1-writer --root b1.root"]
+    {
+        old.out(words);
+    }
+    assert_eq!(left(old.run(&format!("{} --dir p1", put("L1", "G"))).json(0)), "F");
+    let (ran, _peers) = restore(&old, &["b0"]);
+    ran(&format!("{} --dir b1", put("L1", "F"))).says(1, "harborline grant");
+    ran("grant --root b1.root --dir b1").says(0, "has the sealing keys");
+    for (load, from, to) in [("L2", "F", "G"), ("L1", "G", "F")] {
+        assert_eq!(left(ran(&format!("{} --dir b1", put(load, to))).json(0)), from);
+    }
+    let listed = &ran(&format!("appointment list {DAY} --dir b1 --json")).json(0)["appointments"];
+    assert_eq!(listed.as_array().unwrap().len(), 2);
+    has(&listed[0], json!({"stop": "1", "private": {"rate": 2300}}));
+}

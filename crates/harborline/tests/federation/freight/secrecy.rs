@@ -431,3 +431,30 @@ fn a_peer_that_joins_at_its_second_invitation_has_the_sealing_key_of_that_one() 
     // The peer is enrolled by now, so the first command goes through too, and must not take the key back.
     opens(&early);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_stop_that_is_named_after_rekey() {
+    let (federation, sealing) = before_a_rekey();
+    let (client, sent) = federation.tapped_client(Duration::ZERO);
+    let (_, freight) = federation.program(&client, 1).await;
+    let is_guessed = async |clock, load: &str| {
+        let private = json!({"driver": DRIVER}).as_object().cloned();
+        let stop = freight::StopRequest {
+            facility: "F".into(),
+            start: at(clock),
+            minutes: 60,
+            private,
+            ..Default::default()
+        };
+        freight.put_stop((load, "pickup"), &stop, None).await.unwrap();
+        let guess = Hash::of("name of a stop", &(sealing, load, "pickup")).to_string();
+        let sent = Vec::from_iter(sent.lock().iter().flat_map(|(_, message)| encode(message)));
+        let sent = String::from_utf8_lossy(&sent);
+        assert!([load, "pickup", DRIVER].iter().all(|secret| !sent.contains(secret)));
+        sent.contains(&guess[2..20])
+    };
+    assert!(is_guessed("06:00", "quinces4471").await, "the search is blind");
+    federation.out("rekey new.root --broker b1");
+    assert!(!is_guessed("08:00", "quinces4472").await, "a keeper is asked for the old key's row");
+    assert_eq!(freight.stop(("quinces4471", "pickup")).await.unwrap().start, at("06:00"));
+}

@@ -13,7 +13,7 @@ use freight::{
 use gateway::shapes::Problem;
 use proofs::Time;
 
-use super::{Sealed, batch, listing, listing_on, load_in_words, outdated, target, when};
+use super::{Sealed, batch, listing, listing_on, load_in_words, outdated, stop, target, when};
 use crate::cli::kv::{How, HowFresh, HowOnce, Remote};
 
 #[derive(Debug, clap::Subcommand)]
@@ -58,12 +58,15 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
-    /// Book each row of a spreadsheet, and print a result for each. Run again, it books only what is missing
+    /// Book each row of a CSV or .xlsx file, and print a result for each. Run again, it books only what is missing
     #[command(
         after_help = "The columns are facility, start and load, and perhaps day, minutes, door, load_type, latest_start and \
-        hold_seconds.\nAny other column reaches the facility's owner only if --share names it.\n\nExample:\n  harborline appointment import week.csv --share driver,trailer --dry-run"
+        hold_seconds.\nWith --sync there is also stop, and perhaps status. --column can name those, end, cancelled and time_zone too.\nAny other column reaches the facility's owner only if --share names it.\n\nExample:\n  harborline appointment import week.csv --share driver,trailer --dry-run"
     )]
     Import(batch::Import),
+    /// Keep a load's stop in step with your own records, by your own names for both
+    #[command(subcommand)]
+    Stop(stop::Command),
     /// Book several appointments, and perhaps trailer space, all or nothing
     Trip {
         /// A JSON file, as `POST /v1/trips` takes it
@@ -252,6 +255,7 @@ pub fn run(command: Command) -> ExitCode {
             })
         }
         Command::Import(import) => import.run(),
+        Command::Stop(command) => stop::run(command),
         Command::Trip { file, how } => how.run(|gateway| {
             let read = || how.json(Some(gateway), &home::read_text(&file)?);
             trip(gateway, read().with_context(|| format!("cannot read {}", file.display()))?, &how)
@@ -429,6 +433,8 @@ pub fn in_words(appointment: &Appointment) -> String {
     let load = load_in_words(load.as_deref(), details.as_ref());
     let Appointment { holder, lapses_at, reason, .. } = appointment;
     let more = [
+        ("stop", appointment.stop.as_ref().map(|it| format!("{it:?}"))),
+        ("private:", appointment.private.as_ref().map(|it| it.as_str().to_owned())),
         ("for", holder.clone()),
         ("until", lapses_at.clone()),
         ("reason:", reason.as_ref().map(|it| format!("{it:?}"))),

@@ -3,18 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::stdout;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use freight::typed::{is_relative, with_date};
-use freight::{Appointment, AppointmentRequest, Batch, BatchRequest, BatchRow, RowResult};
+use freight::{Appointment, AppointmentRequest, Batch, BatchRequest, BatchRow, RowResult, StopChange};
 use operator::remote::Unsettled;
 
-use super::when;
+use super::{mapping, when};
 use crate::cli::kv::sheet::{File, exit_code, table, text_cell};
 use crate::cli::kv::{HowOnce, Remote};
 
 /// Progress is told after so many bookings.
 const STEP: usize = 500;
+/// A sheet is synced in one request, since any row may wait for any other to move.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(900);
 
 #[derive(Debug, clap::Args)]
 pub struct Import {
@@ -23,12 +28,17 @@ pub struct Import {
     /// Book each row in this many weeks running
     #[arg(long)]
     weeks: Option<u32>,
-    /// Put these columns in the details, which the facility's owner can read [default: none]
-    #[arg(long, value_name = "COLUMNS")]
-    share: Vec<String>,
-    /// These columns do not bear on a booking, though their names suggest a time zone, a door, an end or a status
-    #[arg(long, value_name = "COLUMNS")]
-    ignore: Vec<String>,
+    /// Make each row's load and stop match: book, move, edit or leave alone, and cancel a row whose status is Cancelled
+    #[arg(long, conflicts_with_all = ["weeks", "request_key"])]
+    sync: bool,
+    /// Move a stop even if that gives up an approval
+    #[arg(long, requires = "sync")]
+    give_up_approval: bool,
+    /// Ask again for times that a facility's owner has evicted, moved or stranded
+    #[arg(long, requires = "sync")]
+    rebook: bool,
+    #[command(flatten)]
+    mapping: mapping::Flags,
     /// Book a row even if its load has an appointment at that facility that no row describes
     #[arg(long)]
     second_door: bool,
@@ -38,28 +48,31 @@ pub struct Import {
 
 impl Import {
     pub fn run(self) -> ExitCode {
-        let Self { file, weeks, share, ignore, second_door, how } = self;
+        let Self { file, weeks, sync, give_up_approval, rebook, mapping, second_door, how } = self;
         how.run(|gateway| {
-            let (csv, dry_run) = (Some(file.read(table::decode)?), file.dry_run);
-            let (share, ignore) = (names(&share)?, names(&ignore)?);
-            send(
-                gateway,
-                BatchRequest { csv, weeks, dry_run, share, ignore, second_door, ..BatchRequest::default() },
-                &how,
-            )
+            let (csv, xlsx) = match file.is_workbook() {
+                true => (None, Some(file.read(|bytes, _| Ok(BASE64_STANDARD.encode(bytes)))?)),
+                false => (Some(file.read(table::decode)?), None),
+            };
+            let (dry_run, layout) = (file.dry_run, mapping.request()?);
+            let request = BatchRequest {
+                csv,
+                xlsx,
+                weeks,
+                dry_run,
+                sync,
+                give_up_approval,
+                rebook,
+                second_door,
+                ..layout.clone()
+            };
+            let code = match sync {
+                true => send(&how.how.whose.gateway()?.waiting(SYNC_TIME_MAX), request, &how),
+                false => send(gateway, request, &how),
+            };
+            code.inspect(|_| mapping.save(&layout))
         })
     }
-}
-
-/// Each of `lists` is a line of CSV, so a name that has a comma goes in double quotes.
-fn names(lists: &[String]) -> Result<Vec<String>> {
-    let mut names = Vec::new();
-    for list in lists {
-        for line in csv::ReaderBuilder::new().has_headers(false).from_reader(list.as_bytes()).records() {
-            names.extend(line?.iter().map(str::to_owned));
-        }
-    }
-    Ok(names)
 }
 
 pub fn series(
@@ -89,7 +102,7 @@ pub fn series(
 
 fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<ExitCode> {
     // A dry run must see every row, to tell which want the same door.
-    request.limit = (!request.dry_run).then_some(STEP);
+    request.limit = (!request.dry_run && !request.sync).then_some(STEP);
     let mut rows = Vec::new();
     let ended = loop {
         match gateway.send::<Batch>("POST", "/v1/appointment-batches", how.request_key.as_deref(), &request) {
@@ -98,7 +111,7 @@ fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<Ex
                     let names =
                         Vec::from_iter(batch.left_out.iter().map(|name| format!("{name:?}"))).join(", ");
                     warn!(
-                        "These columns are left out: {names}. To show one to the facility's owner, name it in --share."
+                        "These columns are left out: {names}. To show one to the facility's owner, name it in --share. To keep one for your own firm, name it in --private."
                     );
                 }
                 rows.extend(batch.rows);
@@ -118,44 +131,81 @@ fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<Ex
     };
     rows.sort_by_key(|it| (it.row, it.week));
     // The exit code must tell the truth even if no one reads the words.
-    _ = print(&rows, how);
+    _ = print(&rows, &request, how);
     ended.map_err(|why| {
         Unsettled(format!("Not confirmed, but for {} bookings: {why}. Run this again.", rows.len()))
     })?;
     let results = rows.iter().map(|row| row.result);
     Ok(exit_code(
         results.clone().max().unwrap_or(RowResult::Booked),
-        results.min() == Some(RowResult::Booked),
+        results.min().is_some_and(|best| best <= RowResult::Done),
     ))
 }
 
-fn print(rows: &[BatchRow], how: &HowOnce) -> Result<()> {
+fn print(rows: &[BatchRow], request: &BatchRequest, how: &HowOnce) -> Result<()> {
     if how.how.json {
         rows.iter().for_each(|row| say!("{}", serde_json::json!(row)));
         return Ok(());
     }
     let mut out = csv::Writer::from_writer(stdout());
-    out.write_record(["row", "week", "result", "id", "facility", "door", "start", "load", "message"])?;
-    for BatchRow { row, week, load: named, result, message, appointment, .. } in rows.iter().cloned() {
+    let heads: &[_] = match request.sync {
+        true => &[
+            "row",
+            "load",
+            "stop",
+            "result",
+            "change",
+            "id",
+            "facility",
+            "door",
+            "start",
+            "differences",
+            "message",
+        ],
+        false => &["row", "week", "result", "id", "facility", "door", "start", "load", "message"],
+    };
+    out.write_record(heads)?;
+    let mut counts = BTreeMap::<_, usize>::new();
+    for BatchRow {
+        row, week, load: named, stop, result, change, differences, message, appointment, ..
+    } in rows.iter().cloned()
+    {
         let standing = appointment.as_ref().filter(|it| it.state.holds_door());
         let provisos = [
             Some(message).filter(|words| !words.is_empty()),
             standing.and_then(|it| Some(format!("Not firm: {}.", it.condition()?))),
-            standing.and_then(|it| Some(format!("Stranded: {}.", it.stranded.as_ref()?))),
+            standing
+                .filter(|_| !request.sync)
+                .and_then(|it| Some(format!("Stranded: {}.", it.stranded.as_ref()?))),
         ];
-        let message = Vec::from_iter(provisos.into_iter().flatten()).join(" ");
+        let message = text_cell(&Vec::from_iter(provisos.into_iter().flatten()).join(" "));
         let Appointment { id, facility, door, start, load, .. } = appointment.unwrap_or_default();
-        out.serialize((
-            row,
-            week,
-            result,
-            [id, facility, door, start, load.unwrap_or(named), message].map(|text| text_cell(&text)),
-        ))?;
+        let place = [id, facility, door, start].map(|text| text_cell(&text));
+        if let Some(stop) = stop {
+            let differences =
+                text_cell(&Vec::from_iter(differences.iter().map(ToString::to_string)).join("; "));
+            out.serialize((
+                row,
+                text_cell(&named),
+                text_cell(&stop),
+                result,
+                change,
+                place,
+                differences,
+                message,
+            ))?;
+        } else {
+            out.serialize((row, week, result, place, text_cell(&load.unwrap_or(named)), message))?;
+        }
+        *counts.entry((result, change.filter(|_| result != RowResult::Taken))).or_default() += 1;
     }
     out.flush()?;
-    let mut counts = BTreeMap::<_, usize>::new();
-    rows.iter().for_each(|row| *counts.entry(row.result).or_default() += 1);
-    let counts = Vec::from_iter(counts.iter().map(|(result, count)| format!("{count} {result}")));
+    let counts = Vec::from_iter(counts.iter().map(|((result, change), count)| match change {
+        Some(StopChange::None) => format!("{count} unchanged"),
+        Some(change) if request.dry_run => format!("{count} to be {change}"),
+        Some(change) => format!("{count} {change}"),
+        None => format!("{count} {result}"),
+    }));
     if rows.len() > 1 {
         warn!("In all: {}.", counts.join(", "));
     }

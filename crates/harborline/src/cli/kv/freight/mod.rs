@@ -4,8 +4,10 @@ mod appointment;
 mod batch;
 mod dock;
 mod facility;
+mod mapping;
 mod outdated;
 mod rules;
+mod stop;
 mod trailer;
 mod when;
 

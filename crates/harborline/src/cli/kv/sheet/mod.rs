@@ -36,6 +36,11 @@ pub struct File {
 }
 
 impl File {
+    pub fn is_workbook(&self) -> bool {
+        let is = |kind: &&str| self.file.extension().is_some_and(|it| it.eq_ignore_ascii_case(kind));
+        ["xlsx", "xlsm"].iter().any(is)
+    }
+
     pub fn read<T>(&self, parse: fn(&[u8], &'static Encoding) -> Result<T>) -> Result<T> {
         let unread = || format!("nothing changed: cannot read {}", self.file.display());
         parse(&std::fs::read(&self.file).with_context(unread)?, self.encoding).with_context(unread)
@@ -104,7 +109,7 @@ pub fn run(gateway: &Remote, file: &File, how: &How) -> Result<ExitCode> {
 
 pub fn exit_code(worst: Verdict, has_booked: bool) -> ExitCode {
     ExitCode::from(match worst {
-        Verdict::Booked | Verdict::Already | Verdict::Free => 0,
+        Verdict::Booked | Verdict::Done | Verdict::Already | Verdict::Free => 0,
         Verdict::Taken | Verdict::Invalid | Verdict::Failed | Verdict::Denied if has_booked => 6,
         Verdict::Invalid | Verdict::Failed => 1,
         Verdict::Taken => 3,

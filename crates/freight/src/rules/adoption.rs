@@ -1,0 +1,152 @@
+//! Which appointment is a stop's: the one that its row leads to, or else one that its load has already.
+//!
+//! A stop that has no appointment looks at the same doors as any request that must take no [second door](super::twin), and under
+//! the same lock. Where a row would be refused, the stop adopts the appointment.
+
+use std::collections::BTreeSet;
+
+use proofs::claims;
+
+use crate::Error;
+use crate::model::keys;
+use crate::model::load::Load;
+use crate::model::name::Id;
+use crate::model::stop::{StopName, StopRow};
+use crate::model::time::Span;
+use crate::replay::story::Placed;
+use crate::rules::attempt::{Attempt, Need, Stop, or_need};
+use crate::rules::lock::Lock;
+use crate::rules::order::Order;
+use crate::rules::stop_order::StopOrder;
+
+/// An appointment as it is.
+#[derive(Clone)]
+pub struct Found {
+    pub placed: Placed,
+    pub load: Load,
+    /// The same as its holder last placed it.
+    as_asked: Placed,
+}
+
+impl Found {
+    /// Whether it is where `order` asks, or would be if the facility's owner had left it alone.
+    pub fn answers(&self, order: &Order) -> bool {
+        [&self.placed, &self.as_asked].iter().any(|placed| order.describes(placed, &self.load))
+    }
+}
+
+impl Attempt<'_> {
+    /// The newest row of the stop `name`, on which the transaction depends.
+    pub fn stop_row(&self, name: &StopName) -> Result<Option<StopRow>, Stop> {
+        let mut rows = vec![self.row(keys::stop(self.name, name.hidden_by(self.secret()?)))?];
+        if self.keyring.keys().len() > 1 {
+            let former = or_need(self.facts.former_names.get(name), || Need::FormerNames(name.clone()))?;
+            rows.extend(self.rows(&Vec::from_iter(former.iter().map(|it| keys::stop(self.name, *it))))?);
+        }
+        Ok(rows.into_iter().flatten().filter_map(StopRow::parse).max_by_key(|row| row.serial))
+    }
+
+    /// Has the stop `name`, whose newest row is `old`, lead to the appointment `id`.
+    pub fn point_stop(&self, name: &StopName, old: Option<StopRow>, id: Option<Id>) -> Result<(), Stop> {
+        let appointment = id.map(Id::tag);
+        if appointment != old.and_then(|row| row.appointment) {
+            let row = StopRow { serial: old.map_or(0, |row| row.serial.saturating_add(1)), appointment };
+            self.put(keys::stop(self.name, name.hidden_by(self.secret()?)), row.to_value());
+        }
+        Ok(())
+    }
+
+    /// Those of `ids` that a list would show. One whose load cannot be opened may be anyone's, so nothing is decided beside it.
+    fn found(&self, ids: &BTreeSet<Id>) -> Result<Vec<Found>, Stop> {
+        let mut stories = self.stories(ids)?;
+        stories.retain(|story| story.newest().is_listed());
+        let opened = self.opened(&Vec::from_iter(stories.iter().map(|story| (*story, story.last()))))?;
+        let mut found = Vec::new();
+        for (story, (placed, load)) in stories.into_iter().zip(opened) {
+            match load.clone() {
+                Some(load) => {
+                    found.push(Found { placed: placed.clone(), load, as_asked: story.as_holder_left() })
+                }
+                None if placed.claims.is_empty() => {}
+                None => {
+                    let why = format!(
+                        "the load of appointment {} cannot be read. Edit that, or cancel it",
+                        placed.id
+                    );
+                    return Err(Error::Conflict(why).into());
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The appointment that `row` leads to, unless its holder has given that up, or has given it to another load.
+    pub fn appointment_of(&self, stop: &StopOrder, row: Option<StopRow>) -> Result<Option<Found>, Stop> {
+        let id = row.and_then(|row| row.appointment).map(Id::of_tag);
+        Ok(self.found(&id.into_iter().collect())?.pop().filter(|it| stop.may_have(&it.load)))
+    }
+
+    /// The appointment with a door that `stop`, which asks for `order`, takes for its own in place of any that it `had`. Refuses if
+    /// the load has a door at that facility that may be the stop's, and is not surely so.
+    pub fn adoptable(&self, stop: &StopOrder, order: &Order, had: Option<Id>) -> Result<Option<Found>, Stop> {
+        let resource = self.survey(&order.facility, order.wanted.span())?.site.resource();
+        let doors = self.doors_of_load(&Lock { attempt: self, resource, load: &order.load })?;
+        // The search may be older than this transaction, and another stop may have adopted some of these since.
+        let mut all =
+            self.found(&doors.ends.iter().map(|[(it, _), _]| it.id).filter(|id| Some(*id) != had).collect())?;
+        all.retain(|it| {
+            it.placed.state.holds_door() && it.load.is_same(&order.load) && !stop.name.is_other_than(&it.load)
+        });
+        if let Some(id) = stop.adopt {
+            let named = all.into_iter().find(|it| it.placed.id == id && stop.may_have(&it.load));
+            let why = || {
+                format!("{id} is not an appointment of this load at {} that a stop can adopt", order.facility)
+            };
+            return Ok(Some(named.ok_or_else(|| Error::Conflict(why()))?));
+        }
+        let is_named = |it: &Found| it.load.stop.is_some() && stop.may_have(&it.load);
+        let is_for_another_row = |it: &Found| order.parts().0.iter().any(|other| it.answers(other));
+        all.retain(|it| match it.placed.is_awaited(self.now) {
+            _ if it.answers(order) && stop.may_have(&it.load) => true,
+            true => is_named(it) || !stop.consent.second_door && !is_for_another_row(it),
+            false => false,
+        });
+        let rank = |it: &Found| {
+            let is_alike = it.answers(order) && it.load.likeness() == order.likeness();
+            (
+                is_named(it) && it.placed.is_awaited(self.now),
+                stop.may_have(&it.load),
+                it.answers(order),
+                is_alike,
+            )
+        };
+        all.sort_by_key(rank);
+        let Some(best) = all.pop() else { return Ok(None) };
+        let doubt = match all.last().filter(|next| rank(next) == rank(&best)) {
+            _ if !stop.may_have(&best.load) => {
+                "whose load is spelled almost alike. If that is another load, ask for a second door (`second_door`, `--second-door`)".into()
+            }
+            Some(next) => format!(
+                "and appointment {} too, and either may be this stop's. Name the right one (`adopt`, `--adopt`), or cancel the other",
+                next.placed.id
+            ),
+            None if stop.is_cancelled && !best.answers(order) && !is_named(&best) => {
+                "which may be this stop's, though the row has another start, length or door. If it is, cancel it by its id".into()
+            }
+            None => return Ok(Some(best)),
+        };
+        Err(best.placed.is_in_the_way(&doubt).into())
+    }
+
+    /// An appointment that was booked as `order` asks, and that the facility's owner evicted before its stop had adopted it.
+    pub fn evicted_for(&self, stop: &StopOrder, order: &Order) -> Result<Option<Found>, Stop> {
+        let window = order.wanted.window();
+        let survey = self.widened(self.survey(&order.facility, order.wanted.span())?, window)?;
+        let mut lost = self.own_claims(survey, None)?;
+        lost.retain(|it| it.state == claims::State::Evicted && Span::of_claim(it.area.span).overlaps(window));
+        let found = self.found(&lost.iter().filter_map(|it| Id::in_tag(it.tag)).collect())?;
+        Ok(found
+            .into_iter()
+            .find(|it| !it.placed.state.holds_door() && stop.may_have(&it.load) && it.answers(order)))
+    }
+}

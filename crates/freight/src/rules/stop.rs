@@ -1,0 +1,338 @@
+//! Making a stop match its firm's own record, in one transaction that books, moves, edits, cancels or does nothing.
+//!
+//! A stop never has two doors. Each request reads the stop's row, and one that gives the stop another appointment writes that row
+//! and ends the old one. Any other change amends the appointment's claims. So of two that race, the later conflicts and looks again.
+//!
+//! What the facility's owner has done stays done for as long as the record asks for what it did before.
+
+use proofs::claims::Claim;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::model::load::Load;
+use crate::model::name::Id;
+use crate::model::stop::StopRow;
+use crate::model::time::{Minute, Span};
+use crate::replay::story::Placed;
+use crate::rules::adoption::Found;
+use crate::rules::attempt::{Attempt, Stop};
+use crate::rules::doors::{Placing, Spot};
+use crate::rules::lock::Lock;
+use crate::rules::moving::Revising;
+use crate::rules::order::{Doubt, Forecast, Order};
+use crate::rules::stop_order::StopOrder;
+use crate::rules::taking::joined;
+use crate::{Error, State};
+
+/// What was done to make a stop match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StopChange {
+    /// It has a new appointment. Any that it had at another facility has been cancelled.
+    Booked,
+    /// Its appointment has another start, length or door, and perhaps other fields too.
+    Moved,
+    /// Its appointment has other fields, or has been confirmed.
+    Edited,
+    Cancelled,
+    None,
+}
+
+/// What a stop needs. Only whether there is room for that remains to be seen.
+#[derive(Clone)]
+pub struct Intent {
+    pub act: Act,
+    row: Option<StopRow>,
+    /// The appointment that the stop had, or else the one that it adopts.
+    pub before: Option<Found>,
+    /// An appointment that is to be cancelled.
+    pub ending: Option<Placed>,
+    pub is_adopting: bool,
+}
+
+#[derive(Clone)]
+pub enum Act {
+    /// A new appointment, with this load.
+    Book(Load),
+    Keep(Box<Kept>),
+    /// The stop is to have no appointment.
+    Drop,
+}
+
+/// An appointment that stays the stop's.
+#[derive(Clone)]
+pub struct Kept {
+    pub found: Found,
+    pub moves: bool,
+    pub confirms: bool,
+    /// The load that it is to carry, if that is new.
+    pub load: Option<Load>,
+}
+
+/// The stop's appointment once the transaction has committed.
+pub enum After {
+    /// A booking or a move.
+    Placing(Box<Placing>),
+    Standing(Box<Placed>),
+    Gone,
+}
+
+impl std::fmt::Display for StopChange {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl Kept {
+    pub fn load(&self) -> &Load {
+        self.load.as_ref().unwrap_or(&self.found.load)
+    }
+}
+
+impl Intent {
+    /// To give an adopted appointment its stop's name is no change to the stop.
+    pub fn change(&self) -> StopChange {
+        match &self.act {
+            Act::Book(_) => StopChange::Booked,
+            Act::Keep(it) if it.moves || self.ending.is_some() => StopChange::Moved,
+            Act::Keep(it) if it.confirms || !it.load().has_fields_of(&it.found.load) => StopChange::Edited,
+            Act::Drop if self.ending.is_some() => StopChange::Cancelled,
+            Act::Keep(_) | Act::Drop => StopChange::None,
+        }
+    }
+
+    pub fn writes(&self) -> bool {
+        self.change() != StopChange::None
+            || match &self.act {
+                Act::Keep(it) => self.is_adopting || it.load.is_some(),
+                Act::Book(_) | Act::Drop => self.row.is_some_and(|row| row.appointment.is_some()),
+            }
+    }
+
+    pub fn takes_time(&self) -> bool {
+        matches!(&self.act, Act::Book(_)) || matches!(&self.act, Act::Keep(it) if it.moves)
+    }
+
+    /// Whether it only books, and so can share a transaction with others that do.
+    pub fn only_books(&self) -> bool {
+        matches!(self.act, Act::Book(_)) && self.ending.is_none()
+    }
+
+    /// The load of the stop's appointment afterwards.
+    pub fn load(&self) -> Option<&Load> {
+        match &self.act {
+            Act::Book(load) => Some(load),
+            Act::Keep(it) => Some(it.load()),
+            Act::Drop => None,
+        }
+    }
+}
+
+impl Attempt<'_> {
+    /// What it would take to make `stop` match. This drafts no write.
+    pub fn intend(&self, stop: &StopOrder) -> Result<Intent, Stop> {
+        self.require_fresh()?;
+        let doubt = stop.order.as_ref().and_then(|order| order.doubt.as_ref()).filter(|_| !stop.is_cancelled);
+        if let Some(Doubt::Wrong(why)) = doubt {
+            return Err(Error::Invalid(why.clone()).into());
+        }
+        let row = self.stop_row(&stop.name)?;
+        let had = self.appointment_of(stop, row)?;
+        let intent = match &stop.order {
+            Some(order) if !stop.is_cancelled => self.intend_door(stop, order, row, had)?,
+            order => {
+                let before = match (had, order) {
+                    (None, Some(order)) => self.adoptable(stop, order, None)?,
+                    (had, _) => had,
+                };
+                let ending = before.as_ref().map(|it| it.placed.clone());
+                let ending = ending.filter(|it| !it.claims.is_empty() && !self.is_over(it));
+                Intent { act: Act::Drop, row, before, ending, is_adopting: false }
+            }
+        };
+        if let Some(Doubt::Unsure(why)) = doubt.filter(|_| intent.takes_time() || intent.ending.is_some()) {
+            return Err(Error::Invalid(why.clone()).into());
+        }
+        intent.ending.iter().try_for_each(|it| self.check_changeable(it, None))?;
+        Ok(intent)
+    }
+
+    /// By the block that was read, after which the seats let no move of it commit.
+    fn is_over(&self, placed: &Placed) -> bool {
+        let story = self.facts.stories.get(&placed.id).and_then(Option::as_ref);
+        story.is_some_and(|story| placed.span.end <= Minute::of_block(story.survey.header.time))
+    }
+
+    fn intend_door(
+        &self,
+        stop: &StopOrder,
+        order: &Order,
+        row: Option<StopRow>,
+        had: Option<Found>,
+    ) -> Result<Intent, Stop> {
+        let mut ending = None;
+        if let Some(found @ Found { placed, .. }) = &had {
+            if let Some(kept) = self.keeping(stop, order, found)? {
+                return Ok(Intent {
+                    act: Act::Keep(kept.into()),
+                    row,
+                    before: had,
+                    ending,
+                    is_adopting: false,
+                });
+            }
+            if !placed.claims.is_empty() && !placed.state.is_mark() && !self.is_over(placed) {
+                self.check_approval(stop, order, placed)?;
+                ending = Some(placed.clone());
+            }
+        }
+        let mut other = self.adoptable(stop, order, had.as_ref().map(|it| it.placed.id))?;
+        if other.is_none() && row.is_none() {
+            other = self.evicted_for(stop, order)?;
+        }
+        if let Some(kept) = other.as_ref().map(|it| self.keeping(stop, order, it)).transpose()?.flatten() {
+            return Ok(Intent {
+                act: Act::Keep(kept.into()),
+                row,
+                before: had.or(other),
+                ending,
+                is_adopting: true,
+            });
+        }
+        // Details that a dispatcher has added were for the old appointment, which may have had another owner.
+        let kept = |it: &Found| {
+            stop.load_after(&Load { details: order.load.details.clone(), ..it.load.clone() }, &order.load)
+        };
+        let load = had.as_ref().map_or_else(|| Ok(order.load.clone()), kept)?;
+        Ok(Intent { act: Act::Book(load), row, before: had, ending, is_adopting: false })
+    }
+
+    fn check_approval(&self, stop: &StopOrder, order: &Order, placed: &Placed) -> Result<(), Stop> {
+        if !stop.consent.give_up_approval {
+            self.check_keeps_approval(placed, &self.survey(&order.facility, order.wanted.span())?.site)?;
+        }
+        Ok(())
+    }
+
+    /// What becomes of `found`, unless the stop needs another appointment in its place.
+    fn keeping(&self, stop: &StopOrder, order: &Order, found: &Found) -> Result<Option<Kept>, Stop> {
+        let Found { placed: placed @ Placed { id, state, .. }, load: old, .. } = found;
+        let insists = stop.consent.rebook && self.now < order.wanted.latest;
+        let is_wanting = || {
+            !order.describes(placed, old)
+                || *state == State::NoShow
+                || placed.check(None, self.now).stranded.is_some()
+        };
+        let moves = !found.answers(order) || insists && is_wanting();
+        if !state.holds_door() {
+            return Ok((!moves).then(|| Kept { found: found.clone(), moves, confirms: false, load: None }));
+        }
+        if moves {
+            let is_over = self.is_over(placed);
+            match state {
+                State::NoShow if is_over || insists => return Ok(None),
+                State::Arrived | State::Completed if is_over && insists => return Ok(None),
+                _ if state.is_mark() => {
+                    let advice = if is_over || *state == State::NoShow {
+                        ". To book the stop another visit, ask for that (`rebook`, `--rebook`)"
+                    } else {
+                        ""
+                    };
+                    let why = format!(
+                        "the facility has marked appointment {id} as {state}, so it stays as it is{advice}"
+                    );
+                    return Err(Error::Conflict(why).into());
+                }
+                _ if is_over || *placed.site.id() != order.facility => return Ok(None),
+                _ => {}
+            }
+            self.check_changeable(placed, None)?;
+            self.check_approval(stop, order, placed)?;
+        }
+        let new = stop.load_after(old, &order.load)?;
+        let load = Some(new).filter(|new| old.stop.is_none() || !new.has_fields_of(old));
+        let confirms = *state == State::Held && order.hold_seconds.is_none();
+        if load.is_some() || confirms {
+            placed.check_owner_is_member()?;
+        }
+        Ok(Some(Kept { found: found.clone(), moves, confirms, load }))
+    }
+
+    /// Makes `stop` match. The bookings that are `planned` count as made. The caller must store the record of a new appointment.
+    pub fn sync(&self, stop: &StopOrder, planned: &[Spot]) -> Result<(Intent, After), Stop> {
+        let intent = self.intend(stop)?;
+        let mut claims = Vec::new();
+        if let Some(old) = &intent.ending {
+            self.cancel(old.id, None)?;
+            claims.extend(self.draft.borrow_mut().claims.take());
+        }
+        let (id, after) = match (&intent.act, &stop.order) {
+            (Act::Book(_), Some(order)) => {
+                let placing = self.book_stop(order, planned)?;
+                (Some(placing.id), After::Placing(placing.into()))
+            }
+            (Act::Keep(kept), Some(order)) => {
+                (Some(kept.found.placed.id), self.change_stop(stop, order, kept)?)
+            }
+            (Act::Drop, _) | (_, None) => (None, After::Gone),
+        };
+        if !claims.is_empty() {
+            claims.extend(self.draft.borrow_mut().claims.take());
+            self.claim(joined(&claims)?);
+        }
+        self.point_stop(&stop.name, intent.row, id)?;
+        Ok((intent, after))
+    }
+
+    fn book_stop(&self, order: &Order, planned: &[Spot]) -> Result<Placing, Stop> {
+        let survey = self.survey(&order.facility, order.wanted.span())?;
+        let id = self.unused_id(survey, self.ask, &Vec::from_iter(planned.iter().map(|it| it.id)))?;
+        let placing = self.place_as_forecast(survey, (id, order), planned)?;
+        let lock = &Lock { attempt: self, resource: survey.site.resource(), load: &order.load };
+        lock.take(order.reach(&survey.site), Some(&self.doors_of_load(lock)?.search))?;
+        self.claim(placing.claims.clone());
+        Ok(placing)
+    }
+
+    fn change_stop(&self, stop: &StopOrder, order: &Order, kept: &Kept) -> Result<After, Stop> {
+        let Kept { found: Found { placed, .. }, moves, confirms, load } = kept;
+        let (story, revising) =
+            (self.story(placed.id)?, Revising { load: load.as_ref(), confirms: *confirms });
+        if *moves {
+            let to = |wanted| self.relocate(story, (wanted, stop.consent.give_up_approval), revising);
+            let aimed = match &order.forecast {
+                Some(Forecast::Gets(place)) => {
+                    Some(to(place)).filter(|it| !it.as_ref().is_err_and(Stop::is_refusal))
+                }
+                _ => None,
+            };
+            return Ok(After::Placing(aimed.unwrap_or_else(|| to(&order.wanted))?.into()));
+        }
+        let revised = (load.is_some() || *confirms).then(|| self.revise(story, revising)).transpose()?;
+        // Only `placed` has had the owner's reason opened.
+        Ok(After::Standing(
+            Placed { reason: placed.reason.clone(), ..revised.unwrap_or_else(|| placed.clone()) }.into(),
+        ))
+    }
+
+    /// Where a stop with this `intent` would go for `order`, after those that are `planned`, once the `freed` claims have ended.
+    pub fn foresee_stop(
+        &self,
+        (order, intent): (&Order, &Intent),
+        planned: &[Spot],
+        freed: &[Claim],
+    ) -> Result<Placing, Stop> {
+        self.require_fresh()?;
+        let (mut order, mut id, mut ended) = (order.clone(), Id::stand_in(planned.len()), Vec::new());
+        if let Act::Keep(kept) = &intent.act {
+            let Placed { door, span, site, claims, .. } = &kept.found.placed;
+            order.wanted =
+                order.wanted.moving((door, span.minutes()), Some(kept.load()), site.published.as_ref());
+            (order.hold_seconds, id, ended) = (None, kept.found.placed.id, claims.clone());
+        }
+        let survey = self.survey(&order.facility, order.wanted.span())?;
+        let (window, _) = order.reach(&survey.site);
+        ended.extend(freed.iter().filter(|it| Span::of_claim(it.area.span).overlaps(window)).cloned());
+        self.place_without(survey, (id, &order), (planned, &ended), Vec::new())
+    }
+}

@@ -1,0 +1,242 @@
+//! The same histories at two facilities, with stops that are synced, trips, and new sealing keys.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::BrokerId;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+
+use super::{FACILITIES, FORMS_LOADS, Proved, Sent, World, gist, opened, record, start, utc};
+use crate::model::ask::{Ask, Parsing};
+use crate::model::name::Id;
+use crate::model::stop::StopName;
+use crate::replay::story::Placed;
+use crate::rules::order::Order;
+use crate::rules::stop::{Act, After, Intent};
+use crate::rules::stop_order::StopOrder;
+use crate::rules::trip::{Decided, Legs};
+use crate::{AppointmentRequest, ChangeKind, StopChange, StopRequest};
+
+/// Trips book these too, so that stops find appointments to adopt.
+const LOADS: [&str; 3] = ["S1", "s-01", "S2"];
+
+/// A request for a stop, and what it has decided.
+struct Asked {
+    broker: u32,
+    stop: StopOrder,
+    intent: Intent,
+    /// The stop's appointment afterwards, and any revision that was foreseen for that.
+    id: Option<Id>,
+    revision: Option<Placed>,
+}
+
+fn any_stop(random: &mut StdRng) -> StopOrder {
+    let name = match random.random_bool(0.3) {
+        true => (*FORMS_LOADS.choose(random).unwrap(), "1"),
+        false => (*LOADS.choose(random).unwrap(), *["1", "01", "2"].choose(random).unwrap()),
+    };
+    let (first, mut field) = (start(random), || json!({"n": random.random_range(0..2)}).as_object().cloned());
+    let request = StopRequest {
+        details: field(),
+        private: field(),
+        facility: FACILITIES[usize::from(random.random_bool(0.3))].into(),
+        start: utc(first),
+        minutes: 30 * random.random_range(1..3),
+        door: random.random_bool(0.2).then(|| "B".into()),
+        latest_start: random.random_bool(0.4).then(|| utc(first.plus(180))),
+        hold_seconds: random.random_bool(0.2).then(|| random.random_range(1..4)),
+        give_up_approval: random.random_bool(0.3),
+        rebook: random.random_bool(0.1),
+        ..StopRequest::default()
+    };
+    let stop = StopOrder::parse(name, &request).unwrap();
+    match random.random_range(0..12) {
+        0 => StopOrder::cancelling(stop.name),
+        1 => StopOrder { is_cancelled: true, ..stop },
+        _ => stop,
+    }
+}
+
+impl World {
+    fn sync(&self, proved: &Proved, broker: u32, stop: StopOrder) -> Option<(Sent, Asked)> {
+        let ask = &stop.ask(None).unwrap();
+        let ((intent, after), mut draft) =
+            self.decide(proved, (broker, ask), &|it| it.sync(&stop, &[])).ok()?;
+        assert_eq!(
+            intent.writes(),
+            draft.claims.is_some() || !draft.writes.is_empty(),
+            "a dry run would be wrong"
+        );
+        let (id, revision, placings) = match after {
+            After::Placing(placing) => {
+                if let Act::Book(load) = &intent.act {
+                    draft.writes.push(record(broker, &placing, load));
+                }
+                (Some(placing.id), None, vec![(broker, *placing)])
+            }
+            After::Standing(placed) => (Some(placed.id), Some(*placed), Vec::new()),
+            After::Gone => (None, intent.ending.as_ref().map(Placed::cancelled), Vec::new()),
+        };
+        Some(((self.sign(broker, draft)?, placings), Asked { broker, stop, intent, id, revision }))
+    }
+
+    fn trip(&self, proved: &Proved, broker: u32, random: &mut StdRng) -> Option<Sent> {
+        let load = LOADS.choose(random).unwrap();
+        let requests = FACILITIES.map(|at| AppointmentRequest::new(at, &utc(start(random)), 30, load));
+        let orders = requests.iter().map(|it| Order::parse(it, &mut Parsing::under(None)).unwrap()).collect();
+        let (legs, key) = (&Legs { orders, pallets: None }, random.random::<u64>().to_string());
+        let drawn = &[0, 1, 2].map(|nth| Id::of(proofs::Hash::of("id", &(&key, nth as u8))));
+        let ask = &Ask::of(Some(&key), &()).unwrap().booking_several();
+        let (Decided::New(mut placings, _), mut draft) =
+            self.decide(proved, (broker, ask), &|it| it.book_trip(legs, drawn)).ok()?
+        else {
+            return None;
+        };
+        draft.writes.extend(
+            placings.iter().zip(&legs.orders).map(|((_, it), order)| record(broker, it, &order.load)),
+        );
+        placings.sort_by_key(|(take, _)| *take);
+        Some((self.sign(broker, draft)?, placings.into_iter().map(|(_, it)| (broker, it)).collect()))
+    }
+
+    /// No stop has two doors, and its row leads to the one that it has.
+    fn check_stops(&self, proved: &Proved, seed: u64) {
+        let mut seen = BTreeSet::new();
+        for (&(BrokerId(broker), id), story) in &proved.stories {
+            let (placed, load) = opened(story, story.last());
+            let load = load.unwrap();
+            let Some(stop) = load.stop.filter(|_| placed.state.holds_door()) else { continue };
+            let name = StopName::new(&load.load, &stop).unwrap();
+            assert!(
+                seen.insert((broker, name.clone())),
+                "seed {seed}: stop {stop} of {} has two doors",
+                load.load
+            );
+            let (row, _) = self
+                .decide(proved, (broker, &Ask::of(None, &()).unwrap()), &|it| it.stop_row(&name))
+                .unwrap();
+            assert_eq!(row.and_then(|row| row.appointment), Some(id.tag()), "seed {seed}");
+        }
+    }
+}
+
+impl Asked {
+    /// Holds what it has saved to what it has said, and gives the index of the revision that it has left its stop with.
+    fn check(
+        &self,
+        (before, proved): (&BTreeMap<(BrokerId, Id), usize>, &Proved),
+        seed: u64,
+    ) -> Option<usize> {
+        let Self { broker, stop, intent, id, revision } = self;
+        let story = |id: Id| &proved.stories[&(BrokerId(*broker), id)];
+        if let Some(foreseen) = revision {
+            let saved = story(foreseen.id).revision(foreseen.sequence as usize);
+            assert_eq!(gist(foreseen.show(None)), gist(saved.show(None)), "seed {seed}");
+        }
+        if let Some(old) = &intent.ending {
+            assert!(!story(old.id).newest().state.holds_door(), "seed {seed}: the old door stands");
+        }
+        if let Some(old) = intent.before.as_ref().filter(|it| it.placed.change == ChangeKind::Approved) {
+            let is_kept = !intent.takes_time() || stop.consent.give_up_approval;
+            let needs_approval = old.placed.site.published.as_ref().unwrap().schedule.plan.requires_approval;
+            assert!(is_kept || !needs_approval, "seed {seed}: an approval was given up unasked");
+        }
+        let (id, order) = ((*id)?, stop.order.as_ref()?);
+        let index = before.get(&(BrokerId(*broker), id)).map_or(0, |last| last + 1).min(story(id).last());
+        let (placed, load) = opened(story(id), index);
+        if placed.state.holds_door() {
+            let load = load.unwrap();
+            assert!(
+                load.has_fields_of(&order.load) && load.stop.is_some(),
+                "seed {seed}: the load does not match"
+            );
+            assert!(order.describes(&placed, &load), "seed {seed}: the place does not match");
+        }
+        Some(index)
+    }
+}
+
+#[test]
+fn stops_that_race_have_one_door_each_and_undo_nothing_that_an_owner_has_done() {
+    let (mut met, mut conflicts) = (BTreeMap::<_, usize>::new(), 0);
+    for seed in 0..24 {
+        let (mut world, random) = (World::new(2), &mut StdRng::seed_from_u64(seed));
+        let (mut proved, mut newest) = (world.proved(), BTreeMap::new());
+        for _ in 0..24 {
+            world.rekeyings += u32::from(random.random_bool(0.1));
+            let (mut sent, mut asked) = (Vec::new(), Vec::new());
+            for _ in 0..5 {
+                let (broker, stop) = (random.random_range(1..3), any_stop(random));
+                // Half of the requests race another for the same stop.
+                let rival = random
+                    .random_bool(0.5)
+                    .then(|| (0..50).map(|_| any_stop(random)).find(|it| it.name == stop.name));
+                for (one, about) in
+                    [stop].into_iter().chain(rival.flatten()).filter_map(|it| world.sync(&proved, broker, it))
+                {
+                    sent.push(one);
+                    asked.push(about);
+                }
+            }
+            sent.extend((0..4).filter_map(|_| world.request(&proved, random)));
+            sent.extend(
+                random
+                    .random_bool(0.2)
+                    .then(|| world.trip(&proved, random.random_range(1..3), random))
+                    .flatten(),
+            );
+            let before =
+                BTreeMap::from_iter(proved.stories.iter().map(|(whose, story)| (*whose, story.last())));
+            let committed = world.run(&mut proved, sent, seed);
+            world.check_stops(&proved, seed);
+            for (one, has_committed) in asked.into_iter().zip(committed) {
+                conflicts += usize::from(!has_committed);
+                if has_committed {
+                    let Intent { is_adopting, ending, .. } = &one.intent;
+                    let is_leaving = ending.is_some() && one.intent.change() != StopChange::Cancelled;
+                    *met.entry(format!("{} {is_adopting} {is_leaving}", one.intent.change())).or_default() +=
+                        1;
+                    newest.insert(
+                        (one.broker, one.stop.name.clone()),
+                        (one.check((&before, &proved), seed), one),
+                    );
+                }
+            }
+            // Sent again, a request changes nothing, whatever the facility's owner has done since.
+            for (index, Asked { broker, stop, id, .. }) in newest.values() {
+                let Some((index, id)) = index.zip(*id) else { continue };
+                let since = proved.stories[&(BrokerId(*broker), id)].revisions().split_off(index + 1);
+                let by_holder =
+                    [ChangeKind::Moved, ChangeKind::Cancelled, ChangeKind::Edited, ChangeKind::Lapsed];
+                if !since.iter().any(|it| by_holder.contains(&it.change)) && !stop.consent.rebook {
+                    let (again, _) = world
+                        .decide(&proved, (*broker, &stop.ask(None).unwrap()), &|it| it.intend(stop))
+                        .unwrap();
+                    assert!(!again.writes(), "seed {seed}: a repeat would have {} a stop", again.change());
+                    *met.entry(
+                        since.last().map_or("repeat".into(), |it| format!("repeat once {}", it.change)),
+                    )
+                    .or_default() += 1;
+                }
+            }
+        }
+    }
+    let changes = [
+        "booked false false",
+        "booked false true",
+        "moved false false",
+        "moved true false",
+        "edited false false",
+        "cancelled false false",
+    ];
+    for case in
+        changes.into_iter().chain(["repeat once evicted", "repeat once arrived", "repeat once stranded"])
+    {
+        assert!(
+            met.get(case) >= Some(&3) && conflicts > 100,
+            "few of {case}: {met:?}, and {conflicts} conflicts"
+        );
+    }
+}
