@@ -115,6 +115,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [pinning-version-3](testing/pinning-version-3.md) | The federations that release 0.2.0 made, what their test compares, and the runs beside that release |
 | [dropping-old-programs](decisions/dropping-old-programs.md) | Why serving beside programs older than 0.2.0 was deleted, and what is still read |
 | [one-rule-for-second-doors](decisions/one-rule-for-second-doors.md) | One rule and one lock for a load's second door |
+| [stops](decisions/stops.md) | Sync by a firm's own names, in one row and one sealed field |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | A booking's stages and the machines' time, among 20,000 peers |
 
 ## Bugs

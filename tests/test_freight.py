@@ -197,3 +197,20 @@ def test_a_replayed_refusal_says_that_it_is_one(brokers):
             acme.book("Later", at(8), 60, "L1", request_key="too early")
         assert (raised.value.repeat, "new request key" in str(raised.value)) == (repeat, repeat)
         owner.put_facility("Later", **PLAN)
+
+
+def test_a_stop_is_kept_in_step(brokers: list[harborline.Broker]) -> None:
+    owner, acme = (broker.freight for broker in brokers[:2])
+    owner.put_facility("Stops", **PLAN)
+    booked = acme.put_stop("S1", "pickup", "Stops", at(6), 60, private={"rate": 2300})
+    assert (booked.change, acme.stop("s1", "PICKUP").private) == ("booked", {"rate": 2300})
+    sheet = f"Order,stop,facility,day,start,minutes\nS1,pickup,Stops,{DAY:%m/%d/%Y},7:00,60"
+    [moved] = acme.book_batch(sheet, sync=True, columns={"load": "Order"}, date_order="mdy")
+    assert (moved.change, [each.field for each in moved.differences]) == ("moved", ["start"])
+    owner.dock("Stops").set_state(moved.appointment.id, "evicted")
+    with pytest.raises(harborline.Taken, match="rebook"):
+        acme.put_stop("S1", "pickup", "Stops", at(7), 60)
+    assert acme.put_stop("S1", "pickup", "Stops", at(7), 60, rebook=True).change == "booked"
+    assert acme.cancel_stop("S1", "pickup").appointment.state == "cancelled"
+    with pytest.raises(harborline.NotFound):
+        acme.stop("S1", "pickup")

@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import openpyxl
 import pytest
-from conftest import Federation
+from conftest import Federation, running
 from test_sheets import DAY, ask, batch, command, visits
 
 Json = dict[str, Any]
@@ -94,8 +94,21 @@ def test_the_owner_reads_no_private_field_and_an_edit_keeps_them(here: Dock) -> 
     here.federation.ask("b1", f"PATCH /v1/appointments/{booked}", {"details": {"driver": "Sam"}})
     own = here.federation.ask("b1", f"GET /v1/appointments?day={DAY}&load={quote(here.name + '/7')}")["appointments"]
     assert [(each["private"], each.get("stop")) for each in own] == [({"rate": 2300}, None), ({"rate": 2301}, "2")]
+    here.book("12:00", "b0", private={"rate": 2302})
     seen = visits(here.federation, here.name)
-    assert [(each["load"], each.keys() & {"private", "stop"}) for each in seen] == [(f"{here.name}/7", set())] * 2
+    assert [(each["load"], each.keys() & {"private", "stop"}) for each in seen] == [(f"{here.name}/7", set())] * 3
+
+
+def test_every_view_agrees_on_a_move_to_another_day_that_also_edits(here: Dock) -> None:
+    height = here.put("08:00", private={"rate": 1})["height"]
+    moved = here.put("08:00", start="2100-02-01T09:00:00-06:00", details={"note": "x" * 5000}, private={"rate": 2})["appointment"]
+    own = f"/v1/appointments/{moved['id']}"
+    assert here.federation.ask("b1", f"GET {own}") == here.federation.ask("b1", f"GET {own}/history")["revisions"][1]["appointment"] == moved
+    assert here.federation.ask("b1", "GET /v1/appointments?day=2100-02-01")["appointments"] == [moved]
+    [visit] = here.federation.ask("b0", f"GET /v1/facilities/{here.name}/appointments?day=2100-02-01")["appointments"]
+    assert (visit["details"], visit["version"]) == (moved["details"], moved["version"])
+    with running("appointment", "watch", "--json", "--from", str(height), "--dir", here.federation.folder, "--broker", "b1") as watch:
+        assert json.loads(watch.stdout.readline())["appointment"] == moved
 
 
 def test_a_stop_adopts_an_appointment_unless_it_cannot_tell_which(here: Dock) -> None:
@@ -186,9 +199,12 @@ def test_a_sheet_adopts_what_a_plain_import_booked_and_keeps_a_dispatchers_note(
     rows = ["1,PU,8:00,9:00,,Sam,1", "1,DEL,14:00,15:00,,Sam,1"]
     early, late = (row["appointment"]["id"] for row in batch(here.federation, here.export(*rows), **MAPPING)["rows"])
     here.federation.ask("b1", f"PATCH /v1/appointments/{late}", {"details": {"Driver": "Sam", "gate": "4"}})
+    assert changes(here.sync("1,DEL,15:00,16:00,,Al,1", "1,X,16:00,17:00,,Al,1", rows[0], dry_run=True)) == ["invalid", "invalid", "none"]
     synced = here.sync("1,DEL,15:00,16:00,,Al,1", rows[0])
     assert [(row["change"], row["appointment"]["id"]) for row in synced] == [("moved", late), ("none", early)]
     assert synced[0]["appointment"]["details"] == {"Driver": "Al", "gate": "4"}
+    shouting = here.export("1,DEL,15:00,16:00,,Al,1").replace(HEADER, HEADER.upper())
+    assert changes(batch(here.federation, shouting, sync=True, **MAPPING)["rows"]) == ["none"]
 
 
 def test_rows_share_transactions_under_a_daily_limit(federation: Federation, dock: str) -> None:

@@ -1,5 +1,6 @@
 """Facilities, appointments and trailer space. docs/reference/freight.md has the rules."""
 
+import base64
 import json
 import warnings
 from collections.abc import Callable, Mapping, Sequence
@@ -9,7 +10,7 @@ from typing import Any, Literal, Self, TypeVar
 
 from . import _core
 from .answers import Dated, Listed, dated
-from .errors import NotSaved, Undecided
+from .errors import NotSaved, Taken, Undecided
 
 T = TypeVar("T")
 Time = datetime | str
@@ -35,6 +36,7 @@ Change = Literal[
     "unmarked",
     "lapsed",
 ]
+StopChange = Literal["booked", "moved", "edited", "cancelled", "none"]
 Request = Mapping[str, Any]
 """The arguments of `Freight.book` by name, but for `warn` and `request_key`."""
 Replaces = int | Literal["none", "any"]
@@ -119,6 +121,10 @@ class Appointment(Dated):
     lapses_at: datetime | None = None
     arrived_at: datetime | None = None
     completed_at: datetime | None = None
+    private: Details | None = None
+    """What only its own firm can read."""
+    stop: str | None = None
+    """The stop of its load that it is kept in step with."""
     repeat: bool = field(default=False, compare=False, repr=False)
     """Whether an earlier request had done what this answers."""
     current: "Appointment | None" = field(default=None, compare=False)
@@ -210,19 +216,49 @@ class Trip:
 
 
 @dataclass(frozen=True)
+class Difference:
+    """One field of a stop's appointment, such as `start` or `private.Rate`."""
+
+    field: str
+    before: str | None
+    after: str | None
+
+
+@dataclass(frozen=True)
+class Synced:
+    """What was done to make a stop match."""
+
+    change: StopChange
+    appointment: Appointment | None
+    differences: Sequence[Difference]
+    adopted: bool
+    """Whether the stop has just taken an appointment that its load had already."""
+    notice: str | None
+    """What the facility's owner has done to the appointment, if anything."""
+    repeat: bool = field(default=False, compare=False, repr=False)
+    current: "Synced | None" = field(default=None, compare=False)
+    """For a repeat, this has the appointment as it is now, if that has changed since."""
+
+
+@dataclass(frozen=True)
 class BatchRow:
     """What became of one row of a batch in one week. Both count from 1."""
 
     row: int
     week: int
     load: str
-    result: Literal["booked", "already", "free", "taken", "denied", "invalid", "failed", "unknown"]
+    result: Literal["booked", "done", "already", "free", "taken", "denied", "invalid", "failed", "unknown"]
     message: str
     appointment: Appointment | None
     other: str | None = None
     """The id of another appointment of its load, if it is refused because of that."""
     repeat: bool = False
     """Whether it is refused since that was its request key's first answer, which may no longer be true."""
+    stop: str | None = None
+    change: StopChange | None = None
+    """After a sync, what was done, or would be."""
+    differences: Sequence[Difference] = ()
+    adopted: bool = False
 
 
 class Batch(list[BatchRow]):
@@ -230,6 +266,8 @@ class Batch(list[BatchRow]):
 
     shared: Sequence[str] = ()
     """The columns of a CSV file that went into the details."""
+    private: Sequence[str] = ()
+    """Those that went into the private fields."""
     left_out: Sequence[str] = ()
     """Its other columns, which the facility's owner is not shown."""
 
@@ -392,6 +430,7 @@ class Freight:
         *,
         door: str | None = None,
         details: Details | None = None,
+        private: Details | None = None,
         load_type: str | None = None,
         latest_start: Time | None = None,
         hold_seconds: int | None = None,
@@ -402,6 +441,7 @@ class Freight:
 
         It takes the earliest start up to `latest_start`. With `hold_seconds`, it lapses unless it is confirmed by then.
         `minutes` may be None with a `load_type`. With `warn`, each other appointment of the load at that time is a warning.
+        The facility's owner can read the `details`, and only this broker can read what is `private`.
         """
         request = _json(
             facility=facility,
@@ -410,6 +450,7 @@ class Freight:
             load=load,
             door=door,
             details=details,
+            private=private,
             load_type=load_type,
             latest_start=latest_start,
             hold_seconds=hold_seconds,
@@ -419,6 +460,59 @@ class Freight:
             warnings.warn(warning, stacklevel=2)
         return _one(Appointment, booked)
 
+    def put_stop(
+        self,
+        load: str,
+        stop: str,
+        facility: str,
+        start: Time,
+        minutes: int | None,
+        *,
+        door: str | None = None,
+        details: Details | None = None,
+        private: Details | None = None,
+        load_type: str | None = None,
+        latest_start: Time | None = None,
+        hold_seconds: int | None = None,
+        give_up_approval: bool = False,
+        rebook: bool = False,
+        second_door: bool = False,
+        adopt: str | None = None,
+        request_key: str | None = None,
+    ) -> Synced:
+        """Makes a stop match: it books, moves, edits or leaves alone. docs/reference/stops.md has the rules.
+
+        If this raises `Taken`, what stood still stands. It does so too if the facility's owner has evicted the stop's
+        appointment, until the stop asks for another time or for `rebook`.
+        """
+        request = _json(
+            facility=facility,
+            start=start,
+            minutes=minutes or 0,
+            door=door,
+            details=details,
+            private=private,
+            load_type=load_type,
+            latest_start=latest_start,
+            hold_seconds=hold_seconds,
+            give_up_approval=give_up_approval,
+            rebook=rebook,
+            second_door=second_door,
+            adopt=adopt,
+        )
+        synced = _make(Synced, json.loads(self._core.put_stop(load, stop, request, request_key)))
+        if synced.appointment and synced.appointment.state in ("evicted", "lapsed", "queued"):
+            raise Taken(f"Not booked. {synced.notice}", ())
+        return synced
+
+    def cancel_stop(self, load: str, stop: str, *, request_key: str | None = None) -> Synced:
+        """Cancels the stop's appointment, if it has one, and forgets the stop."""
+        return _make(Synced, json.loads(self._core.cancel_stop(load, stop, request_key)))
+
+    def stop(self, load: str, stop: str) -> Appointment:
+        """The stop's appointment, even if that has been evicted. It raises `NotFound` if there is none."""
+        return _one(Appointment, self._core.stop(load, stop))
+
     def book_trip(
         self, appointments: Sequence[Request], *, space: Mapping[str, Any] | None = None, request_key: str | None = None
     ) -> Trip:
@@ -427,27 +521,41 @@ class Freight:
 
     def book_batch(
         self,
-        rows: Sequence[Request] | str,
+        rows: Sequence[Request] | str | bytes,
         *,
         weeks: int = 1,
         share: Sequence[str] | None = None,
+        private: Sequence[str] = (),
         ignore: Sequence[str] = (),
+        columns: Mapping[str, str] | None = None,
+        date_order: Literal["mdy", "dmy", "ymd"] | None = None,
+        sheet: str | None = None,
+        sync: bool = False,
+        give_up_approval: bool = False,
+        rebook: bool = False,
         second_door: bool = False,
         dry_run: bool = False,
         progress: Callable[[int, int], object] | None = None,
         request_key: str | None = None,
     ) -> Batch:
-        """Books each of `rows`, which may be the text of a CSV file, in so many weeks running.
+        """Books each of `rows`, which may be the text of a CSV file or the bytes of an .xlsx file, in so many weeks running.
 
         Only the columns in `share` go into the details, which the facility's owner can read. Unless `share` is given, it
         warns of any that are left out. Those in `ignore` do not bear on a booking, whatever their names suggest.
         A row whose load has another appointment at its facility is refused, unless `second_door` is true.
+        `columns` has the heading of each field that the sheet names otherwise, and those in `private` are kept for this
+        broker alone. With `sync`, each row's stop is made to match, as by `put_stop`, or is cancelled if the row says so.
 
         Run again, it books only what is missing. `progress` is told how many bookings have ended, and of how many.
         If it cannot go on after that, it raises `Undecided`.
         """
-        source = {"csv" if isinstance(rows, str) else "appointments": rows, "share": share, "ignore": ignore}
-        limit = 500 if progress and not dry_run else None
+        source: dict[str, object] = {"share": share, "private": private, "ignore": ignore, "columns": columns}
+        source |= {"date_order": date_order, "sheet": sheet, "sync": sync, "give_up_approval": give_up_approval, "rebook": rebook}
+        if isinstance(rows, bytes):
+            source["xlsx"] = base64.b64encode(rows).decode()
+        else:
+            source["csv" if isinstance(rows, str) else "appointments"] = rows
+        limit = 500 if progress and not dry_run and not sync else None
         ended = Batch()
         while True:
             request = _json(**source, weeks=weeks, second_door=second_door, dry_run=dry_run, offset=len(ended), limit=limit)
@@ -469,7 +577,7 @@ class Freight:
                     words = "Not confirmed: a facility was made between two steps, so some rows were left out."
                     raise Undecided(f"{words} Run it again to book only what is missing.", None)
                 ended.sort(key=lambda each: (each.row, each.week))
-                ended.shared, ended.left_out = batch["shared"], batch["left_out"]
+                ended.shared, ended.private, ended.left_out = batch["shared"], batch.get("private", []), batch["left_out"]
                 return ended
 
     def confirm(self, id: str, *, request_key: str | None = None) -> None:
@@ -482,11 +590,12 @@ class Freight:
         *,
         load: str | None = None,
         details: Details | None = None,
+        private: Details | None = None,
         replaces: int | None = None,
         request_key: str | None = None,
     ) -> None:
-        """Changes the load, or all of the details. `replaces` is as for a move."""
-        self._core.edit_load(id, _json(load=load, details=details, replaces=replaces), request_key)
+        """Changes the load, all of the details, or all of the private fields. `replaces` is as for a move."""
+        self._core.edit_load(id, _json(load=load, details=details, private=private, replaces=replaces), request_key)
 
     def move(
         self,
@@ -668,6 +777,8 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
         made["bookings"] = [_make(Space, each) for each in made["bookings"]]
     if kind is Trip:
         made["appointments"] = [_make(Appointment, each) for each in made["appointments"]]
+    if "differences" in made:
+        made["differences"] = [Difference(each["field"], each["from"], each["to"]) for each in made["differences"]]
     if made.get("space"):
         made["space"] = _make(Space, made["space"])
     if made.get("appointment"):

@@ -171,6 +171,25 @@ impl Freight {
         self.read(py, self.open(py, None)?.appointment(id))
     }
 
+    fn put_stop(
+        &self,
+        py: Python,
+        load: &str,
+        stop: &str,
+        request: &str,
+        request_key: Option<&str>,
+    ) -> PyResult<String> {
+        self.write(py, self.open(py, request_key)?.put_stop((load, stop), &parse(request)?, request_key))
+    }
+
+    fn cancel_stop(&self, py: Python, load: &str, stop: &str, request_key: Option<&str>) -> PyResult<String> {
+        self.write(py, self.open(py, request_key)?.cancel_stop((load, stop), request_key))
+    }
+
+    fn stop(&self, py: Python, load: &str, stop: &str) -> PyResult<String> {
+        self.read(py, self.open(py, None)?.stop((load, stop)))
+    }
+
     fn confirm(&self, py: Python, id: &str, request_key: Option<&str>) -> PyResult<String> {
         self.write(py, self.open(py, request_key)?.confirm(id, request_key))
     }

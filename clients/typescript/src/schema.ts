@@ -45,7 +45,7 @@ export interface paths {
         get?: never;
         put?: never;
         /**
-         * Book each row of a list or a spreadsheet, once or in several weeks.
+         * Book each row of a list or a spreadsheet, once or in several weeks, or make each row's stop match.
          * @description Sent again with no `Idempotency-Key`, it books only what is missing. Under a key, each row keeps its first result.
          */
         post: operations["book_batch"];
@@ -587,6 +587,29 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/loads/{load}/stops/{stop}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A stop's appointment, even if that has been evicted. The read is always proved fresh. */
+        get: operations["get_stop"];
+        /**
+         * Make a stop match: book, move or edit its appointment, or leave it alone.
+         * @description Unless the result is `booked` or `unknown`, what stood still stands. A stop whose appointment the facility's owner has evicted is
+         *     `taken`, with that appointment, until it asks for another time or for `rebook`.
+         */
+        put: operations["put_stop"];
+        post?: never;
+        /** Cancel a stop's appointment, if it has one, and forget the stop. */
+        delete: operations["cancel_stop"];
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/me": {
         parameters: {
             query?: never;
@@ -1054,6 +1077,10 @@ export interface components {
             load_type?: string | null;
             /** Format: int32 */
             minutes: number;
+            /** @description What only its own firm can read. */
+            private?: {
+                [key: string]: unknown;
+            } | null;
             /** @description What the facility's owner said when it evicted, approved or marked the appointment. */
             reason?: string | null;
             /**
@@ -1065,6 +1092,8 @@ export interface components {
             /** @description With the offset of the facility's clocks. */
             start: string;
             state: components["schemas"]["State"];
+            /** @description The stop of its load that it is kept in step with. Only its own firm can read that too. */
+            stop?: string | null;
             /** @description Why the appointment cannot be kept: its facility's plan no longer allows it, or it lacks some or all of its time. */
             stranded?: string | null;
             /**
@@ -1149,6 +1178,10 @@ export interface components {
              * @example 90
              */
             minutes?: number;
+            /** @description Fields that only this broker can read, such as rates. */
+            private?: {
+                [key: string]: unknown;
+            } | null;
             /**
              * @description RFC 3339, with any offset.
              * @example 2027-01-04T08:00:00-06:00
@@ -1225,6 +1258,8 @@ export interface components {
         Batch: {
             /** @description Its other columns, which the facility's owner is not shown. */
             left_out?: string[];
+            /** @description Those that go into the private fields. */
+            private?: string[];
             /** @description By row, and then by week. */
             rows: components["schemas"]["BatchRow"][];
             /** @description The columns of `csv` that go into the details. */
@@ -1232,7 +1267,7 @@ export interface components {
             /** @description How many bookings the whole batch has. */
             total: number;
         };
-        /** @description What is to be booked. It has `appointments` or `csv`. */
+        /** @description What is to be booked. It has `appointments`, `csv` or `xlsx`. */
         BatchRequest: {
             /**
              * @description A dry run then foresees each as a single booking under this call's request key, and not as a row.
@@ -1245,16 +1280,31 @@ export interface components {
              */
             appointments?: components["schemas"]["AppointmentRequest"][];
             /**
+             * @description The heading of each field that the spreadsheet has under another name, as in `{"load": "Order #"}`. The fields are those of `csv`,
+             *     and `stop`, `end`, `status`, `cancelled` and `time_zone`.
+             * @default {}
+             */
+            columns?: {
+                [key: string]: string;
+            };
+            /**
              * @description A spreadsheet with the columns `facility`, `start` and `load`, and perhaps `day`, `minutes`, `door`, `load_type`,
              *     `latest_start` and `hold_seconds`. Another column goes into the details only if it is in `share`.
              * @default null
              */
             csv?: string | null;
+            /** @default null */
+            date_order?: components["schemas"]["DateOrder"] | null;
             /**
              * @description Say what would happen now, and change nothing.
              * @default false
              */
             dry_run?: boolean;
+            /**
+             * @description With `sync`, as for one stop.
+             * @default false
+             */
+            give_up_approval?: boolean;
             /**
              * @description The columns of `csv` that do not bear on a booking, though their names suggest a time zone, a door, an end or a status.
              * @default []
@@ -1271,6 +1321,16 @@ export interface components {
              */
             offset?: number;
             /**
+             * @description The columns that go into the private fields, which only this broker can read.
+             * @default []
+             */
+            private?: string[];
+            /**
+             * @description With `sync`, as for one stop.
+             * @default false
+             */
+            rebook?: boolean;
+            /**
              * @description Book a row even if its load has an appointment at that facility that no row describes.
              * @default false
              */
@@ -1282,18 +1342,37 @@ export interface components {
              */
             share?: string[];
             /**
+             * @description Which sheet of `xlsx`, if it has several.
+             * @default null
+             */
+            sheet?: string | null;
+            /**
+             * @description Make each row's `load` and `stop` match, as `PUT /v1/loads/{load}/stops/{stop}` does. A row whose status is Cancelled cancels its stop.
+             * @default false
+             */
+            sync?: boolean;
+            /**
              * Format: int32
              * @description Book each in this many weeks running, at the same time by its facility's clocks.
              * @default null
              */
             weeks?: number | null;
+            /**
+             * @description An Excel workbook in base64, in place of `csv`.
+             * @default null
+             */
+            xlsx?: string | null;
         };
         /** @description What became of one row in one week. */
         BatchRow: {
             appointment?: components["schemas"]["Appointment"] | null;
+            /** @description With `sync`, what was done, or would be. A row that is refused has none. */
+            change?: components["schemas"]["StopChange"];
+            /** @description With `sync`, how that changes the appointment that the stop had. */
+            differences?: components["schemas"]["Difference"][];
             /** @description The load that the row names, whatever its result. */
             load: string;
-            /** @description Why it was not booked. Empty if it was. */
+            /** @description Why it was not booked. Empty if it was, unless a sync has something to report. */
             message: string;
             /** @description The id of another appointment of its load, if it is refused because of that. */
             other?: string;
@@ -1302,6 +1381,8 @@ export interface components {
             result: components["schemas"]["RowResult"];
             /** @description From 1, or as a spreadsheet counts its rows. */
             row: number;
+            /** @description With `sync`, the stop that the row names. */
+            stop?: string;
             /**
              * Format: int32
              * @description From 1.
@@ -1424,6 +1505,11 @@ export interface components {
         Content: string | {
             base64: string;
         };
+        /**
+         * @description The order of the month, the day and the year. A year of two digits is from 2000 to 2099.
+         * @enum {string}
+         */
+        DateOrder: "mdy" | "dmy" | "ymd";
         /** @description How long each kind of room will last. Each is null while it is not falling, and until the peer has watched it for a day. */
         DaysLeft: {
             /**
@@ -1447,6 +1533,13 @@ export interface components {
          * @description A whole number, which may be negative.
          */
         Delta: number;
+        /** @description One field of a stop's appointment, before and after. */
+        Difference: {
+            /** @description As in `start`, `details.Driver` or `private.Rate`. */
+            field: string;
+            from?: string | null;
+            to?: string | null;
+        };
         /** @description Another broker wrote over a key that this broker held. */
         Displaced: {
             now: components["schemas"]["Row"];
@@ -1553,13 +1646,18 @@ export interface components {
         };
         /** @description What became of a request to book, move, cancel or give back. */
         FreightAnswer: {
+            /** @description Whether a stop has just taken an appointment that its load had already. */
+            adopted?: boolean;
             appointment?: components["schemas"]["Appointment"] | null;
             /** @description The appointments of a trip, in the order that they were asked for. */
             appointments?: components["schemas"]["Appointment"][];
+            change?: components["schemas"]["StopChange"] | null;
             current?: components["schemas"]["Appointment"] | null;
             /** @description For a repeated trip, its appointments as they are now, if any part has changed since. */
             current_appointments?: components["schemas"]["Appointment"][];
             current_space?: components["schemas"]["Space"] | null;
+            /** @description For a stop, how that changed the appointment that it had. A repeat has none. */
+            differences?: components["schemas"]["Difference"][];
             /** @description How many of a broker's appointments were evicted. */
             evicted?: number | null;
             /**
@@ -1582,7 +1680,7 @@ export interface components {
             space?: components["schemas"]["Space"] | null;
             /** @description For `unknown`, what `/v1/outcomes` settles it by. Under an `Idempotency-Key` there is none. */
             ticket?: string | null;
-            /** @description With `warn`, each other appointment that the same load has at that time, in words. */
+            /** @description With `warn`, each other appointment that the same load has at that time, in words. For a stop, what the facility's owner has done. */
             warnings?: string[];
         };
         Governance: {
@@ -1740,6 +1838,10 @@ export interface components {
              * @example L124
              */
             load?: string | null;
+            /** @description All of the private fields. */
+            private?: {
+                [key: string]: unknown;
+            } | null;
             /**
              * Format: int64
              * @description As for a move.
@@ -2119,7 +2221,7 @@ export interface components {
          * @description From best to worst.
          * @enum {string}
          */
-        RowResult: "booked" | "already" | "free" | "taken" | "denied" | "invalid" | "failed" | "unknown";
+        RowResult: "booked" | "done" | "already" | "free" | "taken" | "denied" | "invalid" | "failed" | "unknown";
         /** @description A plan's limits and types. */
         Rules: {
             /** @default {} */
@@ -2304,6 +2406,59 @@ export interface components {
             trouble?: string | null;
             /** @description The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none. */
             unreadable_shards: number[];
+        };
+        Stop: {
+            appointment: components["schemas"]["Appointment"];
+        };
+        /**
+         * @description What was done to make a stop match.
+         * @enum {string}
+         */
+        StopChange: "booked" | "moved" | "edited" | "cancelled" | "none";
+        /** @description What a stop is to be: a booking, whose load the path names. Details and private fields that are left out are removed. */
+        StopRequest: {
+            /** @description The id of the appointment to adopt, if the stop has none and its load has several there. */
+            adopt?: string | null;
+            /** @description Sealed to this broker and the facility's owner. */
+            details?: {
+                [key: string]: unknown;
+            } | null;
+            /** @description Without it, any door will do. */
+            door?: string | null;
+            /** @example ORD-17 */
+            facility: string;
+            /** @description Move it even if that gives up an approval, or makes a request of a firm booking. */
+            give_up_approval?: boolean;
+            /**
+             * Format: int32
+             * @description With it, a new appointment is `held` for so long. Without it, one that is held is confirmed.
+             */
+            hold_seconds?: number | null;
+            /** @description With it, any start from `start` to this will do. */
+            latest_start?: string | null;
+            load_type?: string | null;
+            /**
+             * Format: int32
+             * @description It may be left out if there is a `load_type`.
+             * @example 90
+             */
+            minutes?: number;
+            /** @description Fields that only this broker can read, such as rates. */
+            private?: {
+                [key: string]: unknown;
+            } | null;
+            /**
+             * @description Ask for this time even though the facility's owner has evicted, moved or stranded the appointment that had it. After a
+             *     no-show or a visit that is over, book another.
+             */
+            rebook?: boolean;
+            /** @description Book it beside any appointments of its load there that are no stop's, and that it does not describe. */
+            second_door?: boolean;
+            /**
+             * @description RFC 3339, with any offset.
+             * @example 2027-01-04T08:00:00-06:00
+             */
+            start: string;
         };
         /** @description Pallets that this broker has on a run whose owner is no longer in the federation, has left them off the run, or has evicted them. */
         StrandedSpace: {
@@ -4787,6 +4942,204 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Reading"];
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    get_stop: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /**
+                 * @description Case, separators and leading zeros do not count.
+                 * @example L123
+                 */
+                load: string;
+                /**
+                 * @description Whatever tells the load's stops apart, as in `1` or `pickup`.
+                 * @example 1
+                 */
+                stop: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The stop */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Stop"];
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    put_stop: {
+        parameters: {
+            query?: never;
+            header?: {
+                /**
+                 * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
+                 *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
+                 *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
+                 *     double quotes, and cannot be empty.
+                 */
+                "Idempotency-Key"?: string | null;
+            };
+            path: {
+                /**
+                 * @description Case, separators and leading zeros do not count.
+                 * @example L123
+                 */
+                load: string;
+                /**
+                 * @description Whatever tells the load's stops apart, as in `1` or `pickup`.
+                 * @example 1
+                 */
+                stop: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["StopRequest"];
+            };
+        };
+        responses: {
+            /** @description What became of it */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FreightAnswer"];
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    cancel_stop: {
+        parameters: {
+            query?: never;
+            header?: {
+                /**
+                 * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
+                 *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
+                 *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
+                 *     double quotes, and cannot be empty.
+                 */
+                "Idempotency-Key"?: string | null;
+            };
+            path: {
+                /**
+                 * @description Case, separators and leading zeros do not count.
+                 * @example L123
+                 */
+                load: string;
+                /**
+                 * @description Whatever tells the load's stops apart, as in `1` or `pickup`.
+                 * @example 1
+                 */
+                stop: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description What became of it */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FreightAnswer"];
                 };
             };
             /** @description Nothing changed: the request is well formed, but does not fit what the log holds */

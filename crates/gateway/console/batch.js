@@ -98,7 +98,7 @@ function batchRunner(name, given, unit) {
     const { rows, total } = tried;
     const [free, twins] = [rows.filter((row) => row.result === "free").length, rows.filter((row) => row.message?.includes("`second_door`")).length];
     // To adopt an appointment changes no stop, and yet is a write.
-    const writes = free + rows.filter((row) => row.result === "already" && row.message.includes("It adopts")).length;
+    const writes = free + rows.filter((row) => row.result === "already" && row.adopted).length;
     const go = writes > 0 && actButton(batch.sync ? `Change ${count(writes, "stop")}` : `Book ${count(free, "appointment")}`, () => book(batch, total), { class: "primary writes" });
     const warning = `${count(twins, "booking")} would give a load a second door at its facility. The first stays booked. If a time has changed, show that appointment and move it instead.`;
     const allow = (ask) => twins > 0 && button("Allow second doors…", () => ask(warning, { yes: ["Allow them, and check again", () => check(true)], no: "Go back", isLocal: true }));

@@ -70,7 +70,7 @@ mod tests {
             StopName::new(load, stop).unwrap().hidden_by(&SealingKey::from_seed([1; 32])).to_string()
         };
         for (load, stop) in [("0098812", "01"), (" 98812.0", "1.0"), ("#98812", " 1 ")] {
-            assert_eq!(hidden(load, stop), "PINNED");
+            assert_eq!(hidden(load, stop), "8914189d7a4022f19110");
         }
         assert_eq!(hidden("L-0048", "Pickup"), hidden("l48", "PICKUP"));
         for (one, other) in [("1-12", "11-2"), ("L10", "L100"), ("--", "++")] {

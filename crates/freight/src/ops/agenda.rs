@@ -198,7 +198,7 @@ impl Freight {
             if placed.moment != Moment::default() {
                 changed.insert((holder.clone(), placed.id.to_string()), placed.moment.time);
             }
-            appointments.push(Appointment { holder, ..placed.check(load, now) });
+            appointments.push(holder.into_iter().fold(placed.check(load, now), Appointment::into_visit_of));
         }
         Ok(Appointments { height: height.0, day, changed, appointments, unread: Vec::new() })
     }

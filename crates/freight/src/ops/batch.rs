@@ -161,6 +161,9 @@ pub struct BatchRow {
     /// With `sync`, how that changes the appointment that the stop had.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub differences: Vec<Difference>,
+    /// With `sync`, whether the stop takes an appointment that its load had already.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub adopted: bool,
     /// Why it was not booked. Empty if it was, unless a sync has something to report.
     pub message: String,
     /// As it is now. In a dry run, one that is `free` has an empty id.
@@ -387,7 +390,7 @@ impl BatchRow {
 
     fn saying((row, week): Origin, result: RowResult, message: String) -> Self {
         let (load, other) = (row.load.clone(), other_appointment(&message));
-        let (stop, change, differences, appointment, repeat) = Default::default();
+        let (stop, change, differences, adopted, appointment, repeat) = Default::default();
         Self {
             row: row.number,
             week,
@@ -396,6 +399,7 @@ impl BatchRow {
             stop,
             change,
             differences,
+            adopted,
             message,
             appointment,
             other,

@@ -143,7 +143,7 @@ impl Freight {
         let after = match after {
             After::Placing(it) => Some(it.saved(receipt, nth, intent.load().cloned())?.value),
             After::Standing(it) => Some(it.check(intent.load().cloned(), self.now())),
-            After::Gone => None,
+            After::Gone => receipt.and_then(|it| intent.cancelled(it.header().time)),
         };
         Ok(Saved::now(Synced::new(stop, intent, after, self.now()), receipt))
     }

@@ -81,7 +81,7 @@ fn differences(before: &Appointment, after: &Appointment) -> Vec<Difference> {
 impl Synced {
     /// Of a request that made `change`, and left the stop with `appointment`.
     pub(crate) fn bare(change: StopChange, appointment: Option<Appointment>, adopted: bool) -> Self {
-        let notice = appointment.as_ref().and_then(|it| match (it.state, &it.stranded) {
+        let notice = appointment.as_ref().filter(|_| change != StopChange::Cancelled).and_then(|it| match (it.state, &it.stranded) {
             (state, Some(why)) if !state.holds_door() => Some(format!(
                 "The stop has no door, since {why}. Give it another time, or ask for this one again (`rebook`, `--rebook`)."
             )),
@@ -96,11 +96,7 @@ impl Synced {
         let before = intent.before.as_ref().map(|it| it.placed.check(Some(it.load.clone()), now));
         let mut synced = Self::bare(intent.change(), after, intent.is_adopting);
         match (&intent.act, &before) {
-            (Act::Drop, _) if intent.ending.is_some() => {
-                synced.appointment =
-                    intent.before.as_ref().map(|it| it.placed.cancelled().show(Some(it.load.clone())));
-            }
-            (Act::Drop, Some(Appointment { id, state, .. })) => {
+            (Act::Drop, Some(Appointment { id, state, .. })) if intent.ending.is_none() => {
                 let why = if state.holds_door() { "is over" } else { "had lost its door" };
                 synced.notice = Some(format!("Nothing was cancelled, since appointment {id} {why}."));
             }

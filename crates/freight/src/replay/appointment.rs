@@ -81,6 +81,11 @@ impl Appointment {
         Some(format!("{} until {} unless {who}", self.state, self.lapses_at.as_ref()?))
     }
 
+    /// As its facility shows it. A gate's token reads that, so not even the owner's own visit has its private fields there.
+    pub(crate) fn into_visit_of(self, holder: String) -> Self {
+        Self { holder: Some(holder), private: None, stop: None, ..self }
+    }
+
     /// One that has only what `load` says.
     pub(crate) fn carrying(load: Option<Load>) -> Self {
         let Some(Load { load, details, load_type, private, stop }) = load else { return Self::default() };

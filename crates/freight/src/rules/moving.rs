@@ -114,9 +114,12 @@ impl Placed {
         if matches!(self.state, State::Evicted | State::Lapsed) { self.state } else { State::Cancelled }
     }
 
-    /// The revision that its holder's cancellation makes of this newest one.
-    pub fn cancelled(&self) -> Self {
-        self.followed_by(ChangeKind::Cancelled, (State::Cancelled, None), self.remarks.clone())
+    /// The revision that follows this newest one, once its holder's cancellation is in a block of that `time`. A hold may have lapsed by then.
+    pub fn cancelled(&self, time: proofs::Time) -> Self {
+        match self.hold.filter(|hold| hold.lapse <= time) {
+            None => self.followed_by(ChangeKind::Cancelled, (State::Cancelled, None), self.remarks.clone()),
+            lapsed => self.followed_by(ChangeKind::Lapsed, (State::Lapsed, lapsed), self.remarks.clone()),
+        }
     }
 
     /// The next revision, if that stays at the same place.

@@ -5,6 +5,7 @@
 //!
 //! What the facility's owner has done stays done for as long as the record asks for what it did before.
 
+use proofs::Time;
 use proofs::claims::Claim;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,7 +23,7 @@ use crate::rules::moving::Revising;
 use crate::rules::order::{Doubt, Forecast, Order};
 use crate::rules::stop_order::StopOrder;
 use crate::rules::taking::joined;
-use crate::{Error, State};
+use crate::{Appointment, Error, State};
 
 /// What was done to make a stop match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -116,6 +117,17 @@ impl Intent {
     /// Whether it only books, and so can share a transaction with others that do.
     pub fn only_books(&self) -> bool {
         matches!(self.act, Act::Book(_)) && self.ending.is_none()
+    }
+
+    /// The appointment that the stop keeps, or else any that it cancels.
+    pub fn subject(&self) -> Option<&Placed> {
+        if let Act::Keep(it) = &self.act { Some(&it.found.placed) } else { self.ending.as_ref() }
+    }
+
+    /// What a cancellation in a block of that `time` leaves of the stop's appointment.
+    pub fn cancelled(&self, time: Time) -> Option<Appointment> {
+        let before = self.before.as_ref().filter(|_| self.change() == StopChange::Cancelled)?;
+        Some(before.placed.cancelled(time).show(Some(before.load.clone())))
     }
 
     /// The load of the stop's appointment afterwards.

@@ -140,13 +140,17 @@ impl StopOrder {
         self.name.has_load(load) && !self.name.is_other_than(load)
     }
 
-    /// What takes the place of `old`, if the stop asks for `new`. The names keep the spelling that they have.
+    /// What takes the place of `old`, if the stop asks for `new`. The names of the load, the stop and a sheet's fields keep their spelling.
     pub fn load_after(&self, old: &Load, new: &Load) -> Result<Load, Error> {
         let merged = |old: Option<&DetailsText>, new: Option<&DetailsText>| {
-            let mut fields = old.map(DetailsText::parse).unwrap_or_default();
-            fields
-                .retain(|name, _| self.columns.as_ref().is_some_and(|it| !it.contains(&folded_column(name))));
-            fields.extend(new.map(DetailsText::parse).unwrap_or_default());
+            let [old, new] = [old, new].map(|it| it.map(DetailsText::parse).unwrap_or_default());
+            let Some(columns) = &self.columns else { return new };
+            let (its, mut fields): (Details, Details) =
+                old.into_iter().partition(|(name, _)| columns.contains(&folded_column(name)));
+            let spelled = |name: String| {
+                its.keys().find(|it| folded_column(it) == folded_column(&name)).cloned().unwrap_or(name)
+            };
+            fields.extend(new.into_iter().map(|(name, value)| (spelled(name), value)));
             fields
         };
         Load::new(&old.load, Some(&merged(Some(&old.details), Some(&new.details))))?

@@ -155,7 +155,13 @@ impl World {
         let mut all = Vec::from_iter(self.booked.iter().map(file));
         for survey in &surveys {
             let filed = all.extract_if(.., |(_, it)| it.facility == *survey.site.id()).collect();
-            let claims = filing::claims_of(survey, &filed, &BTreeMap::new());
+            let mut claims = filing::claims_of(survey, &filed, &BTreeMap::new());
+            // A page has only the start of a long note, and its holder's copy has all of it.
+            let notes = claims.values_mut().flat_map(|it| &mut it.claims).flat_map(|it| &mut it.amendments);
+            for note in notes.filter(|it| it.may_be_cut()) {
+                *note =
+                    Entry::parse_copy(&self.row(&note.copy_key(survey.site.resource())).unwrap()).unwrap().1;
+            }
             let generation = &Generation { number: 0, beginnings: Arc::default() };
             stories.extend(filing::stories(survey, filed, claims, generation).map(|it| (it.whose(), it)));
         }

@@ -95,13 +95,20 @@ impl Table {
         };
         let row_in = |line: &str| row_of(&Vec::from_iter(bare_cells(line, separator)));
         // A stray quote that a later row happens to close, as `53"` does, makes sound CSV with one record for several rows.
-        let is_one_row = |record: &StringRecord| {
+        let is_one_row = |record: &StringRecord, width: Option<usize>| {
             let text = Vec::from_iter(record).join(&separator.to_string());
+            // The lines of a row that has a line break in a cell are all short, whatever their cells look like.
+            if reading == Reading::Present
+                && width == Some(record.len())
+                && lines(&text).all(|(_, line)| line.split(separator).count() < record.len())
+            {
+                return true;
+            }
             let rows = Vec::from_iter(lines(&text).filter_map(|(_, line)| row_in(line)));
             let is_own = |first: &String| record.get(columns[0]).map(str::trim) == Some(first);
             !text.contains(['\r', '\n']) || rows.len() <= 1 && rows.iter().all(is_own)
         };
-        if !is_one_row(&header) {
+        if !is_one_row(&header, None) {
             return Err("a quoted name of a column goes on into a row. Remove the stray quote".into());
         }
         let quoted_row_in = |line| {
@@ -140,7 +147,7 @@ impl Table {
         let (first, mut rows) = (found.line + usize::from(!title.starts_with("sep=")), Vec::new());
         for (number, record) in (first..).zip(records) {
             let mut record = record?;
-            if !is_one_row(&record) {
+            if !is_one_row(&record, Some(header.len())) {
                 return Err(format!(
                     "a quoted field in row {number} goes on into what may be another row. Remove the stray quote or, if it is \
                      one field, its line break"

@@ -112,7 +112,7 @@ fn foresee(stop: &StopOrder, intent: &Intent, placing: Option<&Placing>, now: Mi
             }
             Some(after)
         }
-        _ => None,
+        _ => intent.cancelled(now.time()),
     };
     Synced::new(stop, intent, after, now)
 }
@@ -144,6 +144,7 @@ impl BatchRow {
             stop,
             change: Some(change),
             differences,
+            adopted,
             appointment,
             ..Self::saying((row, 1), result, message)
         }
@@ -185,6 +186,17 @@ impl Freight {
                 }
             }
         }
+        let mut takers = BTreeMap::<_, usize>::new();
+        changes
+            .iter()
+            .filter_map(|it| it.intent.subject())
+            .for_each(|it| *takers.entry(it.id).or_default() += 1);
+        changes.retain(|change| {
+            let contested = change.intent.subject().filter(|it| takers[&it.id] > 1);
+            let why = "which several rows may be for. Give one of them its present time, or sync that one by itself";
+            outcomes.extend(contested.map(|it| (change.nth, Err(it.is_in_the_way(why)))));
+            contested.is_none()
+        });
         // A load that has a door already goes before one that has none.
         changes.sort_by_cached_key(|it| {
             (it.intent.only_books(), it.order().map(|order| rank(order, site_of(&sites, order))))

@@ -19,7 +19,7 @@ use crate::ops::follow::recall::RETRY_PAUSE;
 use crate::ops::follow::tags::Tags;
 use crate::replay::frozen::Recorded;
 use crate::replay::story::Story;
-use crate::{Appointment, AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
+use crate::{AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
 
 /// A place in the changes to a facility's appointments. An error or a cancelled call loses no change.
 pub struct VisitFeed {
@@ -109,8 +109,7 @@ impl Dock {
         let mut made = Box::pin(self.old_revisions(&rows, from, to.height())).await?;
         made.extend(self.freight.changes_made(&stories, &moments, [from.height(), to.height()]).await?);
         for (holder, change) in made {
-            let appointment =
-                Appointment { holder: Some(self.freight.name_of(holder).await?), ..change.appointment };
+            let appointment = change.appointment.into_visit_of(self.freight.name_of(holder).await?);
             changes.push(AppointmentChange { appointment, ..change });
         }
         let plan = resource.plan_key(None);

@@ -11,7 +11,7 @@ use crate::ops::dock::visits::{Dock, by_appointment};
 use crate::replay::story::{Placed, Story};
 use crate::rules::notes::NOTES_PER_PAGE_MAX;
 use crate::state::plans::archive_deadline;
-use crate::{Appointment, AppointmentChange, Error};
+use crate::{AppointmentChange, Error};
 
 /// One step of a feed goes back through this many plans at most.
 const FORMER_PLANS_MAX: usize = 16;
@@ -48,7 +48,7 @@ impl Dock {
             let (name, deadline) = (freight.name_of(holder).await?, archive_deadline());
             for opened in freight.open_all(found, to).await? {
                 let change = freight.unsaved_change(opened, now, to, deadline).await;
-                let appointment = Appointment { holder: Some(name.clone()), ..change.appointment };
+                let appointment = change.appointment.into_visit_of(name.clone());
                 changes.push(AppointmentChange { appointment, ..change });
             }
         }

@@ -77,7 +77,7 @@ impl World {
                 (Some(placing.id), None, vec![(broker, *placing)])
             }
             After::Standing(placed) => (Some(placed.id), Some(*placed), Vec::new()),
-            After::Gone => (None, intent.ending.as_ref().map(Placed::cancelled), Vec::new()),
+            After::Gone => (None, None, Vec::new()),
         };
         Some(((self.sign(broker, draft)?, placings), Asked { broker, stop, intent, id, revision }))
     }
@@ -131,9 +131,10 @@ impl Asked {
     ) -> Option<usize> {
         let Self { broker, stop, intent, id, revision } = self;
         let story = |id: Id| &proved.stories[&(BrokerId(*broker), id)];
-        if let Some(foreseen) = revision {
-            let saved = story(foreseen.id).revision(foreseen.sequence as usize);
-            assert_eq!(gist(foreseen.show(None)), gist(saved.show(None)), "seed {seed}");
+        let cancelled = intent.cancelled(proved.surveys[0].header.time);
+        for foreseen in revision.iter().map(|it| it.show(None)).chain(cancelled) {
+            let saved = story(Id::parse(&foreseen.id).unwrap()).revision(foreseen.sequence as usize);
+            assert_eq!(gist(foreseen), gist(saved.show(None)), "seed {seed}");
         }
         if let Some(old) = &intent.ending {
             assert!(!story(old.id).newest().state.holds_door(), "seed {seed}: the old door stands");

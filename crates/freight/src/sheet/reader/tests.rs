@@ -246,3 +246,10 @@ fn a_row_is_marked_as_release_0_2_0_read_it() {
         r#"["book","f",[1920,60,null],{"details":{"Door No":"3","Rate":"2300","TZ":"+01:00"},"load":"L1"}]"#
     );
 }
+
+#[test]
+fn a_line_break_in_a_cell_makes_no_row_of_the_cells_after_it() {
+    let shifted =
+        "load,facility,name,start,minutes,phone,a\nL1,F,\"Joliet\nDC\",2027-02-01 8:00,60,555-0101,x";
+    assert_eq!(sheet(shifted), sheet(&shifted.replace("\nDC", "")));
+}

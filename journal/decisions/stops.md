@@ -1,0 +1,40 @@
+# Sync by a firm's own names
+
+**The problem.** A firm that tried release 0.2.0 with its TMS's export could not keep it in step. A changed time gave the load a second door, a changed phone number was refused, and no row could cancel.
+The file itself was refused for its headings, for its US dates and for being a workbook. [stops.md](../../docs/reference/stops.md) describes what was built. The options below were weighed by reading, and only the chosen ones were built.
+
+## From a name to an appointment
+
+| option | why or why not |
+| --- | --- |
+| the gateway's own index | two gateways that race would each find nothing |
+| an id that follows from the name, with no row | an adopted appointment has its id already, and a change of facility needs a new one |
+| one row for each load, with all of its stops | the pickup and the delivery would write one key, which shows rivals a firm's lanes |
+| a row for each stop, and the stop's name in the sealed load | chosen |
+
+The name in the load tells one stop that a door is another's, with no second row, and puts `stop` in every feed. The price is that an adoption is an edit, which the owner sees as a revision.
+
+**Which key hides the name.** Under the first sealing key the row would never be renamed, but a revoked laptop could test guesses at load numbers for good. So the present key names it, and earlier names are asked for only if a listing has shown them, as for request keys.
+A restore gives every row height 0, so the rows count their own writes.
+
+**Which loads are one.** The rule for second doors takes any of three readings, since a false match there only refuses. Here a false match would move another load's truck, and `1-12` shares a reading with `11-2`. So a stop goes by the strictest reading, and refuses to book beside a load that shares another.
+The exact text would not do, since Excel saves `0098812` as `98812`.
+
+## Not undoing the owner
+
+The first design kept a digest of the last request in the stop's row, to tell a repeat from a new wish. That takes a write for each change, and knows nothing of an appointment that was evicted before it was adopted.
+The claims have the answer already: a request is a repeat if it describes the appointment as its holder last placed it. That will hold for an owner's move too.
+
+## Private fields
+
+A second note beside the claim would have needed its own edits, history and room. They are instead a ciphertext in a field of the sealed load, which release 0.2.0 ignores. Base64 makes that a third larger, and bytes after the JSON would have made the load unreadable to that release.
+A load with none is sealed byte for byte as before.
+
+## Sheets
+
+A plain import goes in steps of 500 rows. A sync cannot, since its first row may want the time that its last gives up. It is one request, whose rows go in rounds.
+A request key would need a marker for each unchanged row to keep its promise, which is 5,000 writes for a run that needs none. So a synced sheet refuses one.
+
+Workbooks are read with calamine, cell by cell. Its usual call fills the whole rectangle, so a file of 5 KB with one cell at XFD1048576 would ask for 17 billion cells.
+
+RESULTS
