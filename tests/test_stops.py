@@ -135,6 +135,34 @@ def test_an_eviction_and_a_mark_are_reported_and_not_undone(here: Dock) -> None:
     assert ("marked" in here.put("11:00", rebook=True)["error"], here.doors()) == (True, ["09:00"])
 
 
+def test_a_lost_time_stays_lost_unless_a_dispatcher_has_booked_it_again(here: Dock) -> None:
+    here.rule(here.put("08:00"), "evicted")
+    assert [here.put("08:00", **more)["result"] for more in ({"minutes": 90}, {"door": "2"})] == ["taken"] * 2
+    again = here.book("08:00", door="2")
+    adopted = here.put("08:00")
+    assert (adopted["result"], adopted["appointment"]["id"]) == ("booked", again)
+    here.rule(adopted, "no_show")
+    assert ("once that has ended" in here.put("12:00", rebook=True)["error"], here.doors()) == (True, ["08:00"])
+
+
+def test_a_stop_that_changes_facility_stays_firm_and_takes_no_other_visit(here: Dock) -> None:
+    other = here.name[:30] + "-2"
+    here.federation.add_facility("b0", other)
+    here.put("08:00")
+    delivery = here.federation.book("b1", other, at("14:00"), f"{here.name}/7")
+    assert delivery in here.put("09:00", facility=other)["error"]
+    moved = here.put("09:00", facility=other, second_door=True, hold_seconds=60)
+    assert (moved["appointment"]["state"], here.doors(), here.doors(other)) == ("booked", [], ["09:00", "14:00"])
+
+
+def test_a_row_keeps_a_type_of_load_and_confirms_no_hold_that_it_doubts(federation: Federation, dock: str) -> None:
+    federation.add_facility("b0", dock, load_types={"reefer": {"minutes": 60}})
+    federation.book("b1", dock, at("08:00"), f"{dock}1", load_type="reefer")
+    federation.book("b1", dock, at("10:00"), f"{dock}2", hold_seconds=600)
+    typed, held = Dock(federation, dock).sync("1,1,8:00,9:00,New,Sam,1", "2,1,10:00,11:00,On hold,Sam,1")
+    assert (typed["appointment"]["load_type"], held["result"]) == ("reefer", "invalid")
+
+
 def test_a_change_of_facility_is_all_or_nothing_and_keeps_an_approval(here: Dock) -> None:
     other = here.name[:30] + "-2"
     here.federation.add_facility("b0", other, doors=["1"], requires_approval=True)
@@ -192,6 +220,9 @@ def test_only_a_row_that_plainly_says_so_cancels(here: Dock) -> None:
     invoice = here.export("1,DEL,8:00,9:00,Void,Sam,1").replace("Status", "Invoice Status")
     assert changes(batch(here.federation, invoice, sync=True, **MAPPING)["rows"]) == ["invalid"]
     assert changes(here.sync("1,DEL,8:00,9:00,Void,Sam,1", "1,del,10:00,11:00,New,Sam,1")) == ["invalid"] * 2
+    for heading, status in [("Cancel Requested", ""), ("Cancel Code", ""), ("Cancelled", "Booked")]:
+        flagged = here.export(f"1,DEL,8:00,9:00,{status},Sam,1,1").replace(HEADER, f"{HEADER},{heading}")
+        assert changes(batch(here.federation, flagged, sync=True, **MAPPING)["rows"]) == ["invalid"]
     assert here.doors() == ["08:00"]
 
 

@@ -37,4 +37,12 @@ A request key would need a marker for each unchanged row to keep its promise, wh
 
 Workbooks are read with calamine, cell by cell. Its usual call fills the whole rectangle, so a file of 5 KB with one cell at XFD1048576 would ask for 17 billion cells.
 
+## What tests found
+
+The generated histories found that a hold which lapses between a cancellation's read and its block was answered as cancelled.
+Of 66 variants of one export, two were misread. Headings in capitals edited every appointment, and a line break in a cell made the phone number `555-0101` look like another row's time.
+
+A separate review found eight more, each now in `tests/test_stops.py` or beside its rule. The worst were that a column `Cancel Requested` cancelled, and that `7001.01` moved the truck of `7001.1`.
+It also gave a stop two doors, by booking anew after a no-show that the owner then took back. So a no-show is now replaced only once it has ended.
+
 RESULTS

@@ -1365,6 +1365,8 @@ export interface components {
         };
         /** @description What became of one row in one week. */
         BatchRow: {
+            /** @description With `sync`, whether the stop takes an appointment that its load had already. */
+            adopted?: boolean;
             appointment?: components["schemas"]["Appointment"] | null;
             /** @description With `sync`, what was done, or would be. A row that is refused has none. */
             change?: components["schemas"]["StopChange"];
@@ -2449,7 +2451,7 @@ export interface components {
             } | null;
             /**
              * @description Ask for this time even though the facility's owner has evicted, moved or stranded the appointment that had it. After a
-             *     no-show or a visit that is over, book another.
+             *     visit that is over, book another.
              */
             rebook?: boolean;
             /** @description Book it beside any appointments of its load there that are no stop's, and that it does not describe. */

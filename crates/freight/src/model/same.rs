@@ -84,10 +84,30 @@ fn lowered(name: &str) -> (String, String) {
     (name, whole)
 }
 
-/// The one of a name's [readings](Load::readings) that keeps its numbers apart. Stored keys are made from it, so it must not change.
+/// The one form of a name by which a stop is known. It keeps apart what the [readings](Load::readings) only may join: `1-12` and
+/// `11-2`, and `7001.1` and `7001.01`. Stored keys are made from it, so it must not change.
 pub fn strictest_reading(name: &str) -> String {
     let (name, whole) = lowered(name);
-    Some(apart(&whole)).filter(|reading| !reading.is_empty()).unwrap_or(name)
+    let is_digit = |each: char| each.is_ascii_digit();
+    let is_group = |(nth, group): (usize, &str)| {
+        group.chars().all(is_digit) && (group.len() == 3 || nth == 0 && group.len() < 3)
+    };
+    let whole = if whole.split(',').enumerate().all(is_group) { whole.replace(',', "") } else { whole };
+    let mut reading = String::new();
+    for part in whole.split(['.', ',']) {
+        let follows_number = reading.ends_with(is_digit);
+        let (fraction, rest) = part.split_at(if follows_number {
+            part.len() - part.trim_start_matches(is_digit).len()
+        } else {
+            0
+        });
+        let rest = apart(rest);
+        reading.extend((!fraction.is_empty()).then_some('.'));
+        reading.push_str(fraction);
+        reading.extend((follows_number && rest.starts_with(is_digit)).then_some('-'));
+        reading.push_str(&rest);
+    }
+    if reading.is_empty() { name } else { reading }
 }
 
 /// Splits `items` into the smallest groups that keep every two of the same load at the same place together, each in order.

@@ -69,11 +69,13 @@ mod tests {
         let hidden = |load, stop| {
             StopName::new(load, stop).unwrap().hidden_by(&SealingKey::from_seed([1; 32])).to_string()
         };
-        for (load, stop) in [("0098812", "01"), (" 98812.0", "1.0"), ("#98812", " 1 ")] {
+        for (load, stop) in [("0098812", "01"), (" 98812.0", "1.0"), ("#98812", " 1 "), ("98,812", "1")] {
             assert_eq!(hidden(load, stop), "8914189d7a4022f19110");
         }
         assert_eq!(hidden("L-0048", "Pickup"), hidden("l48", "PICKUP"));
-        for (one, other) in [("1-12", "11-2"), ("L10", "L100"), ("--", "++")] {
+        for (one, other) in
+            [("1-12", "11-2"), ("7001.1", "7001.01"), ("12,005", "12,5"), ("L10", "L100"), ("--", "++")]
+        {
             assert!(hidden(one, "1") != hidden(other, "1") && hidden("L", one) != hidden("L", other));
         }
     }

@@ -31,7 +31,15 @@ pub struct Found {
 impl Found {
     /// Whether it is where `order` asks, or would be if the facility's owner had left it alone.
     pub fn answers(&self, order: &Order) -> bool {
-        [&self.placed, &self.as_asked].iter().any(|placed| order.describes(placed, &self.load))
+        // An owner that has taken a door back has refused that time, at any door and for any length.
+        let is_refused = |placed: &Placed| {
+            !self.placed.state.holds_door()
+                && *placed.site.id() == order.facility
+                && (order.wanted.span().start..=order.wanted.latest).contains(&placed.span.start)
+        };
+        [&self.placed, &self.as_asked]
+            .iter()
+            .any(|placed| order.describes(placed, &self.load) || is_refused(placed))
     }
 }
 

@@ -130,6 +130,13 @@ impl Intent {
         Some(before.placed.cancelled(time).show(Some(before.load.clone())))
     }
 
+    /// What is asked for in place of `order`. A stop that changes its facility trades no firm booking for a hold.
+    fn asking(&self, order: &Order) -> Order {
+        let mut order = order.clone();
+        order.hold_seconds.take_if(|_| self.ending.as_ref().is_some_and(|it| it.state != State::Held));
+        order
+    }
+
     /// The load of the stop's appointment afterwards.
     pub fn load(&self) -> Option<&Load> {
         match &self.act {
@@ -153,16 +160,20 @@ impl Attempt<'_> {
         let intent = match &stop.order {
             Some(order) if !stop.is_cancelled => self.intend_door(stop, order, row, had)?,
             order => {
-                let before = match (had, order) {
-                    (None, Some(order)) => self.adoptable(stop, order, None)?,
-                    (had, _) => had,
+                let has_none = had.as_ref().is_none_or(|it| it.placed.claims.is_empty());
+                let before = match order.as_ref().filter(|_| has_none) {
+                    Some(order) => self.adoptable(stop, order, None)?.or(had),
+                    None => had,
                 };
                 let ending = before.as_ref().map(|it| it.placed.clone());
                 let ending = ending.filter(|it| !it.claims.is_empty() && !self.is_over(it));
                 Intent { act: Act::Drop, row, before, ending, is_adopting: false }
             }
         };
-        if let Some(Doubt::Unsure(why)) = doubt.filter(|_| intent.takes_time() || intent.ending.is_some()) {
+        let commits = intent.takes_time()
+            || intent.ending.is_some()
+            || matches!(&intent.act, Act::Keep(it) if it.confirms);
+        if let Some(Doubt::Unsure(why)) = doubt.filter(|_| commits) {
             return Err(Error::Invalid(why.clone()).into());
         }
         intent.ending.iter().try_for_each(|it| self.check_changeable(it, None))?;
@@ -184,7 +195,9 @@ impl Attempt<'_> {
     ) -> Result<Intent, Stop> {
         let mut ending = None;
         if let Some(found @ Found { placed, .. }) = &had {
-            if let Some(kept) = self.keeping(stop, order, found)? {
+            if let Some(kept) = self.keeping(stop, order, found)?
+                && !self.is_rebooked(stop, order, placed)?
+            {
                 return Ok(Intent {
                     act: Act::Keep(kept.into()),
                     row,
@@ -199,6 +212,14 @@ impl Attempt<'_> {
             }
         }
         let mut other = self.adoptable(stop, order, had.as_ref().map(|it| it.placed.id))?;
+        let is_doubtful = |it: &&Found| {
+            ending.is_some() && stop.adopt.is_none() && it.load.stop.is_none() && !it.answers(order)
+        };
+        if let Some(other) = other.as_ref().filter(is_doubtful) {
+            let why = "which may be for another of its stops. Adopt that one (`adopt`, `--adopt`), or ask for a second door \
+                (`second_door`, `--second-door`)";
+            return Err(other.placed.is_in_the_way(why).into());
+        }
         if other.is_none() && row.is_none() {
             other = self.evicted_for(stop, order)?;
         }
@@ -211,12 +232,24 @@ impl Attempt<'_> {
                 is_adopting: true,
             });
         }
-        // Details that a dispatcher has added were for the old appointment, which may have had another owner.
+        // A dispatcher's details, and a type of load, were for the old appointment, which may have had another owner.
         let kept = |it: &Found| {
-            stop.load_after(&Load { details: order.load.details.clone(), ..it.load.clone() }, &order.load)
+            let Load { details, load_type, .. } = order.load.clone();
+            stop.load_after(&Load { details, load_type, ..it.load.clone() }, &order.load)
         };
         let load = had.as_ref().map_or_else(|| Ok(order.load.clone()), kept)?;
         Ok(Intent { act: Act::Book(load), row, before: had, ending, is_adopting: false })
+    }
+
+    /// Whether `placed` has lost its door, and a dispatcher has booked the load another, just as `order` asks.
+    fn is_rebooked(&self, stop: &StopOrder, order: &Order, placed: &Placed) -> Result<bool, Stop> {
+        if !placed.claims.is_empty() {
+            return Ok(false);
+        }
+        match self.adoptable(stop, order, None) {
+            Err(doubt) if doubt.is_refusal() => Ok(false),
+            other => Ok(other?.is_some_and(|it| it.answers(order))),
+        }
     }
 
     fn check_approval(&self, stop: &StopOrder, order: &Order, placed: &Placed) -> Result<(), Stop> {
@@ -232,7 +265,7 @@ impl Attempt<'_> {
         let insists = stop.consent.rebook && self.now < order.wanted.latest;
         let is_wanting = || {
             !order.describes(placed, old)
-                || *state == State::NoShow
+                || *state == State::NoShow && self.is_over(placed)
                 || placed.check(None, self.now).stranded.is_some()
         };
         let moves = !found.answers(order) || insists && is_wanting();
@@ -242,13 +275,16 @@ impl Attempt<'_> {
         if moves {
             let is_over = self.is_over(placed);
             match state {
-                State::NoShow if is_over || insists => return Ok(None),
+                // Until then its owner can take the mark back.
+                State::NoShow if is_over => return Ok(None),
                 State::Arrived | State::Completed if is_over && insists => return Ok(None),
                 _ if state.is_mark() => {
-                    let advice = if is_over || *state == State::NoShow {
-                        ". To book the stop another visit, ask for that (`rebook`, `--rebook`)"
-                    } else {
-                        ""
+                    let advice = match state {
+                        State::NoShow => ". The stop can have another once that has ended",
+                        _ if is_over => {
+                            ". To book the stop another visit, ask for that (`rebook`, `--rebook`)"
+                        }
+                        _ => "",
                     };
                     let why = format!(
                         "the facility has marked appointment {id} as {state}, so it stays as it is{advice}"
@@ -280,7 +316,7 @@ impl Attempt<'_> {
         }
         let (id, after) = match (&intent.act, &stop.order) {
             (Act::Book(_), Some(order)) => {
-                let placing = self.book_stop(order, planned)?;
+                let placing = self.book_stop(&intent.asking(order), planned)?;
                 (Some(placing.id), After::Placing(placing.into()))
             }
             (Act::Keep(kept), Some(order)) => {
@@ -335,7 +371,7 @@ impl Attempt<'_> {
         freed: &[Claim],
     ) -> Result<Placing, Stop> {
         self.require_fresh()?;
-        let (mut order, mut id, mut ended) = (order.clone(), Id::stand_in(planned.len()), Vec::new());
+        let (mut order, mut id, mut ended) = (intent.asking(order), Id::stand_in(planned.len()), Vec::new());
         if let Act::Keep(kept) = &intent.act {
             let Placed { door, span, site, claims, .. } = &kept.found.placed;
             order.wanted =

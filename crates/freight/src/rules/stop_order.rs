@@ -48,7 +48,7 @@ pub struct StopRequest {
     #[serde(default)]
     pub give_up_approval: bool,
     /// Ask for this time even though the facility's owner has evicted, moved or stranded the appointment that had it. After a
-    /// no-show or a visit that is over, book another.
+    /// visit that is over, book another.
     #[serde(default)]
     pub rebook: bool,
     /// Book it beside any appointments of its load there that are no stop's, and that it does not describe.
@@ -153,9 +153,10 @@ impl StopOrder {
             fields.extend(new.into_iter().map(|(name, value)| (spelled(name), value)));
             fields
         };
+        let typed = if self.columns.as_ref().is_some_and(|it| !it.contains("load_type")) { old } else { new };
         Load::new(&old.load, Some(&merged(Some(&old.details), Some(&new.details))))?
             .with_private(Some(&merged(old.private.as_ref(), new.private.as_ref())))?
-            .of_type(new.load_type.as_deref())?
+            .of_type(typed.load_type.as_deref())?
             .at_stop(old.stop.as_deref().or(new.stop.as_deref()))
     }
 }

@@ -30,7 +30,7 @@ pub struct Columns {
     pub left_out: Vec<String>,
     /// The folded names of those that are not shared.
     pub withheld: Arc<BTreeSet<String>>,
-    /// The folded names of all of the sheet's columns.
+    /// The folded names of all of the sheet's columns, and `load_type` if one of them has that.
     pub all: Arc<BTreeSet<String>>,
 }
 

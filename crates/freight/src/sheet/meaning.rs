@@ -70,6 +70,8 @@ const TELLING_WORDS: [(Kind, &str); 6] = [
 const UNITS: [char; 4] = ['$', '€', '£', '%'];
 const FILLERS: &str = "appt appointment booking slot requested scheduled assigned preferred planned local facility \
     no nr num number id name code is at";
+/// Only these leave a heading sure enough to cancel by. `Cancel Requested` and `Facility Status` are not.
+const SURE_FILLERS: &str = "appt appointment booking is";
 /// These head other things too, such as a destination or a part of the country. They count only over a cell that fits.
 const COMMON_HEADINGS: [&str; 4] = ["zone", "to", "state", "action"];
 
@@ -114,6 +116,10 @@ fn is_listed(list: &str, test: impl Fn(&str) -> bool) -> bool {
 
 /// `Appt. Door No` and `appointmentDoorNumber` both have just `door`.
 fn words_of(heading: &str) -> Vec<String> {
+    words_without(FILLERS, heading)
+}
+
+fn words_without(fillers: &str, heading: &str) -> Vec<String> {
     let (mut spaced, mut last) = (String::new(), ' ');
     for each in heading.chars() {
         spaced.extend((last.is_lowercase() && each.is_uppercase()).then_some(' '));
@@ -123,7 +129,7 @@ fn words_of(heading: &str) -> Vec<String> {
     let spaced = spaced.to_lowercase();
     spaced
         .split_whitespace()
-        .filter(|word| !is_listed(FILLERS, |filler| filler == *word))
+        .filter(|word| !is_listed(fillers, |filler| filler == *word))
         .map(Into::into)
         .collect()
 }
@@ -144,18 +150,22 @@ impl Bearing {
         let telling = || TELLING_WORDS.iter().find(|(_, all)| !gist.contains(UNITS) && is_listed(all, has));
         let (kind, _) = listed.or_else(telling)?;
         let is_common = listed.is_none() || COMMON_HEADINGS.contains(&&*gist);
-        Some(Self {
-            at,
-            kind: *kind,
-            name: name.chars().take(60).collect(),
-            is_common,
-            is_plain: listed.is_some(),
-        })
+        let is_plain = listed.is_some() && words_without(SURE_FILLERS, name) == words;
+        Some(Self { at, kind: *kind, name: name.chars().take(60).collect(), is_common, is_plain })
     }
 
     /// A column that its sender has said to be of `kind`.
     pub fn stated(at: usize, name: &str, kind: Kind) -> Self {
         Self { at, kind, name: name.chars().take(60).collect(), is_common: false, is_plain: true }
+    }
+
+    /// Whether this column is surely the row's status, and has one in `record` that does not cancel.
+    pub fn has_other_status(&self, record: &StringRecord) -> bool {
+        self.kind == Kind::Status
+            && self.is_plain
+            && !self.is_common
+            && !record[self.at].is_empty()
+            && !self.cancels(record)
     }
 
     /// Whether this column of `record` says, beyond doubt, that the row is cancelled.

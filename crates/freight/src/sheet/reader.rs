@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use csv::StringRecord;
 
@@ -76,6 +77,7 @@ pub fn read_sheet(text: &str, reading: Reading, choices: Choices) -> Result<Shee
     columns
         .left_out
         .retain(|name| reader.stated.iter().chain(&reader.stop).all(|at| table.header[*at] != **name));
+    Arc::make_mut(&mut columns.all).extend(reader.fields[6].map(|_| COLUMNS[6].to_owned()));
     let row = |(number, record): &(usize, StringRecord)| {
         let cell = |at: Option<usize>| at.and_then(|at| record.get(at)).unwrap_or_default();
         let typed = reader.dated(record, date_order).and_then(|record| {
@@ -183,9 +185,11 @@ impl<'a> Reader<'a> {
         let tells = |it: &&Bearing| [Kind::Status, Kind::Cancelled].contains(&it.kind);
         let is_stated = |it: &&Bearing| self.stated.contains(&it.at);
         let any_is_stated = self.bearing.iter().filter(tells).any(|it| is_stated(&it));
+        let heeded = || self.bearing.iter().filter(|it| !any_is_stated || is_stated(it));
         self.table.check_width(record).is_ok()
             && self.doubt.is_none()
-            && self.bearing.iter().filter(|it| !any_is_stated || is_stated(it)).any(|it| it.cancels(record))
+            && heeded().any(|it| it.cancels(record))
+            && !heeded().any(|it| it.has_other_status(record))
     }
 
     /// What `record` asks for. Release 0.2.0 made the `first` of it, which names the row's request key and its id.

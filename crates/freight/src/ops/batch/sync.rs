@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use client::{Ending, Tx};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use proofs::claims::{Refusal, TAKES_MAX};
 
 use crate::error::require;
@@ -310,7 +310,8 @@ impl Run {
             .map(|group| Vec::from_iter(group.iter().map(|(at, _)| turn(takers[*at]))));
         let groups = groups.chain(others.into_iter().map(|it| vec![turn(it)]));
         let jobs = Vec::from_iter(groups.map(|group| self.clone().save_in_turn(group).boxed()));
-        in_parallel(jobs, WRITES_AT_ONCE).await.into_iter().flatten().collect()
+        // These stay in the caller's task, which counts what its request sends.
+        stream::iter(jobs).buffer_unordered(WRITES_AT_ONCE).concat().await
     }
 
     async fn save_in_turn(self, group: Vec<Turn>) -> Vec<(usize, Outcome)> {

@@ -215,7 +215,11 @@ fn stops_that_race_have_one_door_each_and_undo_nothing_that_an_owner_has_done() 
                     let (again, _) = world
                         .decide(&proved, (*broker, &stop.ask(None).unwrap()), &|it| it.intend(stop))
                         .unwrap();
-                    assert!(!again.writes(), "seed {seed}: a repeat would have {} a stop", again.change());
+                    assert!(
+                        !again.writes() || again.is_adopting && !again.takes_time(),
+                        "seed {seed}: a repeat would have {} a stop",
+                        again.change()
+                    );
                     *met.entry(
                         since.last().map_or("repeat".into(), |it| format!("repeat once {}", it.change)),
                     )
