@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | [alike](Load::likeness) | their names differ at most in case, and their details only in spelling | a request a repeat |
 //! | [the same](Load::is_same) | their names share a [reading](Load::readings) | another door a second one |
+//! | one | their names have the same [strictest reading](strictest_reading) | their stops of one name the same stop |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,6 +72,44 @@ fn decimal(name: &str) -> Option<String> {
     })
 }
 
+/// `name` in lower case, and the same without a fraction that a spreadsheet has given a whole number.
+fn lowered(name: &str) -> (String, String) {
+    let name = String::from_iter(name.trim().to_lowercase().nfkd());
+    let is_number = |text: &str| text.chars().all(|each| each.is_ascii_digit() || ",. '".contains(each));
+    // Three zeros may be thousands.
+    let whole = match name.rsplit_once(['.', ',']) {
+        Some((whole, "0" | "00")) if is_number(whole) => whole.to_owned(),
+        _ => name.clone(),
+    };
+    (name, whole)
+}
+
+/// The one form of a name by which a stop is known. It keeps apart what the [readings](Load::readings) only may join: `1-12` and
+/// `11-2`, and `7001.1` and `7001.01`. Stored keys are made from it, so it must not change.
+pub fn strictest_reading(name: &str) -> String {
+    let (name, whole) = lowered(name);
+    let is_digit = |each: char| each.is_ascii_digit();
+    let is_group = |(nth, group): (usize, &str)| {
+        group.chars().all(is_digit) && (group.len() == 3 || nth == 0 && group.len() < 3)
+    };
+    let whole = if whole.split(',').enumerate().all(is_group) { whole.replace(',', "") } else { whole };
+    let mut reading = String::new();
+    for part in whole.split(['.', ',']) {
+        let follows_number = reading.ends_with(is_digit);
+        let (fraction, rest) = part.split_at(if follows_number {
+            part.len() - part.trim_start_matches(is_digit).len()
+        } else {
+            0
+        });
+        let rest = apart(rest);
+        reading.extend((!fraction.is_empty()).then_some('.'));
+        reading.push_str(fraction);
+        reading.extend((follows_number && rest.starts_with(is_digit)).then_some('-'));
+        reading.push_str(&rest);
+    }
+    if reading.is_empty() { name } else { reading }
+}
+
 /// Splits `items` into the smallest groups that keep every two of the same load at the same place together, each in order.
 pub fn by_load<T, P: Ord + Clone>(items: Vec<T>, key: impl Fn(&T) -> (P, &Load)) -> Vec<Vec<T>> {
     fn root(parents: &[usize], nth: usize) -> usize {
@@ -109,14 +148,8 @@ impl Load {
     ///
     /// No single form would do. One that joined all of these pairs could count no zero, and would take `L10` for `L100`.
     pub fn readings(&self) -> BTreeSet<String> {
-        let name = String::from_iter(self.load.trim().to_lowercase().nfkd());
-        let is_number = |text: &str| text.chars().all(|each| each.is_ascii_digit() || ",. '".contains(each));
-        // Three zeros may be thousands.
-        let whole = match name.rsplit_once(['.', ',']) {
-            Some((whole, "0" | "00")) if is_number(whole) => whole,
-            _ => &name,
-        };
-        BTreeSet::from_iter([joined(whole), apart(whole)].into_iter().chain(decimal(&name)))
+        let (name, whole) = lowered(&self.load);
+        BTreeSet::from_iter([joined(&whole), apart(&whole)].into_iter().chain(decimal(&name)))
     }
 
     /// A short hash of each reading.

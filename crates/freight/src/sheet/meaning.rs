@@ -70,6 +70,8 @@ const TELLING_WORDS: [(Kind, &str); 6] = [
 const UNITS: [char; 4] = ['$', '€', '£', '%'];
 const FILLERS: &str = "appt appointment booking slot requested scheduled assigned preferred planned local facility \
     no nr num number id name code is at";
+/// Only these leave a heading sure enough to cancel by. `Cancel Requested` and `Facility Status` are not.
+const SURE_FILLERS: &str = "appt appointment booking is";
 /// These head other things too, such as a destination or a part of the country. They count only over a cell that fits.
 const COMMON_HEADINGS: [&str; 4] = ["zone", "to", "state", "action"];
 
@@ -81,7 +83,12 @@ const LIVE: &str = "new open active book confirm schedul plan tender accept cove
 /// These may stand beside a word for a live status.
 const NEUTRAL: &str = "to be for appt appointment load carrier";
 
-const CANCELLED: &str = "says that it is cancelled, and a sheet cancels nothing. Remove the row, and cancel any appointment that it has";
+/// A row cancels its stop only by a cell that has just one of these words. `Rejected` and `Cancel requested` are less sure.
+const CANCELLING: &str =
+    "cancel cancelled canceled cxl cxld cncl void voided delete deleted remove removed tonu";
+
+const CANCELLED: &str = "says that it is cancelled, or may be. Only a sheet that is synced cancels, and only by a column `status` that \
+    has just Cancelled, Void or Deleted. Otherwise remove the row, and cancel any appointment that it has";
 
 /// A column of some [`Kind`].
 pub struct Bearing {
@@ -89,6 +96,8 @@ pub struct Bearing {
     pub kind: Kind,
     name: String,
     is_common: bool,
+    /// Whether its heading is just that of its kind, and so is not of another stop, or of an invoice.
+    is_plain: bool,
 }
 
 /// What such columns say of one row's times, which can be worked out only by its facility's clocks.
@@ -107,6 +116,10 @@ fn is_listed(list: &str, test: impl Fn(&str) -> bool) -> bool {
 
 /// `Appt. Door No` and `appointmentDoorNumber` both have just `door`.
 fn words_of(heading: &str) -> Vec<String> {
+    words_without(FILLERS, heading)
+}
+
+fn words_without(fillers: &str, heading: &str) -> Vec<String> {
     let (mut spaced, mut last) = (String::new(), ' ');
     for each in heading.chars() {
         spaced.extend((last.is_lowercase() && each.is_uppercase()).then_some(' '));
@@ -116,7 +129,7 @@ fn words_of(heading: &str) -> Vec<String> {
     let spaced = spaced.to_lowercase();
     spaced
         .split_whitespace()
-        .filter(|word| !is_listed(FILLERS, |filler| filler == *word))
+        .filter(|word| !is_listed(fillers, |filler| filler == *word))
         .map(Into::into)
         .collect()
 }
@@ -137,7 +150,33 @@ impl Bearing {
         let telling = || TELLING_WORDS.iter().find(|(_, all)| !gist.contains(UNITS) && is_listed(all, has));
         let (kind, _) = listed.or_else(telling)?;
         let is_common = listed.is_none() || COMMON_HEADINGS.contains(&&*gist);
-        Some(Self { at, kind: *kind, name: name.chars().take(60).collect(), is_common })
+        let is_plain = listed.is_some() && words_without(SURE_FILLERS, name) == words;
+        Some(Self { at, kind: *kind, name: name.chars().take(60).collect(), is_common, is_plain })
+    }
+
+    /// A column that its sender has said to be of `kind`.
+    pub fn stated(at: usize, name: &str, kind: Kind) -> Self {
+        Self { at, kind, name: name.chars().take(60).collect(), is_common: false, is_plain: true }
+    }
+
+    /// Whether this column is surely the row's status, and has one in `record` that does not cancel.
+    pub fn has_other_status(&self, record: &StringRecord) -> bool {
+        self.kind == Kind::Status
+            && self.is_plain
+            && !self.is_common
+            && !record[self.at].is_empty()
+            && !self.cancels(record)
+    }
+
+    /// Whether this column of `record` says, beyond doubt, that the row is cancelled.
+    pub fn cancels(&self, record: &StringRecord) -> bool {
+        let cell = plain(&record[self.at]);
+        let says = |words| self.is_plain && is_listed(words, |word| word == cell);
+        match self.kind {
+            Kind::Status => says(CANCELLING),
+            Kind::Cancelled => says(CANCELLING) || says("y yes true t 1 x"),
+            _ => false,
+        }
     }
 }
 
@@ -196,7 +235,7 @@ fn looks_like_a_zone(cell: &str) -> bool {
 }
 
 /// Whether `load` is what a spreadsheet leaves of one that it has taken for a number, a date or a formula.
-fn is_destroyed(load: &str) -> bool {
+pub fn is_destroyed(load: &str) -> bool {
     let are_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let is_rounded = load.to_lowercase().split_once("e+").is_some_and(|(digits, power)| {
         let (whole, fraction) = digits.split_once(['.', ',']).unwrap_or((digits, "0"));

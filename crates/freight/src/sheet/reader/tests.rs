@@ -16,7 +16,11 @@ fn sheet_in(zone: &str, text: &str, share: &[&str], ignore: &[&str]) -> String {
         Err(why) => format!("{} invalid: {why}\n", row.number),
     };
     let [share, ignore] = &[share, ignore].map(|names| Vec::from_iter(names.iter().map(ToString::to_string)));
-    match read_sheet(&text.replace('@', "F,2027-02-01"), Reading::Present, Choices { share, ignore }) {
+    match read_sheet(
+        &text.replace('@', "F,2027-02-01"),
+        Reading::Present,
+        Choices { share, ignore, ..Choices::default() },
+    ) {
         Ok(sheet) => sheet.rows.into_iter().map(show).collect(),
         Err(why) => format!("refused: {why}"),
     }
@@ -241,4 +245,11 @@ fn a_row_is_marked_as_release_0_2_0_read_it() {
         ask_of_row(&order, None).unwrap().as_marked(),
         r#"["book","f",[1920,60,null],{"details":{"Door No":"3","Rate":"2300","TZ":"+01:00"},"load":"L1"}]"#
     );
+}
+
+#[test]
+fn a_line_break_in_a_cell_makes_no_row_of_the_cells_after_it() {
+    let shifted =
+        "load,facility,name,start,minutes,phone,a\nL1,F,\"Joliet\nDC\",2027-02-01 8:00,60,555-0101,x";
+    assert_eq!(sheet(shifted), sheet(&shifted.replace("\nDC", "")));
 }
