@@ -39,10 +39,25 @@ Workbooks are read with calamine, cell by cell. Its usual call fills the whole r
 
 ## What tests found
 
-The generated histories found that a hold which lapses between a cancellation's read and its block was answered as cancelled.
+The generated histories found that a hold which lapses between a cancellation's read and its block was answered as cancelled, and that load `7.000` got a door beside load `7` if both asked for the same time.
 Of 66 variants of one export, two were misread. Headings in capitals edited every appointment, and a line break in a cell made the phone number `555-0101` look like another row's time.
 
 A separate review found eight more, each now in `tests/test_stops.py` or beside its rule. The worst were that a column `Cancel Requested` cancelled, and that `7001.01` moved the truck of `7001.1`.
 It also gave a stop two doors, by booking anew after a no-show that the owner then took back. So a no-show is now replaced only once it has ended.
 
-RESULTS
+## Time
+
+An unoptimized build, with four peers on five shared cores of a busy machine, so the times are rough. An optimized build has not been timed.
+The export has 5,000 rows of 18 columns at 500 facilities, of which a few are far busier than the rest. Each column is one run, in seconds.
+
+| run | each write a task of its own | writes in the request's task, as built |
+| --- | --- | --- |
+| all new, as a dry run | 5.4 | 4.2 |
+| all new | 8.8 | 9.9 |
+| unchanged, twice | 6.9 and 6.3 | 4.5 and 6.2 |
+| unchanged, as a workbook | 7.9 | 5.7 |
+| a fifth changed, as a dry run | 7.5 | 4.8 |
+| a fifth moved, edited or cancelled | 8.2 | 6.6 |
+
+The runs that write nothing differ only by noise. Writes stay in the request's task because that counts what it sends.
+An unchanged row costs over half as much as a new one, since each replays its own appointment. A profile was flat. To open a facility's rows together is the next thing to try.

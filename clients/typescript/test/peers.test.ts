@@ -121,19 +121,6 @@ describe("real peers", { timeout: 600_000 }, () => {
     assert.deepEqual(answers.map(({ result }) => result).sort(), ["booked", "taken", "taken"]);
   });
 
-  test("a stop is booked, left alone, synced by a sheet and cancelled", async () => {
-    const path = "/v1/loads/{load}/stops/{stop}";
-    const params = { path: { load: "S/1", stop: "pickup" } };
-    const { load: _, ...stop } = { ...wish("S/1"), start: `${day}T17:00:00Z` };
-    const put = async () => (await ok(owner.PUT(path, { params, body: { ...stop, private: { rate: 2300 } } }))).change;
-    assert.deepEqual([await put(), await put()], ["booked", "none"]);
-    assert.deepEqual((await ok(owner.GET(path, { params }))).appointment.private, { rate: 2300 });
-    const csv = `facility,start,minutes,load,stop,Rate\n${stop.facility},${stop.start},${stop.minutes},S/1,pickup,2400`;
-    const { rows } = await ok(owner.POST("/v1/appointment-batches", { body: { csv, sync: true, private: ["Rate"] } }));
-    assert.deepEqual(rows[0]?.appointment?.private, { Rate: "2400" });
-    assert.equal((await ok(owner.DELETE(path, { params }))).change, "cancelled");
-  });
-
   test("the guide's example works", async () => {
     assert((await readFile("README.md", "utf8")).includes(await readFile("test/example.ts", "utf8")));
     const { url, token } = federation.gateway(0);
@@ -141,6 +128,20 @@ describe("real peers", { timeout: 600_000 }, () => {
       env: { GATEWAY: url, TOKEN: token },
     });
     assert.equal(stdout, "L123 booked\n");
+  });
+
+  test("a stop is booked, left alone, synced by a sheet and cancelled", async () => {
+    const client = connect(federation.gateway(3));
+    const path = "/v1/loads/{load}/stops/{stop}";
+    const params = { path: { load: "S/1", stop: "pickup" } };
+    const { load: _, ...stop } = { ...wish("S/1"), start: `${day}T17:00:00Z` };
+    const put = async () => (await ok(client.PUT(path, { params, body: { ...stop, private: { Rate: 2300 } } }))).change;
+    assert.deepEqual([await put(), await put()], ["booked", "none"]);
+    assert.deepEqual((await ok(client.GET(path, { params }))).appointment.private, { Rate: 2300 });
+    const csv = `facility,start,minutes,load,stop,Rate\n${stop.facility},${stop.start},${stop.minutes},S/1,pickup,2400`;
+    const { rows } = await ok(client.POST("/v1/appointment-batches", { body: { csv, sync: true, private: ["Rate"] } }));
+    assert.deepEqual(rows[0]?.appointment?.private, { Rate: "2400" });
+    assert.equal((await ok(client.DELETE(path, { params }))).change, "cancelled");
   });
 
   test("mistakes are refused, and are not sent again", async () => {

@@ -113,7 +113,9 @@ impl Attempt<'_> {
             return Ok(Some(named.ok_or_else(|| Error::Conflict(why()))?));
         }
         let is_named = |it: &Found| it.load.stop.is_some() && stop.may_have(&it.load);
-        let is_for_another_row = |it: &Found| order.parts().0.iter().any(|other| it.answers(other));
+        let (rows, own) = order.parts();
+        let is_for_another_row =
+            |it: &Found| rows.iter().enumerate().any(|(nth, other)| nth != own && it.answers(other));
         all.retain(|it| match it.placed.is_awaited(self.now) {
             _ if it.answers(order) && stop.may_have(&it.load) => true,
             true => is_named(it) || !stop.consent.second_door && !is_for_another_row(it),

@@ -255,7 +255,7 @@ pub fn run(command: Command) -> ExitCode {
             })
         }
         Command::Import(import) => import.run(),
-        Command::Stop(command) => stop::run(command),
+        Command::Stop(command) => stop::run(command, in_words),
         Command::Trip { file, how } => how.run(|gateway| {
             let read = || how.json(Some(gateway), &home::read_text(&file)?);
             trip(gateway, read().with_context(|| format!("cannot read {}", file.display()))?, &how)

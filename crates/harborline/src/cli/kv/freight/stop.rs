@@ -4,10 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
 use freight::typed::{check_ends, on_day_of, with_date};
-use freight::{Details, StopRequest};
+use freight::{Appointment, Details, StopRequest};
 use gateway::freight::Stop;
 
-use super::appointment::in_words;
 use super::{outdated, target, when};
 use crate::cli::kv::{How, HowOnce, Remote};
 
@@ -91,7 +90,7 @@ impl Named {
     }
 }
 
-pub fn run(command: Command) -> ExitCode {
+pub fn run(command: Command, in_words: fn(&Appointment) -> String) -> ExitCode {
     match command {
         Command::Put(put) => put.how.run(|gateway| put.send(gateway)),
         Command::Show { named, how } => how.run(|gateway| {
