@@ -60,4 +60,5 @@ The export has 5,000 rows of 18 columns at 500 facilities, of which a few are fa
 | a fifth moved, edited or cancelled | 8.2 | 6.6 |
 
 The runs that write nothing differ only by noise. Writes stay in the request's task because that counts what it sends.
+A plain import of the same export took 54 s on one core in the same build. It was not profiled, or timed against the release before.
 An unchanged row costs over half as much as a new one, since each replays its own appointment. A profile was flat. To open a facility's rows together is the next thing to try.
