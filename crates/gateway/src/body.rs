@@ -15,7 +15,6 @@ use serde::de::DeserializeOwned;
 
 use super::grant::Grant;
 use super::once::Once;
-use super::reads::Since;
 use super::refusal::Refusal;
 use super::shares::Share;
 use super::{DOCUMENT, Gateway};
@@ -56,7 +55,7 @@ pub fn refuse_unless_repeat<'a>(
 ) -> BoxFuture<'a, Result<(), Refusal>> {
     Box::pin(async move {
         let Some(key) = &once.key else { return Err(refusal) };
-        let freight = gateway.freight_since(Since { min_height: None }).await;
+        let freight = gateway.fresh_freight().await;
         let freight = freight.map_err(|Refusal(_, why)| client::Error::unsettled(why))?;
         let is_repeat = match json::parse_lossy::<BatchRequest>(body) {
             Ok((batch, _)) if !batch.appointments.is_empty() => freight.has_begun(&batch, key).await?,

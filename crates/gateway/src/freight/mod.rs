@@ -129,9 +129,14 @@ impl Gateway {
         Ok(opened.get_or_try_init(open).await?.at_least(least))
     }
 
+    /// The same, for reads that are all proved fresh.
+    pub(super) async fn fresh_freight(&self) -> Result<Freight, Refusal> {
+        self.freight_since(Since { min_height: None }).await
+    }
+
     /// The same for a write. That freight cannot be opened is no refusal of a request that has a key.
     async fn freight_for(&self, headers: &HeaderMap) -> Result<(Once, Freight), Refusal> {
-        match (Once::of(headers)?, self.freight_since(Since { min_height: None }).await) {
+        match (Once::of(headers)?, self.fresh_freight().await) {
             (Once { key: Some(_) }, Err(Refusal(_, why))) => Err(client::Error::unsettled(why).into()),
             (once, freight) => Ok((once, freight?)),
         }
