@@ -46,6 +46,11 @@ impl Measurement {
         waits.get(self.due() * percent / 100).copied()
     }
 
+    /// The longest wait, if every booking succeeded.
+    pub fn slowest_ms(&self) -> Option<u64> {
+        self.waits_ms.iter().copied().max().filter(|_| self.refused + self.failed == 0)
+    }
+
     fn percentile_text(&self, percent: usize) -> String {
         self.percentile_ms(percent).map_or("never".into(), |ms| format!("{ms} ms"))
     }
@@ -111,6 +116,9 @@ impl fmt::Display for Measurement {
             self.client_bytes() / 1000,
             self.client_messages()
         )?;
+        if let Some(ms) = self.slowest_ms() {
+            write!(f, ", the slowest {ms} ms")?;
+        }
         if self.came_back > 0 {
             write!(f, ", {:.1}% came back", 100.0 * self.came_back as f64 / self.due() as f64)?;
         }

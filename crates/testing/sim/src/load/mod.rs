@@ -84,6 +84,9 @@ pub struct Load {
     /// How many members --down-at takes down.
     #[arg(long, default_value_t = 1)]
     pub down: usize,
+    /// How many of the --outsiders it takes down with them.
+    #[arg(long, default_value_t = 0)]
+    pub down_outsiders: usize,
     /// For the rates at these places in --rates, each sync of a member's disk takes up to --slow-ms.
     #[arg(long, value_delimiter = ',')]
     pub slow_at: Vec<usize>,
@@ -159,11 +162,11 @@ impl Load {
         crate::catch(|| story::stage(self.plan(seed), async |sim| self.offer(sim).await)).map(|(all, _)| all)
     }
 
-    /// Cuts or restores the power of the last members, as the `nth` rate begins.
+    /// Cuts or restores the power of the last members and the first outsiders, as the `nth` rate begins.
     fn switch_power(&self, sim: &Sim, nth: usize) {
         let was_down = self.down_at.iter().any(|spell| spell + 1 == nth);
         sim.with(|world| {
-            for host in world.hosts[..self.pool].iter_mut().rev().take(self.down) {
+            for host in world.hosts[self.pool - self.down..self.pool + self.down_outsiders].iter_mut().rev() {
                 match (was_down, self.down_at.contains(&nth)) {
                     (false, true) => host.kill(&mut world.outside, true),
                     (true, false) => host.release(&mut world.outside, 0),
