@@ -1,7 +1,7 @@
 //! Keeps a client's operations within what its servers admit. It measures nothing, and goes only by the [`Limit`].
 //!
 //! An operation starts if the window has room, or if its lane (such as a broker) is within an equal part of the window.
-//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`].
+//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`] unless the [`Waitlist`] has a place for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use protocol::gate::LONG_STALL;
 use tokio::time::Instant;
 
 use super::fading::Fading;
+use super::waitlist::Waitlist;
 
 pub const REFUSAL_WAIT: Duration = Duration::from_millis(875);
 /// Once transactions have waited this long for a block, more would only leave a backlog. They wait, and later are refused.
@@ -48,6 +49,11 @@ impl Limit {
     pub fn of_stall(stalled: Duration) -> Option<Self> {
         (stalled > STALL_HOLDS).then_some(Self { window: 2.0, sheds: stalled > LONG_STALL })
     }
+
+    /// Whether a stall of this length may still be a hiccup. The callers of a longer one are all refused.
+    pub fn stall_allows_waitlist(stalled: Duration) -> bool {
+        stalled <= 2 * LONG_STALL
+    }
 }
 
 /// Where an operation waits.
@@ -66,12 +72,15 @@ pub struct Controller<L, T> {
     /// The most operations that have lately ended in a second.
     best_rate: Fading,
     refused_at: Option<Instant>,
-    /// The first refusal of the present overload.
+    /// When the backlog began that led to the present overload's first refusal.
     overloaded_since: Instant,
     /// When the last of the refused callers has been asked back.
     returns_until: Instant,
     running: usize,
     queue: fair::Queue<(), L, (), (u64, T)>,
+    /// When the queue was last empty.
+    backlog_since: Instant,
+    waitlist: Waitlist,
     /// Those with operations that run or wait.
     lanes: BTreeMap<L, Lane>,
     tickets: u64,
@@ -98,6 +107,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             returns_until: now,
             running: 0,
             queue,
+            backlog_since: now,
+            waitlist: Waitlist::default(),
             lanes: BTreeMap::new(),
             tickets: 0,
         }
@@ -106,6 +117,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Call this before any other method, whenever time has passed.
     pub fn advance(&mut self, now: Instant) {
         self.now = now;
+        if self.queue.is_empty() {
+            self.backlog_since = now;
+        }
     }
 
     /// Once refusals have begun they stay prompt, whatever one server says.
@@ -142,14 +156,35 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         starts
     }
 
+    /// Whether the waitlist has a place for the last of this many operations.
+    fn has_places_for(&self, operations: usize) -> bool {
+        operations as f64 <= self.waitlist.places(self.now - self.backlog_since).ceil()
+    }
+
+    /// Whether the waitlist has a place for every operation that waits.
+    pub fn has_places_for_all(&self) -> bool {
+        self.has_places_for(self.queue.len())
+    }
+
+    /// See [`Waitlist::stretch`].
+    pub fn stretch(&self) -> f64 {
+        self.waitlist.stretch(self.now - self.backlog_since, self.queue.len())
+    }
+
+    /// Notes that an operation which could have had a place on the waitlist is refused.
+    pub fn shorten_waitlist(&mut self) {
+        self.waitlist.note_refusal(self.now - self.backlog_since);
+    }
+
     /// Queues an operation that did not run at once. In an overload a queue is only delay, so a lane that is being refused
-    /// keeps a short one.
-    pub fn wait(&mut self, lane: L, waker: T) -> Ticket<L> {
+    /// keeps a short one, unless the operation `may_be_listed` and finds a place.
+    pub fn wait(&mut self, lane: L, waker: T, may_be_listed: bool) -> Ticket<L> {
         let now = self.now;
         self.tickets += 1;
         let short = (self.limit.window as usize / 4 / self.lanes.len()).max(1);
         let is_refused = self.lanes[&lane].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
-        if !is_refused || !self.limit.sheds || self.queue.weight_of_broker(&(), &lane) < short {
+        let has_place = may_be_listed && self.has_places_for(self.queue.len() + 1);
+        if !is_refused || !self.limit.sheds || has_place || self.queue.weight_of_broker(&(), &lane) < short {
             _ = self.queue.push(((), lane, ()), (self.tickets, waker), 1);
         }
         Ticket { lane, number: self.tickets }
@@ -167,7 +202,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     pub fn refuse(&mut self, lane: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
-            self.overloaded_since = now;
+            self.overloaded_since = self.backlog_since;
         }
         self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
@@ -194,7 +229,10 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Counts an operation out.
     pub fn leave(&mut self, lane: L, has_run: bool) {
         self.running -= usize::from(has_run);
-        self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
+        if has_run {
+            self.ended_at = Some(self.now);
+            self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
+        }
         self.ended.add(self.now, RATE_SPAN, has_run.into());
         let rate = self.ended.at(self.now, RATE_SPAN) / RATE_SPAN.as_secs_f64();
         self.best_rate.raise_to(self.now, BEST_RATE_SPAN, rate);

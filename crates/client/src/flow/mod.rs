@@ -9,5 +9,7 @@ pub mod estimator;
 mod fading;
 pub mod grant;
 pub mod lag;
+pub mod slow_start;
 #[cfg(test)]
 mod tests;
+mod waitlist;

@@ -50,8 +50,13 @@ fn link_of(client: u16) -> PeerKey {
 impl Servers for (&Model, u16) {
     fn limit(&self) -> Limit {
         let ((model, client), now) = (*self, Instant::now());
+        let ModelClient { admission, grant, .. } = model.client(client);
         Limit::of_stall(model.silence())
-            .unwrap_or_else(|| combine(now, &[(*model.client(client).grant.lock(), true)]))
+            .unwrap_or_else(|| admission.stretch(combine(now, &[(*grant.lock(), true)])))
+    }
+
+    fn allow_waitlist(&self) -> bool {
+        Limit::stall_allows_waitlist(self.0.silence())
     }
 
     fn refresh(&self) {

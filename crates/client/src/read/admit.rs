@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use proofs::{Hash, PeerKey, Shard};
-use protocol::gate::ALLOWANCE_LIFE;
+use protocol::gate::{ALLOWANCE_LIFE, LONG_STALL};
 use protocol::wire::{Allowance, LoadReport, Message, Service};
 use tokio::time::Instant;
 
@@ -79,8 +79,11 @@ impl Servers for Group<'_> {
         }
         let grant = |(server, works): (Arc<Remote>, _)| (*server.grant(self.service()), works);
         let limit = combine(Instant::now(), &Vec::from_iter(self.servers().into_iter().map(grant)));
-        let free = READS_MAX.saturating_sub(self.0.allowances.reading.load(Relaxed)).max(SHARD_READS_MIN);
-        let own = self.1.map_or(self.0.allowances.start_window.load(Relaxed), |_| free);
+        let Allowances { writes, slow_start, reading, .. } = &self.0.allowances;
+        let (limit, own) = match self.1 {
+            None => (writes.stretch(limit), slow_start.lock().window(Instant::now())),
+            Some(_) => (limit, READS_MAX.saturating_sub(reading.load(Relaxed)).max(SHARD_READS_MIN)),
+        };
         Limit { window: limit.window.min(own as f64), ..limit }
     }
 
@@ -97,6 +100,11 @@ impl Servers for Group<'_> {
         }
     }
 
+    /// Only a request's own admission has a waitlist, so that no request waits on two.
+    fn allow_waitlist(&self) -> bool {
+        self.1.is_none() && Limit::stall_allows_waitlist(self.0.stalled_for())
+    }
+
     /// A stall may well last as long again. Its callers come back spread over that time.
     fn retry_after(&self) -> Option<Duration> {
         self.stall_limit()?;
@@ -107,6 +115,9 @@ impl Servers for Group<'_> {
 impl Core {
     /// A request that is admitted here, and at its first read, is never refused by this client afterwards.
     pub async fn admit_write(&self, broker: PeerKey) -> Result<Permit<'_, PeerKey>, Error> {
+        if self.stalled_for() > LONG_STALL {
+            self.allowances.slow_start.lock().restart(Instant::now());
+        }
         self.allowances
             .writes
             .enter(broker, Duration::ZERO, Group(self, None))
@@ -131,9 +142,7 @@ impl Core {
 
     /// One step of slow start.
     pub fn widen_start(&self) {
-        let window = &self.allowances.start_window;
-        if (window.load(Relaxed) as f64) < Limit::NONE.window {
-            window.fetch_add(2, Relaxed);
+        if self.allowances.slow_start.lock().widen() {
             self.review_writes();
         }
     }

@@ -8,10 +8,7 @@ use tokio::time::Instant;
 
 use crate::flow::admission::{Admission, Permit};
 use crate::flow::lag::ReadLag;
-
-/// Slow start, as in TCP: no server can limit a new client's requests before they reach it. So the client begins with room for
-/// this many, and each receipt makes room for two more.
-const FIRST_WINDOW: usize = 256;
+use crate::flow::slow_start::SlowStart;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReadKind {
@@ -23,7 +20,7 @@ pub enum ReadKind {
 pub struct Allowances {
     /// Brokers take turns.
     pub writes: Admission<PeerKey>,
-    pub start_window: AtomicUsize,
+    pub slow_start: Mutex<SlowStart>,
     /// By shard.
     pub reads: Vec<std::sync::OnceLock<Box<Admission<ReadKind>>>>,
     pub reading: AtomicUsize,
@@ -41,7 +38,7 @@ impl Allowances {
     pub fn new(shards: Shards) -> Self {
         Self {
             writes: Admission::new(|_| 1),
-            start_window: FIRST_WINDOW.into(),
+            slow_start: Mutex::default(),
             reads: shards.all().map(|_| Default::default()).collect(),
             reading: AtomicUsize::new(0),
             read_lag: Mutex::default(),

@@ -1,0 +1,70 @@
+//! How many operations a client holds for their turn, where it would otherwise refuse them.
+//!
+//! A limit does not say whether a hiccup or a surge has caused it, but the backlog does. A hiccup's backlog grows no faster
+//! than the client's usual load, since at worst nothing is served. A surge's grows much faster. So places open at a little over
+//! the usual rate, from the moment that the backlog began, and a backlog that overflows them early closes the list.
+//!
+//! Only operations that met no overload earn places, and refusals use them up. A client that starts in an overload, or stays
+//! in one, therefore has no waitlist, and no standing queue. See journal/decisions/waitlist.md.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The usual load is that of about this many seconds.
+const SPAN: f64 = 10.0;
+/// Places open at this many times the usual rate.
+const HEADROOM: f64 = 1.5;
+/// The list holds this many spans of the usual load at most.
+const SPANS_MAX: f64 = 1.5;
+/// Calls come at random, so there are places for this many standard deviations besides.
+const DEVIATIONS: f64 = 2.5;
+/// How many earned operations a refusal uses up.
+const REFUSAL_COST: f64 = 0.5;
+/// With this many seconds of the usual load on the list, the window is doubled.
+const STRETCH_SECONDS: f64 = 5.0;
+/// A backlog that overflows the list within this time is a surge's.
+const SURGE_SHOWS_IN: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub struct Waitlist {
+    /// The operations that ended within about the last [`SPAN`] with no overload, less what refusals have used up.
+    earned: f64,
+    /// How many seconds of that span the client has been at work for.
+    seconds: f64,
+    ended_at: Option<Instant>,
+}
+
+impl Waitlist {
+    /// An operation has ended. The clock of the usual load stands still unless things are `calm`.
+    pub fn note_end(&mut self, now: Instant, calm: bool) {
+        let gap = self.ended_at.replace(now).map_or(0.0, |at| (now - at).as_secs_f64());
+        if calm {
+            let kept = (-gap / SPAN).exp();
+            (self.earned, self.seconds) =
+                (self.earned * kept + 1.0, self.seconds * kept + SPAN * (1.0 - kept));
+        }
+    }
+
+    pub fn note_refusal(&mut self, backlog_age: Duration) {
+        self.earned = if backlog_age <= SURGE_SHOWS_IN { 0.0 } else { (self.earned - REFUSAL_COST).max(0.0) };
+    }
+
+    /// How many may be on the list, once operations have been waiting for so long without a break.
+    pub fn places(&self, backlog_age: Duration) -> f64 {
+        let spans = HEADROOM * backlog_age.as_secs_f64() / self.seconds.max(1.0);
+        let expected = self.earned * spans.min(SPANS_MAX);
+        expected + DEVIATIONS * (expected + self.earned.min(1.0)).sqrt()
+    }
+
+    /// By what factor the window grows, with so many `waiting`. Servers give every broker the same window, so without this
+    /// an unlucky client would stay far behind the others. Servers see the further load, and lower their windows to match.
+    pub fn stretch(&self, backlog_age: Duration, waiting: usize) -> f64 {
+        if backlog_age <= SURGE_SHOWS_IN {
+            return 1.0;
+        }
+        // A handful of operations says little of the usual rate.
+        let spans = (waiting as f64).min(self.places(backlog_age)) / self.earned.max(4.0);
+        1.0 + (spans * self.seconds).min(SPANS_MAX * SPAN) / STRETCH_SECONDS
+    }
+}
