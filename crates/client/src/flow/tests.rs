@@ -342,6 +342,38 @@ async fn a_limit_that_only_delays_holds_nothing_for_ever() {
     assert!(matches!(next, Ok(Err(crate::Error::Overloaded { .. }))));
 }
 
+/// The servers have been serving ten a second, and then admit nothing ever again.
+#[tokio::test(start_paused = true)]
+async fn the_waitlist_holds_the_usual_load_for_20_s_at_most_and_none_of_a_surge() {
+    struct Fixed(Limit);
+    impl Servers for Fixed {
+        fn limit(&self) -> Limit {
+            self.0
+        }
+
+        fn refresh(&self) {}
+
+        fn allow_waitlist(&self) -> bool {
+            true
+        }
+    }
+    for (rate, refused_after) in [(10, 19 * SECOND..21 * SECOND), (50, Duration::ZERO..SECOND)] {
+        let admission = Admission::new(|_| 1);
+        for _ in 0..300 {
+            drop(admission.enter(0, Duration::ZERO, Fixed(Limit::NONE)).await.unwrap());
+            sleep(SECOND / 10).await;
+        }
+        let call = async |nth| {
+            sleep(nth * SECOND / rate).await;
+            let (began, closed) = (Instant::now(), Fixed(Limit { window: 0.0, sheds: true }));
+            assert!(admission.enter(0, Duration::ZERO, closed).await.is_err());
+            began.elapsed()
+        };
+        let waits = futures::future::join_all((0..5 * rate).map(call)).await;
+        assert!(waits.iter().all(|wait| refused_after.contains(wait)), "{waits:?}");
+    }
+}
+
 /// Keepers answer 2,000 questions a second, and are asked three times that.
 #[tokio::test(start_paused = true)]
 async fn a_hundred_clients_do_not_bury_the_keepers() {

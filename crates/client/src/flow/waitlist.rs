@@ -12,19 +12,21 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// The usual load is that of about this many seconds.
-const SPAN: f64 = 10.0;
+const SPAN: f64 = 20.0;
 /// Places open at this many times the usual rate.
 const HEADROOM: f64 = 1.5;
-/// The list holds this many spans of the usual load at most.
-const SPANS_MAX: f64 = 1.5;
+/// The list holds this many seconds of the usual load at most, and no more than the client has worked for.
+const SECONDS_MAX: f64 = 15.0;
 /// Calls come at random, so there are places for this many standard deviations besides.
-const DEVIATIONS: f64 = 2.5;
+const DEVIATIONS: f64 = 3.0;
+/// A quiet client knows its usual rate only roughly, which adds this much variance.
+const DOUBT: f64 = 3.0;
 /// How many earned operations a refusal uses up.
 const REFUSAL_COST: f64 = 0.5;
 /// With this many seconds of the usual load on the list, the window is doubled.
 const STRETCH_SECONDS: f64 = 5.0;
 /// A backlog that overflows the list within this time is a surge's.
-const SURGE_SHOWS_IN: Duration = Duration::from_secs(4);
+const SURGE_SHOWS_IN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Waitlist {
@@ -52,9 +54,9 @@ impl Waitlist {
 
     /// How many may be on the list, once operations have been waiting for so long without a break.
     pub fn places(&self, backlog_age: Duration) -> f64 {
-        let spans = HEADROOM * backlog_age.as_secs_f64() / self.seconds.max(1.0);
-        let expected = self.earned * spans.min(SPANS_MAX);
-        expected + DEVIATIONS * (expected + self.earned.min(1.0)).sqrt()
+        let seconds = (HEADROOM * backlog_age.as_secs_f64()).min(SECONDS_MAX);
+        let expected = self.earned * (seconds / self.seconds.max(1.0)).min(1.0);
+        expected + DEVIATIONS * (expected + self.earned.min(DOUBT)).sqrt()
     }
 
     /// By what factor the window grows, with so many `waiting`. Servers give every broker the same window, so without this
@@ -65,6 +67,55 @@ impl Waitlist {
         }
         // A handful of operations says little of the usual rate.
         let spans = (waiting as f64).min(self.places(backlog_age)) / self.earned.max(4.0);
-        1.0 + (spans * self.seconds).min(SPANS_MAX * SPAN) / STRETCH_SECONDS
+        1.0 + (spans * self.seconds).min(SECONDS_MAX) / STRETCH_SECONDS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// A hundred operations a second have ended for two minutes.
+    fn after_two_minutes(calm: bool) -> Waitlist {
+        let (mut list, start) = (Waitlist::default(), Instant::now());
+        (0..12_000).for_each(|nth| list.note_end(start + nth * SECOND / 100, calm));
+        list
+    }
+
+    #[test]
+    fn places_open_faster_than_a_stall_fills_them_and_slower_than_a_surge_up_to_a_bound() {
+        let list = after_two_minutes(true);
+        for seconds in 1..=10 {
+            let places_a_second = list.places(seconds * SECOND) / f64::from(seconds);
+            assert!((120.0..200.0).contains(&places_a_second), "{places_a_second}");
+        }
+        assert!(list.places(1000 * SECOND) < 2000.0);
+    }
+
+    #[test]
+    fn what_ends_in_an_overload_earns_no_place() {
+        assert_eq!(after_two_minutes(false).places(10 * SECOND), 0.0);
+    }
+
+    #[test]
+    fn one_early_refusal_closes_the_list_and_late_ones_wear_it_down() {
+        let places_after = |age, refusals| {
+            let mut list = after_two_minutes(true);
+            (0..refusals).for_each(|_| list.note_refusal(age));
+            list.places(10 * SECOND)
+        };
+        assert_eq!([places_after(SECOND, 1), places_after(10 * SECOND, 5000)], [0.0; 2]);
+        assert!(places_after(10 * SECOND, 100) > 1400.0);
+    }
+
+    #[test]
+    fn only_a_lasting_backlog_stretches_the_window_and_at_most_four_times() {
+        let list = after_two_minutes(true);
+        assert_eq!(list.stretch(SECOND, 500), 1.0);
+        assert!((1.9..2.1).contains(&list.stretch(10 * SECOND, 500)));
+        assert!(list.stretch(100 * SECOND, 100_000) <= 4.0);
+        assert_eq!(Waitlist::default().stretch(100 * SECOND, 100_000), 1.0);
     }
 }

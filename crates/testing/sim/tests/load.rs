@@ -216,6 +216,93 @@ fn the_callers_of_a_mild_overload_of_ten_seconds_are_all_served_and_leave_no_tra
     all[6..].iter().for_each(|each| assert_p99(each, ..1000));
 }
 
+/// Seven-tenths of capacity, for so many spells of 5 s.
+fn at_seven_tenths(spells: usize) -> Load {
+    with_callers_that_come_back(CAPACITY_OF_THOUSANDS * 7 / 10, spells)
+}
+
+/// How many callers were refused, even if only at first, or failed.
+fn turned_away(all: &[Measurement]) -> usize {
+    all.iter().map(|each| each.came_back + each.refused + each.failed).sum()
+}
+
+fn slowest_ms(all: &[Measurement]) -> u64 {
+    all.iter().map(|each| each.slowest_ms().unwrap_or(u64::MAX)).max().unwrap()
+}
+
+#[test]
+fn a_stall_of_three_seconds_at_seven_tenths_of_capacity_refuses_no_one_and_costs_under_eight() {
+    let all = measure(&Load { seconds: 3, stall_at: vec![4], ..at_seven_tenths(10) });
+    assert!(all[4].blocks <= 1, "nothing stalled");
+    assert_eq!(turned_away(&all), 0);
+    assert!(slowest_ms(&all) <= 8000, "a caller waited {} ms", slowest_ms(&all));
+}
+
+#[test]
+fn a_stall_of_ten_seconds_at_seven_tenths_of_capacity_costs_no_caller_over_22() {
+    let all = measure(&Load { stall_at: vec![2, 3], ..at_seven_tenths(10) });
+    assert_eq!(all[3].blocks, 0);
+    let calls: usize = all.iter().map(|each| each.waits_ms.len()).sum();
+    assert!(100 * turned_away(&all) < 3 * calls, "{} of {calls} were refused", turned_away(&all));
+    assert_p99(&all[9], ..1000);
+    may_fail(slowest_ms(&all) <= 22_000, format!("a caller waited {} ms", slowest_ms(&all)));
+}
+
+#[test]
+fn a_passing_slowdown_at_seven_tenths_of_capacity_refuses_no_one() {
+    let all = measure(&Load { seconds: 4, slow_at: vec![3, 4], slow_ms: 600, ..at_seven_tenths(7) });
+    assert!(all[3].goodput() < all[2].goodput() * 2 / 3, "nothing was slow");
+    assert_eq!(turned_away(&all), 0);
+}
+
+/// Every member of so small a pool is a batcher and a keeper, and one of these two leads.
+#[test]
+fn a_tenth_of_the_peers_dying_and_returning_at_seven_tenths_of_capacity_costs_under_a_second() {
+    let all = measure(&Load { down_at: vec![2, 3], down: 2, down_outsiders: 8, ..at_seven_tenths(6) });
+    assert!(all[2].skipped_rounds > 0, "no leader died");
+    assert_eq!(turned_away(&all), 0);
+    let usual = p99_ms(&all[1]);
+    all.iter().for_each(|each| assert_p99(each, ..=usual + usual.max(1000)));
+}
+
+/// On this seed, a fifth of the callers were once refused for 10 s.
+#[test]
+fn disks_that_slow_down_under_a_few_busy_offices_get_no_one_refused() {
+    let load = Load { pool: 4, clients: 4, come_back: true, ..small(&[5000; 7]) };
+    let all = measure_with(3, &Load { slow_at: (2..7).collect(), slow_ms: 700, ..load });
+    assert!(all[6].percentile_ms(50) > all[1].percentile_ms(50).map(|ms| 2 * ms), "nothing was slow");
+    assert_eq!(turned_away(&all), 0);
+    assert_p99(&all[6], ..3000);
+}
+
+/// The excess comes to about 4 s of capacity.
+#[test]
+fn twice_the_usual_load_for_ten_seconds_makes_callers_wait_their_turn_and_sends_few_away() {
+    let mut load = at_seven_tenths(7);
+    load.rates[2..4].fill(12_500);
+    let all = measure(&load);
+    assert!(100 * turned_away(&all) < 2 * all[2..4].iter().map(|each| each.waits_ms.len()).sum::<usize>());
+    all.iter().for_each(|each| assert_p99(each, ..12_000));
+    assert_p99(&all[6], ..1000);
+}
+
+/// After 10 s at seven-tenths, five times capacity for so many spells, and then half of it for two. No caller comes back.
+fn five_times_capacity(spells: usize) -> Vec<Measurement> {
+    let mut load = Load { come_back: false, ..at_seven_tenths(spells + 4) };
+    load.rates[2..].fill(CAPACITY_OF_THOUSANDS / 2);
+    load.rates[2..2 + spells].fill(5 * CAPACITY_OF_THOUSANDS);
+    measure(&load)
+}
+
+#[test]
+fn five_times_capacity_keeps_goodput_piles_nothing_up_and_leaves_no_trace() {
+    let all = five_times_capacity(5);
+    assert!(all[2..7].iter().map(Measurement::goodput).sum::<u64>() / 5 > CAPACITY_OF_THOUSANDS * 9 / 10);
+    assert!(all[3..].iter().all(|each| each.under_way < all[2].under_way));
+    assert_eq!(turned_away(&all[8..]), 0);
+    assert_p99(&all[8], ..1000);
+}
+
 /// Each client has two brokers.
 #[test]
 fn an_overloaded_client_spares_a_quiet_broker() {
