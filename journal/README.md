@@ -40,6 +40,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [a-members-limit-with-instalments](measurements/a-members-limit-with-instalments.md) | Members with machines of their own stop at 23,500 to 28,300 bookings a second, and deciding is why |
 | [no-one-up-to-ask](testing/no-one-up-to-ask.md) | An ordeal struck again because every survivor was down |
 | [one-signal](decisions/one-signal.md) | A gate with one signal and a waitlist: built, raced, and not merged |
+| [waitlist](decisions/waitlist.md) | A gateway holds a hiccup's callers for their turn, and still refuses a surge's at once |
 | [instalments-and-dense-forms-raced](measurements/instalments-and-dense-forms-raced.md) | What those changes gained together, against their parent and against 0.2.0 |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |

@@ -56,7 +56,7 @@ The excess under way comes in the first 5 s. On the two seeds that we followed w
 
 ## Closing only on a backlog that lasts: built, and not taken
 
-Two samples over the target, 0.8 s apart, close a gate, even while the backlog drains. Branch `gate-lasting` instead adds up the wait's excess over the target while the wait is not falling, and closes at 0.4 s².
+Two samples over the target, 0.8 s apart, close a gate, even while the backlog drains. A variant, whose code was not kept, instead adds up the wait's excess over the target while the wait is not falling, and closes at 0.4 s².
 That is a wait of a third of a second for 2 s. It passes the same tests, and mends "offices".
 
 It was not taken, since it lets in more of a surge. Besides the last row above, three times capacity for 20 s with callers that come back had a p99 of 7.4 s 15 to 20 s afterwards, against 1.9 s before and 1.1 s with the first window alone.

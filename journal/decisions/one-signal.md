@@ -1,7 +1,7 @@
 # One signal, and a waitlist
 
-**This design is built on the branch `gate` (209ce735), and is not merged.** It fails one existing test, and is worse than the present gate in [some cases](#what-is-left).
-It would replace the gate of [the first window](first-window.md), and that branch's `docs/design/overload.md` has the rules. Figures are of `harborline-sim 1 --load`, one run each, with the cases of that entry.
+**This design was built and not merged, and its code was not kept.** It failed one existing test, and was worse than the present gate in [some cases](#what-is-left). [A smaller waitlist](waitlist.md) followed.
+It would have replaced the gate of [the first window](first-window.md). Figures are of `harborline-sim 1 --load`, one run each, with the cases of that entry.
 "Thousands" carry 9,000 a second, and their refused callers come back.
 
 ## The problem

@@ -58,6 +58,6 @@ seats are a tenth of what a booking costs here.
 ## What gained nothing
 
 - Huge pages for the heap: 1,002 µs against 947.
-- A cache of freed blocks for each thread, in front of the allocator (the branch `lean-allocator`): 795 µs against 784.
+- A cache of freed blocks for each thread, in front of the allocator (its code was not kept): 795 µs against 784.
 - Verifying fewer certificates at keepers, which was only read and not built. A keeper already leaves a certificate
   unopened until it is asked or about 3 s pass, and one that is read from rests an answer on nearly every block.
