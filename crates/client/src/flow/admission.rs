@@ -47,6 +47,7 @@ pub struct Permit<'a, L: Ord + Copy> {
     lane: L,
     /// Until the operation runs.
     waiting: Option<(Ticket<L>, oneshot::Receiver<()>)>,
+    is_refused_elsewhere: bool,
 }
 
 impl<L: Ord + Copy> Admission<L> {
@@ -69,8 +70,10 @@ impl<L: Ord + Copy> Admission<L> {
         self.change(|controller| controller.set_limit(limit));
     }
 
+    /// Whether callers are being refused or kept on the waitlist. Servers must not lift their limits then, or every client
+    /// would start its whole list at once.
     pub fn is_refusing(&self) -> bool {
-        self.change(|controller| controller.is_refusing())
+        self.change(|controller| controller.is_refusing() || controller.has_backlog())
     }
 
     /// The `granted` limit, with a larger window if the waitlist is long.
@@ -83,21 +86,22 @@ impl<L: Ord + Copy> Admission<L> {
         }
     }
 
-    /// Waits for room, in turn with other lanes. The operation has `waited` for other room already.
+    /// Waits for room, in turn with other lanes. The operation has `waited` for other room already, which counts
+    /// against its time unless that time has passed: one that has had its turn on a waitlist is not refused out of hand.
     pub async fn enter(
         &self,
         lane: L,
         waited: Duration,
         servers: impl Servers,
     ) -> Result<Permit<'_, L>, Error> {
-        let mut due = Instant::now() + REFUSAL_WAIT.saturating_sub(waited);
+        let mut due = Instant::now() + REFUSAL_WAIT.checked_sub(waited).unwrap_or(REFUSAL_WAIT);
         let (arrived, may_be_listed, mut is_listed) = (Instant::now(), servers.allow_waitlist(), false);
         self.set_limit(servers.limit());
         let waiting = self.change(|controller| {
             let (waker, woken) = (!controller.arrive(lane)).then(oneshot::channel)?;
             Some((controller.wait(lane, waker, may_be_listed), woken))
         });
-        let mut permit = Permit { admission: self, lane, waiting };
+        let mut permit = Permit { admission: self, lane, waiting, is_refused_elsewhere: false };
         if permit.waiting.is_some() {
             servers.refresh();
         }
@@ -114,7 +118,14 @@ impl<L: Ord + Copy> Admission<L> {
                         false => due >= arrived + WAIT_MAX || self.0.lock().sheds(),
                     };
                     if woken.is_empty() && is_over {
+                        if is_listed {
+                            self.change(Controller::close_waitlist);
+                        }
                         return Err(self.refuse(lane, &servers));
+                    }
+                    if is_listed {
+                        // Nothing may be running that would bring word of a wider window.
+                        servers.refresh();
                     }
                     due += REFUSAL_WAIT;
                 }
@@ -133,6 +144,13 @@ impl<L: Ord + Copy> Admission<L> {
     }
 }
 
+impl<L: Ord + Copy> Permit<'_, L> {
+    /// Other servers have had no room for the operation, so it is no part of the usual load.
+    pub fn end_refused(mut self) {
+        self.is_refused_elsewhere = true;
+    }
+}
+
 impl<L: Ord + Copy> Drop for Permit<'_, L> {
     fn drop(&mut self) {
         self.admission.change(|controller| {
@@ -144,6 +162,9 @@ impl<L: Ord + Copy> Drop for Permit<'_, L> {
                 }
                 started.is_ok()
             });
+            if has_run && !self.is_refused_elsewhere {
+                controller.note_served();
+            }
             controller.leave(self.lane, has_run);
         });
     }

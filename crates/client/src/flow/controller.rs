@@ -72,7 +72,7 @@ pub struct Controller<L, T> {
     /// The most operations that have lately ended in a second.
     best_rate: Fading,
     refused_at: Option<Instant>,
-    /// When the backlog began that led to the present overload's first refusal.
+    /// The first refusal of the present overload.
     overloaded_since: Instant,
     /// When the last of the refused callers has been asked back.
     returns_until: Instant,
@@ -150,6 +150,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Counts an operation in, until it [leaves](Self::leave). Returns whether it runs at once.
     pub fn arrive(&mut self, lane: L) -> bool {
+        if self.lanes.is_empty() {
+            self.waitlist.fade_until(self.now);
+        }
         self.lanes.entry(lane).or_default().operations += 1;
         let starts = self.queue.is_empty() && self.has_room() || self.may_borrow(lane);
         self.running += usize::from(starts);
@@ -169,6 +172,20 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// See [`Waitlist::stretch`].
     pub fn stretch(&self) -> f64 {
         self.waitlist.stretch(self.now - self.backlog_since, self.queue.len())
+    }
+
+    /// Whether operations have been held back for longer than one off the waitlist would be.
+    pub fn has_backlog(&self) -> bool {
+        self.limit.sheds && self.now - self.backlog_since > REFUSAL_WAIT
+    }
+
+    /// Notes the end of an operation that was served.
+    pub fn note_served(&mut self) {
+        self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
+    }
+
+    pub fn close_waitlist(&mut self) {
+        self.waitlist.close();
     }
 
     /// Notes that an operation which could have had a place on the waitlist is refused.
@@ -202,7 +219,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     pub fn refuse(&mut self, lane: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
-            self.overloaded_since = self.backlog_since;
+            self.overloaded_since = now;
         }
         self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
@@ -229,10 +246,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Counts an operation out.
     pub fn leave(&mut self, lane: L, has_run: bool) {
         self.running -= usize::from(has_run);
-        if has_run {
-            self.ended_at = Some(self.now);
-            self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
-        }
+        self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
         self.ended.add(self.now, RATE_SPAN, has_run.into());
         let rate = self.ended.at(self.now, RATE_SPAN) / RATE_SPAN.as_secs_f64();
         self.best_rate.raise_to(self.now, BEST_RATE_SPAN, rate);

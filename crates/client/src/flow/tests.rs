@@ -371,7 +371,35 @@ async fn the_waitlist_holds_the_usual_load_for_20_s_at_most_and_none_of_a_surge(
         };
         let waits = futures::future::join_all((0..5 * rate).map(call)).await;
         assert!(waits.iter().all(|wait| refused_after.contains(wait)), "{waits:?}");
+        assert!(call(0).await < SECOND, "a list that led nowhere is still open");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_on_the_waitlist_tells_its_servers_so_and_keeps_asking_whether_the_limit_has_gone() {
+    /// They admit nothing until they have been asked three times.
+    struct Asked(Mutex<u32>);
+    impl Servers for &Asked {
+        fn limit(&self) -> Limit {
+            if *self.0.lock() < 3 { Limit { window: 0.0, sheds: true } } else { Limit::NONE }
+        }
+
+        fn refresh(&self) {
+            *self.0.lock() += 1;
+        }
+
+        fn allow_waitlist(&self) -> bool {
+            true
+        }
+    }
+    let (admission, open, closed) = (Admission::new(|_| 1), Asked(3.into()), Asked(0.into()));
+    drop(admission.enter(0, Duration::ZERO, &open).await.unwrap());
+    let reports = async {
+        sleep(SECOND).await;
+        admission.is_refusing()
+    };
+    let (permit, reports) = tokio::join!(admission.enter(0, Duration::ZERO, &closed), reports);
+    assert!(permit.is_ok() && reports && !admission.is_refusing());
 }
 
 /// Keepers answer 2,000 questions a second, and are asked three times that.

@@ -34,18 +34,28 @@ pub struct Waitlist {
     earned: f64,
     /// How many seconds of that span the client has been at work for.
     seconds: f64,
-    ended_at: Option<Instant>,
+    noted_at: Option<Instant>,
 }
 
 impl Waitlist {
     /// An operation has ended. The clock of the usual load stands still unless things are `calm`.
     pub fn note_end(&mut self, now: Instant, calm: bool) {
-        let gap = self.ended_at.replace(now).map_or(0.0, |at| (now - at).as_secs_f64());
         if calm {
-            let kept = (-gap / SPAN).exp();
-            (self.earned, self.seconds) =
-                (self.earned * kept + 1.0, self.seconds * kept + SPAN * (1.0 - kept));
+            self.fade_until(now);
+            self.earned += 1.0;
         }
+        self.noted_at = Some(now);
+    }
+
+    /// Lets the usual load fade over a time with no overload.
+    pub fn fade_until(&mut self, now: Instant) {
+        let Some(at) = &mut self.noted_at else { return };
+        let kept = (-(now - std::mem::replace(at, now)).as_secs_f64() / SPAN).exp();
+        (self.earned, self.seconds) = (self.earned * kept, self.seconds * kept + SPAN * (1.0 - kept));
+    }
+
+    pub fn close(&mut self) {
+        self.earned = 0.0;
     }
 
     pub fn note_refusal(&mut self, backlog_age: Duration) {
@@ -62,12 +72,10 @@ impl Waitlist {
     /// By what factor the window grows, with so many `waiting`. Servers give every broker the same window, so without this
     /// an unlucky client would stay far behind the others. Servers see the further load, and lower their windows to match.
     pub fn stretch(&self, backlog_age: Duration, waiting: usize) -> f64 {
-        if backlog_age <= SURGE_SHOWS_IN {
-            return 1.0;
-        }
+        let ramp = backlog_age.saturating_sub(SURGE_SHOWS_IN).as_secs_f64().min(SECONDS_MAX);
         // A handful of operations says little of the usual rate.
         let spans = (waiting as f64).min(self.places(backlog_age)) / self.earned.max(4.0);
-        1.0 + (spans * self.seconds).min(SECONDS_MAX) / STRETCH_SECONDS
+        1.0 + (spans * self.seconds).min(ramp) / STRETCH_SECONDS
     }
 }
 
@@ -97,6 +105,13 @@ mod tests {
     #[test]
     fn what_ends_in_an_overload_earns_no_place() {
         assert_eq!(after_two_minutes(false).places(10 * SECOND), 0.0);
+    }
+
+    #[test]
+    fn last_nights_load_earns_no_place_this_morning() {
+        let mut list = after_two_minutes(true);
+        list.fade_until(Instant::now() + 30_000 * SECOND);
+        assert!(list.places(10 * SECOND) < 1.0);
     }
 
     #[test]

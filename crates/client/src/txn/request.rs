@@ -268,7 +268,7 @@ impl<'a> Request<'a> {
     {
         let core = &self.broker.client.core;
         let (arrived, mut watch) = (Instant::now(), Stopwatch::start(&core.stages));
-        let _permit = core.admit_write(self.broker.key).await?;
+        let permit = core.admit_write(self.broker.key).await?;
         let waited = arrived.elapsed();
         watch.enter(Stage::Freshness);
         // A request does not spend its own patience while it waits for this proof.
@@ -312,6 +312,7 @@ impl<'a> Request<'a> {
             // Reading takes far more memory than the wait that follows, so that is given back at once.
             let prepared = Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness)).await;
             if needs_admission && let Err(refusal @ Error::Overloaded { .. }) = prepared {
+                permit.end_refused();
                 return Err(refusal);
             }
             // A request does not spend its patience on the first reading of a long folder.
