@@ -29,7 +29,7 @@ A cell has the p99 of the whole run in seconds, and then the most callers of one
 | of 10 s | 23.4, 26.3, 30.2; 88, 89, 95% | 14.5, 14.3, 13.5; 1, 3, 2% |
 | mild | 14.6, 12.7, 13.9; 55, 42, 51% | 6.4, 5.3, 6.1; 1, 1, 3% |
 | double | 17.6, 17.4, 16.5; 48, 51, 46% | 7.2, 7.1, 7.3; 0, 0, 1% |
-| lasting | never; 29% | 53; 3% |
+| lasting | never; 29% | 53, 43, never; 3, 1, 2% |
 | five times for 15 s: goodput in each 5 s, and the p99 from 5 s afterwards | 2,700, 10,600, 9,900; 0.5 | 2,700, 11,800, 9,300; 0.5 |
 
 On 100 real peers, `scripts/gateways stall:500 --seconds 8` served every request and passed `check`, before and after, with a p99 of 0.69 and 0.75 s from 5 s afterwards. Those were single runs at a light load, and the new program was a test build.
@@ -49,7 +49,7 @@ Each row was raced in a throwaway build, on the draft of its time, so rows do no
 | a review's fixes, together: reporting a backlog as a refusal is reported, a ramp for the stretch, closing the list after a wait in vain | double: p99 on three seeds | 5.9, 6.2, 5.7 | 7.2, 7.1, 7.3 |
 
 We took that last cost for safety. Without the report, members lift their limits after 8 s with no refusal, and thousands of gateways would start their lists at once. The simulation did not show harm from that.
-"Lasting" had a p99 of about 10 s on the drafts that first had the stretch, and has 53 s now, on one seed. Which later change cost that was not traced.
+The p99 of "lasting" was 11.4, 9.5 and 11.6 s before those fixes. It turns on whether one gateway of the hundred loses its list, and undoing any one of four fixes left it at 19 to 55 s.
 
 ## What was tried and not taken
 
