@@ -14,8 +14,10 @@ use crate::Error;
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: RETRY_AFTER_MIN };
 /// Time alone makes room in a fraction of a window, so an operation that waits looks this often.
 const POLL: Duration = Duration::from_millis(175);
-/// No operation waits longer, even under a limit that only delays, such as the bound on a silent shard's reads.
+/// No operation waits longer off the waitlist, even under a limit that only delays, such as the bound on a silent shard's reads.
 const WAIT_MAX: Duration = Duration::from_secs(7);
+/// An operation on the waitlist waits this long only if the servers have lost most of their capacity for good.
+const LISTED_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// The servers that could each take an operation.
 pub trait Servers {
@@ -23,6 +25,11 @@ pub trait Servers {
 
     /// Asks again for the allowances that are old, if any server sets a limit.
     fn refresh(&self);
+
+    /// Whether operations may be on the waitlist at present.
+    fn allow_waitlist(&self) -> bool {
+        false
+    }
 
     /// When a refused caller should come back, if the cause is no lack of capacity.
     fn retry_after(&self) -> Option<Duration> {
@@ -40,6 +47,7 @@ pub struct Permit<'a, L: Ord + Copy> {
     lane: L,
     /// Until the operation runs.
     waiting: Option<(Ticket<L>, oneshot::Receiver<()>)>,
+    is_refused_elsewhere: bool,
 }
 
 impl<L: Ord + Copy> Admission<L> {
@@ -62,25 +70,38 @@ impl<L: Ord + Copy> Admission<L> {
         self.change(|controller| controller.set_limit(limit));
     }
 
+    /// Whether callers are being refused or kept on the waitlist. Servers must not lift their limits then, or every client
+    /// would start its whole list at once.
     pub fn is_refusing(&self) -> bool {
-        self.change(|controller| controller.is_refusing())
+        self.change(|controller| controller.is_refusing() || controller.has_backlog())
     }
 
-    /// Waits for room, in turn with other lanes. The operation has `waited` for other room already.
+    /// The `granted` limit, with a larger window if the waitlist is long.
+    pub fn stretch(&self, granted: Limit) -> Limit {
+        match granted.sheds {
+            true => {
+                Limit { window: granted.window * self.change(|controller| controller.stretch()), ..granted }
+            }
+            false => granted,
+        }
+    }
+
+    /// Waits for room, in turn with other lanes. The operation has `waited` for other room already, which counts
+    /// against its time unless that time has passed: one that has had its turn on a waitlist is not refused out of hand.
     pub async fn enter(
         &self,
         lane: L,
         waited: Duration,
         servers: impl Servers,
     ) -> Result<Permit<'_, L>, Error> {
-        let mut due = Instant::now() + REFUSAL_WAIT.saturating_sub(waited);
-        let gives_up_at = Instant::now() + WAIT_MAX;
+        let mut due = Instant::now() + REFUSAL_WAIT.checked_sub(waited).unwrap_or(REFUSAL_WAIT);
+        let (arrived, may_be_listed, mut is_listed) = (Instant::now(), servers.allow_waitlist(), false);
         self.set_limit(servers.limit());
         let waiting = self.change(|controller| {
             let (waker, woken) = (!controller.arrive(lane)).then(oneshot::channel)?;
-            Some((controller.wait(lane, waker), woken))
+            Some((controller.wait(lane, waker, may_be_listed), woken))
         });
-        let mut permit = Permit { admission: self, lane, waiting };
+        let mut permit = Permit { admission: self, lane, waiting, is_refused_elsewhere: false };
         if permit.waiting.is_some() {
             servers.refresh();
         }
@@ -91,8 +112,20 @@ impl<L: Ord + Copy> Admission<L> {
                 Err(_) if Instant::now() < due => self.change(|_| ()),
                 Err(_) => {
                     self.set_limit(servers.limit());
-                    if woken.is_empty() && (due >= gives_up_at || self.0.lock().sheds()) {
+                    is_listed = servers.allow_waitlist() && (is_listed || self.0.lock().has_places_for_all());
+                    let is_over = match is_listed {
+                        true => due >= arrived + LISTED_WAIT_MAX,
+                        false => due >= arrived + WAIT_MAX || self.0.lock().sheds(),
+                    };
+                    if woken.is_empty() && is_over {
+                        if is_listed {
+                            self.change(Controller::close_waitlist);
+                        }
                         return Err(self.refuse(lane, &servers));
+                    }
+                    if is_listed {
+                        // Nothing may be running that would bring word of a wider window.
+                        servers.refresh();
                     }
                     due += REFUSAL_WAIT;
                 }
@@ -103,8 +136,18 @@ impl<L: Ord + Copy> Admission<L> {
 
     fn refuse(&self, lane: L, servers: &impl Servers) -> Error {
         let in_turn = self.change(|controller| controller.refuse(lane));
+        if servers.allow_waitlist() {
+            self.change(Controller::shorten_waitlist);
+        }
         let otherwise = servers.retry_after().inspect(|_| self.change(Controller::forget_returns));
         Error::Overloaded { retry_after: otherwise.unwrap_or(in_turn) }
+    }
+}
+
+impl<L: Ord + Copy> Permit<'_, L> {
+    /// Other servers have had no room for the operation, so it is no part of the usual load.
+    pub fn end_refused(mut self) {
+        self.is_refused_elsewhere = true;
     }
 }
 
@@ -119,6 +162,9 @@ impl<L: Ord + Copy> Drop for Permit<'_, L> {
                 }
                 started.is_ok()
             });
+            if has_run && !self.is_refused_elsewhere {
+                controller.note_served();
+            }
             controller.leave(self.lane, has_run);
         });
     }

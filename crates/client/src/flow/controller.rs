@@ -1,7 +1,7 @@
 //! Keeps a client's operations within what its servers admit. It measures nothing, and goes only by the [`Limit`].
 //!
 //! An operation starts if the window has room, or if its lane (such as a broker) is within an equal part of the window.
-//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`].
+//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`] unless the [`Waitlist`] has a place for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use protocol::gate::LONG_STALL;
 use tokio::time::Instant;
 
 use super::fading::Fading;
+use super::waitlist::Waitlist;
 
 pub const REFUSAL_WAIT: Duration = Duration::from_millis(875);
 /// Once transactions have waited this long for a block, more would only leave a backlog. They wait, and later are refused.
@@ -48,6 +49,11 @@ impl Limit {
     pub fn of_stall(stalled: Duration) -> Option<Self> {
         (stalled > STALL_HOLDS).then_some(Self { window: 2.0, sheds: stalled > LONG_STALL })
     }
+
+    /// Whether a stall of this length may still be a hiccup. The callers of a longer one are all refused.
+    pub fn stall_allows_waitlist(stalled: Duration) -> bool {
+        stalled <= 2 * LONG_STALL
+    }
 }
 
 /// Where an operation waits.
@@ -72,6 +78,9 @@ pub struct Controller<L, T> {
     returns_until: Instant,
     running: usize,
     queue: fair::Queue<(), L, (), (u64, T)>,
+    /// When the queue was last empty.
+    backlog_since: Instant,
+    waitlist: Waitlist,
     /// Those with operations that run or wait.
     lanes: BTreeMap<L, Lane>,
     tickets: u64,
@@ -98,6 +107,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             returns_until: now,
             running: 0,
             queue,
+            backlog_since: now,
+            waitlist: Waitlist::default(),
             lanes: BTreeMap::new(),
             tickets: 0,
         }
@@ -106,6 +117,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Call this before any other method, whenever time has passed.
     pub fn advance(&mut self, now: Instant) {
         self.now = now;
+        if self.queue.is_empty() {
+            self.backlog_since = now;
+        }
     }
 
     /// Once refusals have begun they stay prompt, whatever one server says.
@@ -136,20 +150,58 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Counts an operation in, until it [leaves](Self::leave). Returns whether it runs at once.
     pub fn arrive(&mut self, lane: L) -> bool {
+        if self.lanes.is_empty() {
+            self.waitlist.fade_until(self.now);
+        }
         self.lanes.entry(lane).or_default().operations += 1;
         let starts = self.queue.is_empty() && self.has_room() || self.may_borrow(lane);
         self.running += usize::from(starts);
         starts
     }
 
+    /// Whether the waitlist has a place for the last of this many operations.
+    fn has_places_for(&self, operations: usize) -> bool {
+        operations as f64 <= self.waitlist.places(self.now - self.backlog_since).ceil()
+    }
+
+    /// Whether the waitlist has a place for every operation that waits.
+    pub fn has_places_for_all(&self) -> bool {
+        self.has_places_for(self.queue.len())
+    }
+
+    /// See [`Waitlist::stretch`].
+    pub fn stretch(&self) -> f64 {
+        self.waitlist.stretch(self.now - self.backlog_since, self.queue.len())
+    }
+
+    /// Whether operations have been held back for longer than one off the waitlist would be.
+    pub fn has_backlog(&self) -> bool {
+        self.limit.sheds && self.now - self.backlog_since > REFUSAL_WAIT
+    }
+
+    /// Notes the end of an operation that was served.
+    pub fn note_served(&mut self) {
+        self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
+    }
+
+    pub fn close_waitlist(&mut self) {
+        self.waitlist.close();
+    }
+
+    /// Notes that an operation which could have had a place on the waitlist is refused.
+    pub fn shorten_waitlist(&mut self) {
+        self.waitlist.note_refusal(self.now - self.backlog_since);
+    }
+
     /// Queues an operation that did not run at once. In an overload a queue is only delay, so a lane that is being refused
-    /// keeps a short one.
-    pub fn wait(&mut self, lane: L, waker: T) -> Ticket<L> {
+    /// keeps a short one, unless the operation `may_be_listed` and finds a place.
+    pub fn wait(&mut self, lane: L, waker: T, may_be_listed: bool) -> Ticket<L> {
         let now = self.now;
         self.tickets += 1;
         let short = (self.limit.window as usize / 4 / self.lanes.len()).max(1);
         let is_refused = self.lanes[&lane].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
-        if !is_refused || !self.limit.sheds || self.queue.weight_of_broker(&(), &lane) < short {
+        let has_place = may_be_listed && self.has_places_for(self.queue.len() + 1);
+        if !is_refused || !self.limit.sheds || has_place || self.queue.weight_of_broker(&(), &lane) < short {
             _ = self.queue.push(((), lane, ()), (self.tickets, waker), 1);
         }
         Ticket { lane, number: self.tickets }
