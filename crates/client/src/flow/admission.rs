@@ -14,8 +14,10 @@ use crate::Error;
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: RETRY_AFTER_MIN };
 /// Time alone makes room in a fraction of a window, so an operation that waits looks this often.
 const POLL: Duration = Duration::from_millis(175);
-/// No operation waits longer, even under a limit that only delays, such as the bound on a silent shard's reads.
+/// No operation waits longer off the waitlist, even under a limit that only delays, such as the bound on a silent shard's reads.
 const WAIT_MAX: Duration = Duration::from_secs(7);
+/// An operation on the waitlist waits this long only if the servers have lost most of their capacity for good.
+const LISTED_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// The servers that could each take an operation.
 pub trait Servers {
@@ -23,6 +25,11 @@ pub trait Servers {
 
     /// Asks again for the allowances that are old, if any server sets a limit.
     fn refresh(&self);
+
+    /// Whether operations may be on the waitlist at present.
+    fn allow_waitlist(&self) -> bool {
+        false
+    }
 
     /// When a refused caller should come back, if the cause is no lack of capacity.
     fn retry_after(&self) -> Option<Duration> {
@@ -74,11 +81,11 @@ impl<L: Ord + Copy> Admission<L> {
         servers: impl Servers,
     ) -> Result<Permit<'_, L>, Error> {
         let mut due = Instant::now() + REFUSAL_WAIT.saturating_sub(waited);
-        let gives_up_at = Instant::now() + WAIT_MAX;
+        let (arrived, may_be_listed, mut is_listed) = (Instant::now(), servers.allow_waitlist(), false);
         self.set_limit(servers.limit());
         let waiting = self.change(|controller| {
             let (waker, woken) = (!controller.arrive(lane)).then(oneshot::channel)?;
-            Some((controller.wait(lane, waker), woken))
+            Some((controller.wait(lane, waker, may_be_listed), woken))
         });
         let mut permit = Permit { admission: self, lane, waiting };
         if permit.waiting.is_some() {
@@ -91,7 +98,12 @@ impl<L: Ord + Copy> Admission<L> {
                 Err(_) if Instant::now() < due => self.change(|_| ()),
                 Err(_) => {
                     self.set_limit(servers.limit());
-                    if woken.is_empty() && (due >= gives_up_at || self.0.lock().sheds()) {
+                    is_listed = servers.allow_waitlist() && (is_listed || self.0.lock().has_places_for_all());
+                    let is_over = match is_listed {
+                        true => due >= arrived + LISTED_WAIT_MAX,
+                        false => due >= arrived + WAIT_MAX || self.0.lock().sheds(),
+                    };
+                    if woken.is_empty() && is_over {
                         return Err(self.refuse(lane, &servers));
                     }
                     due += REFUSAL_WAIT;
@@ -103,6 +115,9 @@ impl<L: Ord + Copy> Admission<L> {
 
     fn refuse(&self, lane: L, servers: &impl Servers) -> Error {
         let in_turn = self.change(|controller| controller.refuse(lane));
+        if servers.allow_waitlist() {
+            self.change(Controller::shorten_waitlist);
+        }
         let otherwise = servers.retry_after().inspect(|_| self.change(Controller::forget_returns));
         Error::Overloaded { retry_after: otherwise.unwrap_or(in_turn) }
     }

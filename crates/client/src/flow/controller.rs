@@ -1,7 +1,7 @@
 //! Keeps a client's operations within what its servers admit. It measures nothing, and goes only by the [`Limit`].
 //!
 //! An operation starts if the window has room, or if its lane (such as a broker) is within an equal part of the window.
-//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`].
+//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`] unless the [`Waitlist`] has a place for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use protocol::gate::LONG_STALL;
 use tokio::time::Instant;
 
 use super::fading::Fading;
+use super::waitlist::Waitlist;
 
 pub const REFUSAL_WAIT: Duration = Duration::from_millis(875);
 /// Once transactions have waited this long for a block, more would only leave a backlog. They wait, and later are refused.
@@ -48,6 +49,11 @@ impl Limit {
     pub fn of_stall(stalled: Duration) -> Option<Self> {
         (stalled > STALL_HOLDS).then_some(Self { window: 2.0, sheds: stalled > LONG_STALL })
     }
+
+    /// Whether a stall of this length may still be a hiccup. The callers of a longer one are all refused.
+    pub fn stall_allows_waitlist(stalled: Duration) -> bool {
+        stalled <= 2 * LONG_STALL
+    }
 }
 
 /// Where an operation waits.
@@ -63,6 +69,7 @@ pub struct Controller<L, T> {
     now: Instant,
     ended_at: Option<Instant>,
     ended: Fading,
+    refused: Fading,
     /// The most operations that have lately ended in a second.
     best_rate: Fading,
     refused_at: Option<Instant>,
@@ -72,6 +79,9 @@ pub struct Controller<L, T> {
     returns_until: Instant,
     running: usize,
     queue: fair::Queue<(), L, (), (u64, T)>,
+    /// When the queue was last empty.
+    backlog_since: Instant,
+    waitlist: Waitlist,
     /// Those with operations that run or wait.
     lanes: BTreeMap<L, Lane>,
     tickets: u64,
@@ -92,12 +102,15 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             now,
             ended_at: None,
             ended: Fading::default(),
+            refused: Fading::default(),
             best_rate: Fading::default(),
             refused_at: None,
             overloaded_since: now,
             returns_until: now,
             running: 0,
             queue,
+            backlog_since: now,
+            waitlist: Waitlist::default(),
             lanes: BTreeMap::new(),
             tickets: 0,
         }
@@ -106,6 +119,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Call this before any other method, whenever time has passed.
     pub fn advance(&mut self, now: Instant) {
         self.now = now;
+        if self.queue.is_empty() {
+            self.backlog_since = now;
+        }
     }
 
     /// Once refusals have begun they stay prompt, whatever one server says.
@@ -122,7 +138,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     }
 
     fn has_room(&self) -> bool {
-        let free = self.limit.window - self.running as f64;
+        let over = if self.limit.sheds && self.refused_at.is_none_or(|at| self.now - at > OVER_AFTER) && (self.now - self.backlog_since).as_secs_f64() > protocol::knob!("AGE", 3.0) && self.limit.window != 2.0 && self.has_places_for_all() { protocol::knob!("OVER", 0.0) * self.queue.len().min(8) as f64 } else { 0.0 };
+        let times = if self.limit.sheds && self.limit.window != 2.0 && (self.now - self.backlog_since).as_secs_f64() > protocol::knob!("AGE", 3.0) { 1.0 + protocol::knob!("MUL", 0.0) * self.waitlist.seconds_of(self.queue.len()) } else { 1.0 };
+        let free = self.limit.window * times + over - self.running as f64;
         let has_rested = |at: Instant| (self.now - at).div_duration_f64(REST) >= free.recip() - 1.0;
         free > 0.0 && self.ended_at.is_none_or(has_rested)
     }
@@ -142,14 +160,30 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         starts
     }
 
+    /// Whether the waitlist has a place for the last of this many operations.
+    fn has_places_for(&self, operations: usize) -> bool {
+        operations as f64 <= self.waitlist.places(self.now - self.backlog_since).ceil()
+    }
+
+    /// Whether the waitlist has a place for every operation that waits.
+    pub fn has_places_for_all(&self) -> bool {
+        self.has_places_for(self.queue.len())
+    }
+
+    /// Notes that an operation which could have had a place on the waitlist is refused.
+    pub fn shorten_waitlist(&mut self) {
+        self.waitlist.note_refusal(self.now - self.backlog_since);
+    }
+
     /// Queues an operation that did not run at once. In an overload a queue is only delay, so a lane that is being refused
-    /// keeps a short one.
-    pub fn wait(&mut self, lane: L, waker: T) -> Ticket<L> {
+    /// keeps a short one, unless the operation `may_be_listed` and finds a place.
+    pub fn wait(&mut self, lane: L, waker: T, may_be_listed: bool) -> Ticket<L> {
         let now = self.now;
         self.tickets += 1;
         let short = (self.limit.window as usize / 4 / self.lanes.len()).max(1);
         let is_refused = self.lanes[&lane].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
-        if !is_refused || !self.limit.sheds || self.queue.weight_of_broker(&(), &lane) < short {
+        let has_place = may_be_listed && self.has_places_for(self.queue.len() + 1);
+        if !is_refused || !self.limit.sheds || has_place || self.queue.weight_of_broker(&(), &lane) < short {
             _ = self.queue.push(((), lane, ()), (self.tickets, waker), 1);
         }
         Ticket { lane, number: self.tickets }
@@ -172,7 +206,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = self.best_rate.at(now, BEST_RATE_SPAN).max(self.limit.window / 2.0);
-        let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
+        self.refused.add(now, RATE_SPAN, 1.0);
+        let share = (protocol::knob!("RHO", 0.0) * self.ended.at(now, RATE_SPAN) / self.refused.at(now, RATE_SPAN)).clamp(RETURN_SHARE, 1.0);
+        let gap = Duration::from_secs_f64((share * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
         let lasted = (now - self.overloaded_since).min(RETRY_AFTER_MAX);
         let retry_after = (self.returns_until - now)
             .min(lasted.mul_f64(lasted.div_duration_f64(BURST)))
@@ -194,7 +230,10 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Counts an operation out.
     pub fn leave(&mut self, lane: L, has_run: bool) {
         self.running -= usize::from(has_run);
-        self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
+        if has_run {
+            self.ended_at = Some(self.now);
+            self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
+        }
         self.ended.add(self.now, RATE_SPAN, has_run.into());
         let rate = self.ended.at(self.now, RATE_SPAN) / RATE_SPAN.as_secs_f64();
         self.best_rate.raise_to(self.now, BEST_RATE_SPAN, rate);

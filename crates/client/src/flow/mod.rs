@@ -11,3 +11,4 @@ pub mod grant;
 pub mod lag;
 #[cfg(test)]
 mod tests;
+mod waitlist;

@@ -54,6 +54,10 @@ impl Servers for (&Model, u16) {
             .unwrap_or_else(|| combine(now, &[(*model.client(client).grant.lock(), true)]))
     }
 
+    fn allow_waitlist(&self) -> bool {
+        Limit::stall_allows_waitlist(self.0.silence())
+    }
+
     fn refresh(&self) {
         let (model, client) = *self;
         if model.client(client).grant.lock().take_refresh(Instant::now()) {

@@ -75,6 +75,7 @@ impl Group<'_> {
 impl Servers for Group<'_> {
     fn limit(&self) -> Limit {
         if let Some(limit) = self.stall_limit() {
+            if limit.sheds && protocol::knob!("SS", 0.0) > 0.0 { self.0.allowances.start_window.store(2, Relaxed); }
             return limit;
         }
         let grant = |(server, works): (Arc<Remote>, _)| (*server.grant(self.service()), works);
@@ -95,6 +96,11 @@ impl Servers for Group<'_> {
             let oldest = limiting.iter().min_by_key(|server| server.grant(service).updated_at());
             oldest.inspect(|oldest| self.ask(oldest));
         }
+    }
+
+    /// Only a request's own admission has a waitlist, so that no request waits on two.
+    fn allow_waitlist(&self) -> bool {
+        self.1.is_none() && Limit::stall_allows_waitlist(self.0.stalled_for())
     }
 
     /// A stall may well last as long again. Its callers come back spread over that time.

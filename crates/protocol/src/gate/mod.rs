@@ -155,6 +155,7 @@ impl Gate {
         operations: usize,
         Wait { here, for_log }: Wait,
     ) -> Option<Allowance> {
+        let for_log = for_log.mul_f64(crate::knob!("LOG", 1.0));
         let links_max = match class {
             // It may be ending a flood.
             Class::Root => return None,
@@ -174,12 +175,12 @@ impl Gate {
         link.rate += operations as f64 / RATE_SPAN;
         let read_lag = f64::from(link.report(now, REVIEW_GAP).read_lag_ms) / 1000.0;
         let besides_log = here.as_secs_f64().max(read_lag * READ_LAG_PART);
-        let whole = (here + for_log).as_secs_f64().max(besides_log).max(self.rounds.strain() * TARGET_WAIT);
+        let whole = (here + for_log).as_secs_f64().max(besides_log).max(self.rounds.strain() * TARGET_WAIT * crate::knob!("ROUNDS", 1.0));
         let waits = [
             here.as_secs_f64(),
             for_log.as_secs_f64(),
             read_lag * READ_LAG_PART,
-            self.rounds.strain() * TARGET_WAIT,
+            self.rounds.strain() * TARGET_WAIT * crate::knob!("ROUNDS", 1.0),
         ];
         self.waits.iter_mut().zip(waits).for_each(|(sum, wait)| *sum += wait);
         let (sums, count) = link.sums;
@@ -270,6 +271,9 @@ impl Gate {
                 u64::from(before.window().is_none() && throttle.window().is_some());
         };
         steer(&mut self.common, Load { rate, ..load }, BROKER_WINDOW_MIN);
+        if crate::knob!("TRACE", 0.0) > 0.0 && !brokers.is_empty() {
+            eprintln!("G {:p} {:.1} n={} rate={:.2} wait={:.2} unex={:.2} besides={:.2} strain={:.2} late={} win={:.2?} own={:.1?} ref={}", &self.common, now.0.as_secs_f64(), loads.len(), rate, load.wait, load.unexcused_wait, load.besides_log, self.rounds.strain(), matches!(self.common, Throttle::Late { .. }), self.common.window(), Vec::from_iter(self.links.values().filter_map(|it| it.own.window()).take(4)), load.is_refused);
+        }
         let is_open = matches!(self.common, Throttle::Open);
         for (link, own) in self.links.values_mut().filter(|link| !link.is_member).zip(own_loads) {
             // The common window answers for the wait that most brokers have, and spares the quiet ones.
@@ -328,3 +332,11 @@ impl Link {
 
 #[cfg(test)]
 mod tests;
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var(concat!("X_", $name)).map_or($default, |it| it.parse().unwrap()));
+        *K
+    }};
+}

@@ -104,27 +104,29 @@ impl Throttle {
             peak: wait,
             streak: 0.0,
         };
+        let is_hiccup = besides_log < BACKLOG_WAIT && !is_refused;
+        let wait = if is_hiccup && self.window().is_some() { wait * crate::knob!("EASE", 1.0) } else { wait };
         match self {
             Self::Open if unexcused_wait > TARGET_WAIT => {
                 Self::Late { since: interval.end, rate_before: rate }
             }
             Self::Late { since, .. } if interval.end.since(since) < BURST => self,
             Self::Late { .. } if unexcused_wait <= BACKLOG_WAIT => Self::Open,
-            Self::Late { .. } if besides_log > BACKLOG_WAIT => limited(fitting),
-            Self::Late { rate_before, .. } => limited(fitting.max(rate_before.min(rate) * OPERATION_SECONDS)),
+            Self::Late { .. } if besides_log > BACKLOG_WAIT && besides_log > wait * crate::knob!("PART", 0.0) => limited(fitting),
+            Self::Late { rate_before, .. } => limited(fitting.max(rate_before.min(rate) * crate::knob!("OP", OPERATION_SECONDS))),
             Self::Limited { window, peak, streak, .. } if wait > TARGET_WAIT => {
                 // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
                 let floor = (fitting * FLOOR_SECONDS).max(least).min(window);
                 let peak = wait.max(peak * (-seconds / DRAIN_SECONDS).exp());
                 let streak = if wait < peak { 0.0 } else { streak.min(0.0) - seconds };
-                let speed = if wait < peak { 0.0 } else { (wait / TARGET_WAIT).log2() * CUT * gain(streak) };
+                let speed = if wait < peak || besides_log < BACKLOG_WAIT && !is_refused && wait < crate::knob!("NOCUT", 0.0) { 0.0 } else { (wait / TARGET_WAIT).log2() * CUT * gain(streak) };
                 let window = (window / (speed.min(CUT_MAX) * seconds).exp2()).max(floor);
                 Self::Limited { window, calm: Duration::ZERO, peak, streak }
             }
             Self::Limited { window, calm, streak, .. } if !interval.is_overdue => {
                 let haste = 1.0 - wait / TARGET_WAIT;
                 let streak = streak.max(0.0) + haste * seconds;
-                let growth = (rate / 4.0 + window.min(0.25) / 2.0).min(window * GROWTH * gain(streak));
+                let growth = (rate / 4.0 * (if is_refused { 1.0 } else { crate::knob!("GROW", GROWTH) / GROWTH }) + window.min(0.25) / 2.0).min(window * (if is_refused { GROWTH } else { crate::knob!("GROW", GROWTH) }) * gain(streak));
                 let window = window + haste * growth * seconds;
                 let calmness = if is_refused { 0.0 } else { (2.0 * haste).min(1.0) };
                 let calm = calm + interval.length.mul_f64(calmness);
