@@ -73,6 +73,16 @@ impl<L: Ord + Copy> Admission<L> {
         self.change(|controller| controller.is_refusing())
     }
 
+    /// The `granted` limit, with a larger window if the waitlist is long.
+    pub fn stretch(&self, granted: Limit) -> Limit {
+        match granted.sheds {
+            true => {
+                Limit { window: granted.window * self.change(|controller| controller.stretch()), ..granted }
+            }
+            false => granted,
+        }
+    }
+
     /// Waits for room, in turn with other lanes. The operation has `waited` for other room already.
     pub async fn enter(
         &self,

@@ -73,7 +73,7 @@ pub struct Controller<L, T> {
     /// The most operations that have lately ended in a second.
     best_rate: Fading,
     refused_at: Option<Instant>,
-    /// The first refusal of the present overload.
+    /// When the backlog began that led to the present overload's first refusal.
     overloaded_since: Instant,
     /// When the last of the refused callers has been asked back.
     returns_until: Instant,
@@ -138,9 +138,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     }
 
     fn has_room(&self) -> bool {
-        let over = if self.limit.sheds && self.refused_at.is_none_or(|at| self.now - at > OVER_AFTER) && (self.now - self.backlog_since).as_secs_f64() > protocol::knob!("AGE", 3.0) && self.limit.window != 2.0 && self.has_places_for_all() { protocol::knob!("OVER", 0.0) * self.queue.len().min(8) as f64 } else { 0.0 };
-        let times = if self.limit.sheds && self.limit.window != 2.0 && (self.now - self.backlog_since).as_secs_f64() > protocol::knob!("AGE", 3.0) { 1.0 + protocol::knob!("MUL", 0.0) * self.waitlist.seconds_of(self.queue.len()) } else { 1.0 };
-        let free = self.limit.window * times + over - self.running as f64;
+        let free = self.limit.window - self.running as f64;
         let has_rested = |at: Instant| (self.now - at).div_duration_f64(REST) >= free.recip() - 1.0;
         free > 0.0 && self.ended_at.is_none_or(has_rested)
     }
@@ -168,6 +166,11 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Whether the waitlist has a place for every operation that waits.
     pub fn has_places_for_all(&self) -> bool {
         self.has_places_for(self.queue.len())
+    }
+
+    /// See [`Waitlist::stretch`].
+    pub fn stretch(&self) -> f64 {
+        self.waitlist.stretch(self.now - self.backlog_since, self.queue.len())
     }
 
     /// Notes that an operation which could have had a place on the waitlist is refused.
@@ -201,14 +204,14 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     pub fn refuse(&mut self, lane: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
-            self.overloaded_since = now;
+            self.overloaded_since = self.backlog_since;
         }
         self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = self.best_rate.at(now, BEST_RATE_SPAN).max(self.limit.window / 2.0);
         self.refused.add(now, RATE_SPAN, 1.0);
-        let share = (protocol::knob!("RHO", 0.0) * self.ended.at(now, RATE_SPAN) / self.refused.at(now, RATE_SPAN)).clamp(RETURN_SHARE, 1.0);
-        let gap = Duration::from_secs_f64((share * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
+        let share = (knob!("RHO", 0.0) * self.ended.at(now, RATE_SPAN) / self.refused.at(now, RATE_SPAN)).clamp(RETURN_SHARE, 1.0);
+ let share = if self.waitlist.places(self.now - self.backlog_since) > 0.0 { share.max(knob!("OPEN", 0.0)) } else { share };       let gap = Duration::from_secs_f64((share * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
         let lasted = (now - self.overloaded_since).min(RETRY_AFTER_MAX);
         let retry_after = (self.returns_until - now)
             .min(lasted.mul_f64(lasted.div_duration_f64(BURST)))

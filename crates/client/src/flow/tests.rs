@@ -50,8 +50,9 @@ fn link_of(client: u16) -> PeerKey {
 impl Servers for (&Model, u16) {
     fn limit(&self) -> Limit {
         let ((model, client), now) = (*self, Instant::now());
+        let ModelClient { admission, grant, .. } = model.client(client);
         Limit::of_stall(model.silence())
-            .unwrap_or_else(|| combine(now, &[(*model.client(client).grant.lock(), true)]))
+            .unwrap_or_else(|| admission.stretch(combine(now, &[(*grant.lock(), true)])))
     }
 
     fn allow_waitlist(&self) -> bool {
@@ -339,6 +340,38 @@ async fn a_limit_that_only_delays_holds_nothing_for_ever() {
     let _running = admission.enter(0, Duration::ZERO, Silent).await.unwrap();
     let next = tokio::time::timeout(8 * SECOND, admission.enter(0, Duration::ZERO, Silent)).await;
     assert!(matches!(next, Ok(Err(crate::Error::Overloaded { .. }))));
+}
+
+/// The servers have been serving ten a second, and then admit nothing ever again.
+#[tokio::test(start_paused = true)]
+async fn the_waitlist_holds_the_usual_load_for_20_s_at_most_and_none_of_a_surge() {
+    struct Fixed(Limit);
+    impl Servers for Fixed {
+        fn limit(&self) -> Limit {
+            self.0
+        }
+
+        fn refresh(&self) {}
+
+        fn allow_waitlist(&self) -> bool {
+            true
+        }
+    }
+    for (rate, refused_after) in [(10, 19 * SECOND..21 * SECOND), (50, Duration::ZERO..SECOND)] {
+        let admission = Admission::new(|_| 1);
+        for _ in 0..300 {
+            drop(admission.enter(0, Duration::ZERO, Fixed(Limit::NONE)).await.unwrap());
+            sleep(SECOND / 10).await;
+        }
+        let call = async |nth| {
+            sleep(nth * SECOND / rate).await;
+            let (began, closed) = (Instant::now(), Fixed(Limit { window: 0.0, sheds: true }));
+            assert!(admission.enter(0, Duration::ZERO, closed).await.is_err());
+            began.elapsed()
+        };
+        let waits = futures::future::join_all((0..5 * rate).map(call)).await;
+        assert!(waits.iter().all(|wait| refused_after.contains(wait)), "{waits:?}");
+    }
 }
 
 /// Keepers answer 2,000 questions a second, and are asked three times that.
