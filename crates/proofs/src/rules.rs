@@ -127,6 +127,10 @@ rules! {
         ReadIndex,
         /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.
         Instalments,
+        /// A leader keeps to the date that it forecast, and the header says how much later the block was proposed.
+        KeptDates,
+        /// A broker's rows in a page are capped since each transaction's read height, and four times as high in the window.
+        RowsSinceRead,
     }
 }
 

@@ -1,22 +1,23 @@
 //! Work that a member does ahead of a proposal or a certificate saves time, and never changes which blocks it holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fixtures::{Log, found, secret, settings, votes, voting};
 use harborline_protocol::dissemination::{INSTALMENT_WEIGHT, Sealed, last_portion};
-use harborline_protocol::ledger::{Block, Opening, Payload, Ran};
+use harborline_protocol::ledger::{Block, Late, Opening, Payload, Ran};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Disk, Now, Origin, Tick, ms};
 use harborline_protocol::seat::Work;
 use harborline_protocol::storage::Record;
-use harborline_protocol::wire::{Content, Forecast, Portion, Proposal, SeatMessage};
+use harborline_protocol::wire::{Content, Forecast, Message, Portion, Proposal, SeatMessage};
 use harborline_protocol::{Effects, Node};
 use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
 use proofs::pool::{MemberId, Pool};
 use proofs::settings::Settings;
 use proofs::transaction::{Admissible, Batch, Transaction};
-use proofs::{BlockId, Epoch, Hash, Nonces, Round};
+use proofs::{BlockId, Conduct, Epoch, Hash, Nonces, Round};
 use store::{Simulated, Store};
 
 /// A member that is off duty in round 1, and on duty in round 2. The log has round 1's block.
@@ -29,10 +30,18 @@ struct Member {
     held: Vec<BlockId>,
     /// How many portions of payloads it has checked.
     checked: usize,
+    /// How long it has been running, and what it has proposed.
+    age: Duration,
+    proposed: Vec<Arc<Proposal>>,
 }
 
 impl Member {
     fn start() -> Self {
+        Self::start_as(None)
+    }
+
+    /// With a round, it is that round's leader instead.
+    fn start_as(leading: Option<Round>) -> Self {
         let mut log = Log::new(found(&[(1, 1); 300], Settings { epoch_blocks: 100, crew: 2, ..settings() }));
         let pool = log.opening().0;
         let [first, second] = [1, 2].map(|round| pool.committee(Round(round)));
@@ -42,18 +51,28 @@ impl Member {
         log.submit(log.sign(0, "dock/1=a"));
 
         let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
-        let name = &pool.member(second.holders()[seat]).name;
+        let name =
+            &pool.member(leading.map_or(second.holders()[seat], |round| leaders[round.0 as usize - 1])).name;
         let (genesis, secret, voting, options) =
             (log.genesis.clone(), secret(name), Some(voting(name)), Default::default());
         let config = Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options };
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
         let node = Node::start(now, config, wal, store.block_store(), &mut Effects::default());
-        Self { log, pool, node, crewmate: first.holders()[seat], held: Vec::new(), checked: 0 }
+        Self {
+            log,
+            pool,
+            node,
+            crewmate: first.holders()[seat],
+            held: Vec::new(),
+            checked: 0,
+            age: Duration::ZERO,
+            proposed: Vec::new(),
+        }
     }
 
     /// Returns how many deltas it applied and how many blocks it decided.
     fn hear(&mut self, from: MemberId, message: SeatMessage) -> [usize; 2] {
-        let now = Now { tick: Tick::default(), wall: self.log.tip.header().time };
+        let now = Now { tick: Tick(self.age), wall: self.log.tip.header().time + self.age };
         let (mut inputs, mut jobs) =
             (vec![Input::Received(Origin::of(self.pool.key(from)), message.into())], [0; 2]);
         inputs.splice(..0, [Input::Woke, Input::Woke]);
@@ -70,6 +89,9 @@ impl Member {
                         inputs.push(Input::Done(done));
                     }
                     Effect::Disk(Disk::Append(Record::StateDelta(delta))) => self.held.push(delta.leaf.id()),
+                    Effect::Send(_, Message::Seat(SeatMessage::Proposal(proposal))) => {
+                        self.proposed.push(proposal)
+                    }
                     _ => {}
                 }
             }
@@ -101,12 +123,12 @@ impl Member {
     fn hear_proposal(
         &mut self,
         sealed: &Sealed,
-        &Opening { round, time, lot, nonces }: &Opening,
+        &Opening { round, time, lot, late: Late { nonces, conduct } }: &Opening,
     ) -> [usize; 2] {
         let (epoch, parent) = (Epoch(1), (Round(1), self.log.tip.id));
         let statement = Statement { epoch, round: parent.0, vote_kind: VoteKind::Notarize(parent.1) };
         let certificates = List::first_of([votes(&self.pool, statement, 0..200)]);
-        let content = Some(Content { time, lot, payload: sealed.id(), nonces });
+        let content = Some(Content { time, lot, payload: sealed.id(), nonces, conduct });
         self.hear(
             self.leader(),
             SeatMessage::Proposal(Arc::new(Proposal { epoch, round, parent, certificates, content })),
@@ -122,9 +144,11 @@ impl Member {
 
 #[test]
 fn a_proposal_that_was_forecast_leaves_nothing_to_apply_or_decide_whatever_its_nonces() {
-    for nonces in [None, Some(Nonces { root: Hash([7; 32]), is_urgent: true })] {
+    let (nonces, conduct) =
+        (Some(Nonces { root: Hash([7; 32]), is_urgent: true }), Conduct { delay_ms: 700, resigns: true });
+    for late in [Late::default(), Late { nonces, conduct }] {
         let mut member = Member::start();
-        let (opening, parent) = (Opening { nonces, ..member.log.opening().1 }, member.log.block(1).clone());
+        let (opening, parent) = (Opening { late, ..member.log.opening().1 }, member.log.block(1).clone());
         let sealed = member.seal("dock/2=b", &opening);
         assert_eq!(member.hear_delta(member.crewmate, &parent), [1, 0]);
         assert_eq!(member.hear_payload(&sealed), [0, 1]);
@@ -139,11 +163,11 @@ fn an_empty_block_that_gets_its_nonces_late_is_the_one_that_had_them_from_the_st
     let mut log = Log::new(found(&[(1, 1); 4], Settings { epoch_blocks: 8, ..settings() }));
     for _ in 0..18 {
         let (pool, opening) = log.opening();
-        let decide =
-            |nonces| log.tip.decide(&pool, &Opening { nonces, ..opening }, &Default::default()).block;
+        let decide = |late| log.tip.decide(&pool, &Opening { late, ..opening }, &Default::default()).block;
         for is_urgent in [false, true] {
             let nonces = Some(Nonces { root: Hash([7; 32]), is_urgent });
-            let (late, expected) = (decide(None).with_nonces(nonces), decide(nonces).state.id);
+            let given = Late { nonces, conduct: Conduct { delay_ms: 700, resigns: is_urgent } };
+            let (late, expected) = (decide(Late::default()).with_late(given), decide(given).state.id);
             assert_eq!(late.state.header().quiet == 0, is_urgent);
             assert_eq!([late.state.id, log.tip.apply(&pool, &late.step).unwrap().state.id], [expected; 2]);
         }
@@ -200,6 +224,31 @@ fn only_a_crewmate_can_have_a_delta_applied_early_only_once_and_a_false_one_is_n
     assert_eq!(member.hear_proposal(&sealed, &opening), [0, 0]);
     assert_eq!(member.hear_delta(member.leader(), &parent), [1, 1]);
     assert_eq!(member.held, member.expected(&sealed, &opening));
+}
+
+#[test]
+fn a_leader_proposes_on_its_parents_true_header_from_a_collector_without_that_blocks_state() {
+    let mut member = Member::start_as(Some(Round(2)));
+    let (parent, first) = (member.log.tip.clone(), member.pool.committee(Round(1)));
+    let collectors = first.collectors(3);
+    let other =
+        *first.holders().iter().find(|id| !collectors.contains(id) && **id != member.leader()).unwrap();
+    let mut misdated = parent.leaf.clone();
+    misdated.header.time = proofs::Time(1);
+    member.hear(collectors[0], SeatMessage::Decided(Box::new(misdated)));
+    member.hear(other, SeatMessage::Decided(Box::new(parent.leaf.clone())));
+
+    let statement = Statement { epoch: Epoch(1), round: Round(1), vote_kind: VoteKind::Notarize(parent.id) };
+    let notarized = SeatMessage::Certificates(List::first_of([votes(&member.pool, statement, 0..200)]));
+    for age in [0, 1300] {
+        member.age = ms(age);
+        member.hear(other, notarized.clone());
+    }
+    assert!(member.proposed.is_empty());
+    member.hear(collectors[1], SeatMessage::Decided(Box::new(parent.leaf.clone())));
+    let proposal = &member.proposed[0];
+    assert_eq!((proposal.round, proposal.parent.1, member.held.len()), (Round(2), parent.id, 0));
+    assert!(proposal.content.as_ref().unwrap().time >= parent.header().time + ms(200));
 }
 
 impl Member {

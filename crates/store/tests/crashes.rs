@@ -46,6 +46,7 @@ fn leaf(height: u64) -> Leaf {
         v2_since: Height(0),
         nonces: None,
         keys_changed: Height(0),
+        conduct: Default::default(),
         expelled: None,
     };
     Leaf { header, before: Frontier::default() }

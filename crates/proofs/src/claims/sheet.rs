@@ -12,7 +12,8 @@ use crate::{BrokerId, Rule};
 pub struct Limits {
     /// Readers count only this many rows since the holder's last bulk eviction.
     pub counted_rows: usize,
-    /// Seats let this many rows be added within the window.
+    /// Seats let this many rows be added from a transaction's read up to its commit. Before protocol version 4, that was all
+    /// that a whole window could have.
     pub window_rows: usize,
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use proofs::pool::LEADERS;
-use proofs::{Header, Height, PeerKey, Time};
+use proofs::{Conduct, Header, Height, PeerKey, Protocol, Rule, Time};
 
 use super::late_votes::LateVotes;
 use super::uploads::{Upload, Uploads};
@@ -94,6 +94,10 @@ pub struct Pacemaker {
     pub proposing: Lately,
     /// From a payload's first shred until it was checked.
     pub spreading: Lately,
+    /// From when we began to decide a block until we had.
+    pub deciding: Lately,
+    /// A moving average of the time from when a payload of ours is due to be sealed until its shreds leave.
+    sealing: Duration,
     /// From our vote until the block was notarized.
     pub voting: Lately,
     /// Peers whose link broke, or who did not propose, and that have not been heard from since.
@@ -146,6 +150,8 @@ impl Default for Pacemaker {
             notarizing: Lately::default(),
             proposing: Lately::default(),
             spreading: guess(),
+            deciding: Lately::default(),
+            sealing: Duration::ZERO,
             voting: guess(),
             silent: BTreeSet::new(),
             uploads: Uploads::default(),
@@ -181,16 +187,33 @@ impl Pacemaker {
         self.hop() + self.spreading.usual * 3 / 2
     }
 
-    pub fn step_times(&self) -> StepTimes {
-        let [proposing_ms, spreading_ms, voting_ms] = [&self.proposing, &self.spreading, &self.voting]
-            .map(|step| step.usual.as_millis().try_into().unwrap_or(u16::MAX));
-        StepTimes { proposing_ms, spreading_ms, voting_ms }
+    /// How long before its proposal a payload is due to be sealed: so that seats have decided it as the proposal comes. Any
+    /// sooner, and its transactions would only wait. Half of the time that a round has to spare may go to that work too.
+    fn head_start(&self) -> Duration {
+        let needed = self.sealing + self.spreading.usual * 5 / 4 + self.deciding.usual;
+        needed.saturating_sub(BLOCK_GAP.saturating_sub(3 * self.hop()) / 2)
+    }
+
+    /// A payload of ours has left this long after it was due to be sealed. Returns whether that shows a slow machine: seats
+    /// have more to do with a payload, and usually take less time.
+    pub fn note_sealing(&mut self, took: Duration) -> bool {
+        self.sealing = (self.sealing + took.min(TIMEOUT_MIN)) / 2;
+        took > self.spreading.usual + BLOCK_GAP / 8
+    }
+
+    /// With the time for deciding.
+    pub fn step_times(&self) -> (StepTimes, u16) {
+        let [proposing_ms, spreading_ms, voting_ms, deciding_ms] =
+            [&self.proposing, &self.spreading, &self.voting, &self.deciding]
+                .map(|step| step.usual.as_millis().try_into().unwrap_or(u16::MAX));
+        (StepTimes { proposing_ms, spreading_ms, voting_ms }, deciding_ms)
     }
 
     /// Takes another member's word as one round's measurements, up to the longest timeout that measurements bring.
-    pub fn note_step_times(&mut self, StepTimes { proposing_ms, spreading_ms, voting_ms }: StepTimes) {
-        let steps = [&mut self.proposing, &mut self.spreading, &mut self.voting];
-        for (step, took_ms) in steps.into_iter().zip([proposing_ms, spreading_ms, voting_ms]) {
+    pub fn note_step_times(&mut self, times: StepTimes, deciding_ms: Option<u16>) {
+        let steps = [&mut self.proposing, &mut self.spreading, &mut self.voting, &mut self.deciding];
+        let all = [times.proposing_ms, times.spreading_ms, times.voting_ms].into_iter().chain(deciding_ms);
+        for (step, took_ms) in steps.into_iter().zip(all) {
             step.note(ms(took_ms.into()).min(3 * TIMEOUT_MIN));
         }
     }
@@ -227,33 +250,41 @@ impl Pacemaker {
 
     /// When batchers begin to fill that round's payload. Any sooner, and more of it would repeat the last blocks.
     pub fn first_parts_at(&self, opening: Timing) -> Tick {
-        opening.due.minus(self.lead() + 2 * self.hop())
+        opening.due.minus(self.lead().max(self.head_start()) + 2 * self.hop())
     }
 
     /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
-    pub fn forecast(&self, now: Now, round: Timing, ahead: u32) -> Time {
-        backdated(now.wall + (round.due + self.period * ahead).since(now.tick))
+    /// A date that is kept must not turn out to be in the future, so it counts on the quickest rounds.
+    pub fn forecast(&self, now: Now, protocol: Protocol, round: Timing, ahead: u32) -> Time {
+        let period = if protocol.has(Rule::KeptDates) { BLOCK_GAP } else { self.period };
+        backdated(now.wall + (round.due + period * ahead).since(now.tick))
     }
 
-    /// The first date from `earliest` on that a child of `parent` may have.
-    pub fn date_from(earliest: Time, parent: &Header) -> Time {
-        earliest.max(parent.time + BLOCK_GAP)
+    /// The first date from `earliest` on that a block may have, given its `parent`'s.
+    pub fn date_from(earliest: Time, parent: Time) -> Time {
+        earliest.max(parent + BLOCK_GAP)
     }
 
-    /// The time that a leader gives the child of `parent`. Seats may have decided the block by its `forecast`, so it keeps
-    /// to that unless the date would be in the future, or a third of a round too old. Terms are judged by dates, and an older
-    /// one would put the blame for the last leader's delay on the next.
-    pub fn date(&self, now: Now, parent: &Header, forecast: Option<Time>) -> Time {
+    /// The date that a leader gives its block, and how many milliseconds later that would be with no `forecast`. Seats may have
+    /// decided the block by the forecast, so the leader keeps to that unless the date would be in the future, or too old.
+    ///
+    /// Terms are judged by dates. Where a header cannot state the delay, one of over a third of a round would put the blame for
+    /// the last leader's dawdling on the next.
+    pub fn date(&self, now: Now, protocol: Protocol, parent: Time, forecast: Option<Time>) -> (Time, u16) {
         let fresh = Self::date_from(backdated(now.wall), parent);
-        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= self.period / 3;
-        forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh)
+        let delay_max =
+            if protocol.has(Rule::KeptDates) { ms(Conduct::DELAY_MS_MAX.into()) } else { self.period / 3 };
+        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= delay_max;
+        let date =
+            forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh);
+        (date, fresh.since(date).as_millis().try_into().unwrap_or(u16::MAX))
     }
 
-    /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its
-    /// proposal comes. There is no such time while it is too early to tell.
+    /// When the payload for `ahead` rounds after the present one is best sealed. There is no such time while it is too early
+    /// to tell.
     pub fn best_seal(&self, round: Timing, ahead: u32) -> Option<Tick> {
         let rounds_max = if round.is_busy { SEALING_ROUNDS_MAX } else { 0 };
-        (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.lead()))
+        (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.head_start()))
     }
 
     /// When a payload has been open for an eighth longer than the quickest of the last rounds took. Any longer, and all that
@@ -525,25 +556,42 @@ mod tests {
         let (mut seat, mut newcomer) = (Pacemaker::default(), Pacemaker::default());
         seat.proposing.note(ms(400));
         seat.spreading.note(ms(250));
-        newcomer.note_step_times(seat.step_times());
+        seat.deciding.note(ms(140));
+        let (times, deciding_ms) = seat.step_times();
+        newcomer.note_step_times(times, Some(deciding_ms));
         assert_eq!((newcomer.timeout(), newcomer.lead()), (ms(800), seat.lead()));
+        assert_eq!(newcomer.head_start(), seat.head_start());
     }
 
     #[test]
-    fn a_payload_is_sealed_as_early_as_its_spreading_needs_and_no_earlier() {
+    fn a_payload_is_sealed_as_early_as_its_steps_need_and_no_earlier() {
         let round = Timing { entered_at: Tick(ms(1000)), due: Tick(ms(1100)), is_busy: true };
-        let next_is_sealed_at = |voting, spreading| {
+        let next_is_sealed_at = |[voting, sealing, spreading, deciding]: [u64; 4]| {
             let mut pacemaker = Pacemaker::default();
             pacemaker.voting.note(ms(voting));
+            pacemaker.note_sealing(ms(2 * sealing));
             pacemaker.spreading.note(ms(spreading));
-            pacemaker
-                .seal_at(round, 1, Filling { first_part_at: Some(Tick(ms(900))), opened_at: None })
-                .unwrap()
-                .0
-                .as_millis()
+            pacemaker.deciding.note(ms(deciding));
+            let filling = Filling { first_part_at: Some(Tick(ms(900))), opened_at: None };
+            pacemaker.seal_at(round, 1, filling).unwrap().0.as_millis()
         };
-        assert_eq!([next_is_sealed_at(4, 2), next_is_sealed_at(120, 100)], [1295, 1090]);
+        let steps = [[4, 1, 20, 30], [120, 0, 100, 0], [120, 0, 100, 140], [120, 40, 100, 140]];
+        assert_eq!(steps.map(next_is_sealed_at), [1300, 1185, 1045, 1005]);
         assert_eq!(Pacemaker::default().seal_at(round, 1, Filling::default()), None);
+    }
+
+    #[test]
+    fn a_leader_keeps_to_its_forecast_through_long_rounds_only_where_the_header_says_by_how_much() {
+        let (pacemaker, parent) = (Pacemaker::default(), Time(9000));
+        let date = |protocol, (forecast, wall)| {
+            let now = Now { tick: Tick::default(), wall: Time(wall) };
+            let (date, delay_ms) = pacemaker.date(now, protocol, parent, Some(Time(forecast)));
+            (date.0, delay_ms)
+        };
+        let cases = [(9000, 9300), (10_000, 10_200), (10_000, 10_900), (10_000, 11_000), (10_000, 9900)];
+        let dates = |protocol| cases.map(|case| date(protocol, case));
+        assert_eq!(dates(Protocol::NEWEST), [(9200, 0), (10_000, 50), (10_000, 750), (10_850, 0), (9750, 0)]);
+        assert_eq!(dates(Protocol::V3)[2], (10_750, 0));
     }
 
     #[test]

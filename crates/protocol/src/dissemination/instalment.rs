@@ -42,7 +42,9 @@ pub fn check(
         return Some((Payload::check_within(SIZE_MAX, bytes, committee, seats)?, Vec::new()));
     }
     let listed = bytes.strip_prefix(MARK).filter(|_| committee.pool().protocol().has(Rule::Instalments));
-    let Some(mut rest) = listed else { return Some((Payload::check(bytes, committee, seats)?, Vec::new())) };
+    let Some(mut rest) = listed else {
+        return Some((Payload::check(bytes, committee, seats)?.completed(), Vec::new()));
+    };
     let earlier = List::<PayloadId, INSTALMENTS_MAX>::deserialize(&mut rest).ok()?;
     Some((Payload::check(bytes.slice_ref(rest), committee, seats)?, earlier.into_vec()))
 }

@@ -23,12 +23,15 @@ use super::window::Window;
 /// may look up as many as a wish needs, and this many more. Beyond that it draws on the block's spare, or conflicts.
 const TAKE_SPARE_LOOK_UPS: usize = 4;
 const BLOCK_SPARE_LOOK_UPS: usize = 1 << 15;
+/// From protocol version 4, a window may have this many times the rows that may be added since a transaction's read.
+const READS_IN_WINDOW: usize = 4;
 /// Only a holder signs the rows of this section.
 const OWN_ROWS: Section = Section::Signed(Party::Holder);
 
 /// What the claims of the block being decided have done so far.
 pub struct Draft<'a> {
     window: &'a Window,
+    may_have_pauses: bool,
     limits: Limits,
     pages: HashMap<Fingerprint, BTreeSet<Event>>,
     /// Of the claims that were amended, of the plans and deeds that were written, and of pauses.
@@ -56,6 +59,42 @@ pub struct FirstPage<'a> {
     window: pages::Page<'a>,
     /// How many rows the signer has added about its own claims.
     own_rows: usize,
+}
+
+/// The pages in which a transaction's claims may meet another's.
+#[derive(Default)]
+pub enum Reach {
+    /// It only takes, and only in its first page, which is not crowded. So it bears on no transaction that keeps out of that
+    /// page, and none of those bears on it.
+    FirstPage(Fingerprint),
+    Pages(Box<[Fingerprint]>),
+    #[default]
+    Nowhere,
+}
+
+impl Reach {
+    pub fn of(claims: &Claims, first: Option<FirstPage>) -> Self {
+        let taken = || {
+            let wishes =
+                claims.takes.iter().flat_map(|take| take.wishes.iter().map(move |wish| (take, wish)));
+            wishes.flat_map(|(take, wish)| wish.span().pages().map(move |(page, _)| (&take.resource, page)))
+        };
+        let named = || taken().chain(claims.guards.iter().map(|guard| (&guard.resource, guard.page)));
+        let only_takes = claims.amendments.is_empty()
+            && claims.plans.is_empty()
+            && claims.deeds.is_empty()
+            && claims.pauses().next().is_none();
+        if let Some(first) = first.filter(|first| only_takes && !first.window.is_crowded())
+            && named().all(|(resource, page)| page == first.page && resource == first.resource)
+        {
+            return Self::FirstPage(first.mark);
+        }
+        let mut pages =
+            Vec::from_iter(named().chain(claims.amendments.iter().map(|it| (&it.resource, it.page))));
+        pages.dedup();
+        let marks = pages.into_iter().map(|(resource, page)| Fingerprint::of_page(resource, page));
+        Self::Pages(marks.chain(claims.pauses().map(|(resource, _)| pause_fingerprint(resource))).collect())
+    }
 }
 
 /// The page where the best wish of the first take begins.
@@ -197,6 +236,7 @@ impl<'a> Draft<'a> {
             (HashMap::with_capacity(pages), Default::default());
         Self {
             window,
+            may_have_pauses: window.iter().any(|block| block.fingerprints.may_pause()),
             limits,
             pages,
             fingerprints,
@@ -218,7 +258,8 @@ impl<'a> Draft<'a> {
         self.first_page = first_page;
         let verdict = match self.grant(asked, read_height).map(|grants| Commit { grants, ..asked }) {
             Ok(commit)
-                if commit.entries().all(|(resource, entry)| self.add(resource, &entry)) && write(commit) =>
+                if commit.entries().all(|(resource, entry)| self.add(resource, &entry, read_height))
+                    && write(commit) =>
             {
                 let amended = commit.claims.amendments.iter().filter_map(|each| match each.change {
                     Change::Of(target, _) => {
@@ -277,6 +318,9 @@ impl<'a> Draft<'a> {
 
     /// Whether the last block of the window that paused `resource` did so beyond `now`.
     fn is_paused(&self, resource: &Resource, now: Time) -> bool {
+        if !self.may_have_pauses {
+            return false;
+        }
         let mark = pause_fingerprint(resource);
         self.window.touched(mark, Height(0)).is_some_and(|last| {
             let pauses = Since { height: last.previous(), window: self.window.page(mark), block: None };
@@ -388,8 +432,9 @@ impl<'a> Draft<'a> {
         Some(grant)
     }
 
-    /// Notes a row, and returns whether its signer is still within the window's cap.
-    fn add(&mut self, resource: &Resource, entry: &Entry) -> bool {
+    /// Notes a row, and returns whether its signer is still within its caps. A client that has counted a page's rows relies
+    /// only on the cap since its read. The window's is there to slow a flood.
+    fn add(&mut self, resource: &Resource, entry: &Entry, read_height: Height) -> bool {
         let (page, holder, section) = (self.mark(resource, entry.page), entry.holder, entry.section());
         let (noted, mut count) = (self.pages.entry(page).or_default(), 1);
         if let Some(&event @ Event::Rows { count: before, .. }) =
@@ -410,6 +455,15 @@ impl<'a> Draft<'a> {
             _ => Since::window_began(self.window, entry.position.height, self.in_window(page))
                 .count_rows(holder, section),
         };
-        section == Section::Evictions || usize::from(count) + in_window() <= self.limits.window_rows
+        let since_read =
+            || Since { block: None, ..self.since(read_height, page) }.count_rows(holder, section);
+        let fits = |earlier: usize, times| usize::from(count) + earlier <= times * self.limits.window_rows;
+        section == Section::Evictions || {
+            let in_window = in_window();
+            fits(in_window, 1)
+                || entry.protocol.has(Rule::RowsSinceRead)
+                    && fits(in_window, READS_IN_WINDOW)
+                    && fits(since_read(), 1)
+        }
     }
 }

@@ -44,6 +44,10 @@ impl<'a> Reserved<'a> {
         Self { has_pages: names.iter().any(|name| may_hold_entries(name)), names }
     }
 
+    pub fn has_pages(&self) -> bool {
+        self.has_pages
+    }
+
     /// Those that `commit` writes, or writes in.
     pub fn written_by(&self, commit: Commit) -> Vec<&'a [u8]> {
         let mut written = Vec::new();

@@ -5,7 +5,8 @@
 //!
 //! Each transaction is first judged as if it were alone in its block. That is done in the payload's order, in which
 //! transactions lie in memory. Only those that [contend](super::contention) are judged again, in the block's order.
-//! [Claims](super::claims) are granted in that order too. Every other step of a large block is split among cores.
+//! [Claims](super::claims) are granted in that order too, but those of pages that nothing links are granted [apart](Apart).
+//! That and every other step of a large block is split among cores.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -33,9 +34,9 @@ use smallvec::SmallVec;
 
 use super::billing::{self, Bill, Billed, Item};
 use super::budgets::Charges;
-use super::claims::FirstPage;
+use super::claims::{FirstPage, Reach};
 use super::contention::{Reserved, publishes, reserved_names};
-use super::fingerprints::{Fingerprint, Fingerprints, Marker, marked_name};
+use super::fingerprints::{Fingerprint, Fingerprints, Footprint, Marker, marked_name};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, Opening, State};
 use super::turns::Turns;
@@ -45,6 +46,9 @@ use super::{Payload, claims, weight};
 const JUDGED_TOGETHER: usize = 128;
 /// So many are fetched from memory at once, as their turns in the block's order come.
 const PREFETCHED: usize = 32;
+
+/// Cores share the pages that are granted apart by so many ranges of their marks.
+const PAGE_RANGES: usize = 64;
 
 /// A block that was decided here, with its pieces.
 pub struct Ran {
@@ -72,6 +76,16 @@ struct Docket<'a> {
     enacted: Vec<Verdict>,
     reserved: Reserved<'a>,
     stamp: Stamp,
+}
+
+/// What came of the pages in which every transaction only takes, keeps to that page and contends for no key. Nothing else in
+/// the block bears on such a page, so it gets the same verdicts and footprints alone as in the whole block's order.
+#[derive(Default)]
+struct Apart {
+    /// Each with its transaction's index, in order.
+    verdicts: Vec<(u32, Verdict)>,
+    /// In order.
+    footprints: Vec<Footprint>,
 }
 
 /// Judges transactions as the block after `parent` would.
@@ -105,6 +119,7 @@ struct Candidate<'a> {
     /// The verdict on its claims, if they cannot commit whatever else is in the block.
     refusal: Option<Verdict>,
     first_page: Option<FirstPage<'a>>,
+    reach: Reach,
     is_contended: bool,
 }
 
@@ -168,7 +183,12 @@ impl State {
     ) -> Result<Charges, Vec<u16>> {
         let mut bill = Bill::new(&self.registry, &self.budgets, time, self.elapsed_by(time), order.len());
         let (mut unpaid, mut paid) = (weights.to_vec(), 0);
-        for nth in order {
+        let load = |some: &&[usize]| {
+            let heights = some.iter().map(|nth| candidates[*nth].transaction.read_height().0);
+            std::hint::black_box(heights.fold(0, |sum, height| sum ^ height));
+        };
+        let mut overdrawn = Vec::new();
+        for nth in order.chunks(PREFETCHED).inspect(load).flatten() {
             let Candidate { transaction, place, writer, alone, .. } = candidates[*nth];
             if !self.is_in_window(transaction.read_height()) {
                 continue;
@@ -177,10 +197,11 @@ impl State {
             match bill.add(&Item { transaction, weight: *weight, writer, alone }) {
                 Billed::Paid => paid += std::mem::take(weight) as usize,
                 Billed::Unpaid => {}
-                Billed::Overdrawn { wait_seconds } => {
-                    candidates[*nth].alone = Verdict::Overdrawn { wait_seconds }
-                }
+                Billed::Overdrawn { wait_seconds } => overdrawn.push((*nth, wait_seconds)),
             }
+        }
+        for (nth, wait_seconds) in overdrawn {
+            candidates[nth].alone = Verdict::Overdrawn { wait_seconds };
         }
         if billing::is_within_cap(paid, unpaid.iter().copied(), batch_bytes) {
             return Ok(bill.into_charges());
@@ -232,14 +253,26 @@ impl State {
         let folds = List::first_of(folds.into_values());
 
         let is_large = included.len() >= 2 * CORE_TRANSACTIONS_MIN;
-        let pages = candidates.iter().filter(|each| each.first_page.is_some()).count();
-        let judge_all = |room| {
-            let mut claimed = claims::Draft::new(&self.window, limits, pages);
-            let transactions = self.judge_all(&docket, &mut claimed, room);
+        let judge_all = |room: Option<Room>| {
+            // Where room is short, all contend for that.
+            let apart = if room.is_none() { self.grant_apart(&docket, limits) } else { Apart::default() };
+            let (verdicts, claimed) = self.judge_all(&docket, limits, room, &apart.verdicts);
+            let (amended, mut footprints) = claimed.finish();
+            footprints.extend(apart.footprints);
+            // This merges two runs.
+            footprints.sort();
+            debug_assert!(
+                is_large || apart.verdicts.is_empty() || {
+                    let (in_order, claimed) = self.judge_all(&docket, limits, None, &[]);
+                    in_order == verdicts && claimed.finish().1 == footprints
+                },
+                "a page that was granted apart had met another transaction"
+            );
+            let transactions = cores::flatten(cores::split(included.len(), CORE_TRANSACTIONS_MIN, |some| {
+                some.map(|index| included[index].decided(verdicts[index])).collect()
+            }));
             let body = Body { batch: payload.batch.clone(), transactions, folds: folds.clone(), stamp };
-            let (runs, marks) =
-                cores::join(is_large, || body.runs(height, self.table.shards()), || claimed.finish());
-            (runs, body, marks)
+            (body.runs(height, self.table.shards()), body, (amended, footprints))
         };
         // Nearly every block fits, and its runs' weights show that with no key's shard worked out twice.
         let (runs, body, (amended, footprints)) = Some(judge_all(None))
@@ -270,8 +303,10 @@ impl State {
                 charges,
             }
         };
-        let writes_key_material = runs.values().flat_map(Run::keys).any(|(key, _)| Key::is_key_material(key));
-        let (changes, coded) = cores::join(is_large, changes, || body.code_for(seats));
+        let has_key_material = || runs.values().flat_map(Run::keys).any(|(key, _)| Key::is_key_material(key));
+        let (changes, (coded, writes_key_material)) = cores::join(is_large, changes, || {
+            cores::join(is_large, || body.code_for(seats), has_key_material)
+        });
         let contents = Contents {
             body: coded.coding(),
             weight: weights.iter().sum(),
@@ -283,13 +318,65 @@ impl State {
         Ok(Ran { block: Block { runs: Some(Arc::new(runs)), ..block }, coded })
     }
 
-    /// Judges the transactions in order.
+    fn grant_apart(&self, docket: &Docket, limits: Limits) -> Apart {
+        let (mut linked, mut takers) = (HashSet::new(), Vec::with_capacity(docket.transactions.len()));
+        // Such a reader would have to know of the rows that each take writes.
+        for (index, each) in (0u32..).zip(&docket.transactions).filter(|_| !docket.reserved.has_pages()) {
+            match (&each.reach, each.alone, each.refusal) {
+                (Reach::FirstPage(page), ..) if each.is_contended => _ = linked.insert(*page),
+                (Reach::FirstPage(page), Verdict::Committed { .. }, None) => takers.push((*page, index)),
+                (Reach::Pages(pages), ..) => linked.extend(pages.iter().copied()),
+                (Reach::FirstPage(_) | Reach::Nowhere, ..) => {}
+            }
+        }
+        takers.retain(|(page, _)| !linked.contains(page));
+        let grant = |ranges: Range<usize>| {
+            let own = takers.iter().filter(|(page, _)| ranges.contains(&page.place_among(PAGE_RANGES)));
+            let (indexes, own): (Vec<_>, Vec<_>) =
+                own.map(|(_, index)| (*index, docket.transactions[*index as usize])).unzip();
+            let (mut claimed, turns) =
+                (claims::Draft::new(&self.window, limits, own.len()), Turns::after(self));
+            let mut verdicts = Vec::with_capacity(own.len());
+            for (index, each) in indexes.into_iter().zip(prefetched(&own)) {
+                let (Some(writer), Verdict::Committed { choice }, Some(asked)) =
+                    (each.writer, each.alone, self.asked(docket.stamp, index, each))
+                else {
+                    unreachable!("only a writer's claims have a first page")
+                };
+                let verdict = match turns.hold_up(writer, each.transaction, choice) {
+                    true => Verdict::Full,
+                    false => {
+                        claimed.decide((asked, each.first_page), each.transaction.read_height(), |_| true)
+                    }
+                };
+                verdicts.push((index, verdict));
+            }
+            (verdicts, claimed.finish().1)
+        };
+        let least = 1 + PAGE_RANGES * CORE_TRANSACTIONS_MIN / takers.len().max(1);
+        let (verdicts, footprints) = cores::split(PAGE_RANGES, least, grant).into_iter().unzip();
+        let mut verdicts = cores::flatten(verdicts);
+        verdicts.sort_by_key(|(index, _)| *index);
+        Apart { verdicts, footprints: cores::flatten(footprints) }
+    }
+
+    /// Judges the transactions in order, but for those whose verdicts are `known`.
     fn judge_all<'a>(
-        &self,
+        &'a self,
         docket: &Docket<'a>,
-        claimed: &mut claims::Draft<'a>,
+        limits: Limits,
         room: Option<Room>,
-    ) -> Vec<Decided> {
+        known: &[(u32, Verdict)],
+    ) -> (Vec<Verdict>, claims::Draft<'a>) {
+        let mut verdicts = vec![None; docket.transactions.len()];
+        known.iter().for_each(|(index, verdict)| verdicts[*index as usize] = Some(*verdict));
+        let (indexes, rest): (Vec<u32>, Vec<&Candidate>) = (0..)
+            .zip(&docket.transactions)
+            .filter(|(index, _)| verdicts[*index as usize].is_none())
+            .map(|(index, each)| (index, *each))
+            .unzip();
+        let pages = rest.iter().filter(|each| each.first_page.is_some()).count();
+        let mut claimed = claims::Draft::new(&self.window, limits, pages);
         let (mut enacted, turns) = (docket.enacted.iter(), Turns::after(self));
         let mut draft =
             Draft { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
@@ -339,21 +426,10 @@ impl State {
             }
             (verdict, ..) => verdict,
         };
-        let mut decided = Vec::with_capacity(docket.transactions.len());
-        for some in docket.transactions.chunks(PREFETCHED) {
-            prefetch(some);
-            for each in some {
-                let (transaction, place) = (each.transaction.transaction().clone(), each.place);
-                let verdict = judge(decided.len() as u32, each);
-                decided.push(Decided {
-                    transaction,
-                    writer: each.writer.unwrap_or_default(),
-                    verdict,
-                    place,
-                });
-            }
+        for (index, each) in indexes.into_iter().zip(prefetched(&rest)) {
+            verdicts[index as usize] = Some(judge(index, each));
         }
-        decided
+        (verdicts.into_iter().flatten().collect(), claimed)
     }
 
     /// The claims of the transaction at `index`, with the grants that would write the most.
@@ -477,7 +553,7 @@ impl State {
         new.into_iter().zip(writers).map(move |((place, transaction, marks), writer)| {
             let looked_up = &answers[answered..][..marks.names.len()];
             answered += looked_up.len();
-            let is_contended = prepared.contention.has(place);
+            let is_contended = prepared.contention(transactions).has(place);
             let mut candidate = Candidate {
                 transaction,
                 place: place as u16,
@@ -486,6 +562,7 @@ impl State {
                 alone: self.judge_alone(transaction, writer, looked_up),
                 refusal: None,
                 first_page: None,
+                reach: Reach::Nowhere,
                 is_contended,
             };
             if let Verdict::Committed { .. } | Verdict::Conflict { .. } = candidate.alone
@@ -494,6 +571,7 @@ impl State {
                 let judge = Judge { parent: self, draft: None, transaction, broker: asked.signer, looked_up };
                 candidate.refusal = judge.refuse(asked, floor);
                 candidate.first_page = marks.page.and_then(|mark| FirstPage::of(&self.window, asked, mark));
+                candidate.reach = Reach::of(asked.claims, candidate.first_page);
             }
             candidate
         })
@@ -531,6 +609,18 @@ impl State {
         let judge = Judge { parent: self, draft: None, transaction, broker, looked_up };
         self.registry.unless_closed(judge.denial().map_or_else(|| judge.choose(), Verdict::Denied))
     }
+}
+
+impl Candidate<'_> {
+    fn decided(&self, verdict: Verdict) -> Decided {
+        let (transaction, writer) = (self.transaction.transaction().clone(), self.writer.unwrap_or_default());
+        Decided { transaction, writer, verdict, place: self.place }
+    }
+}
+
+/// Goes through `all`, and fetches a few from memory at a time.
+fn prefetched<'a, 'b>(all: &[&'b Candidate<'a>]) -> impl Iterator<Item = &'b Candidate<'a>> {
+    all.chunks(PREFETCHED).inspect(|some| prefetch(some)).flatten().copied()
 }
 
 /// Loads what judging `some` will need. Each loop is short, so that its cache misses overlap.

@@ -55,8 +55,10 @@ impl Draw {
         pool.protocol().has(Rule::Terms) && self.terms.holder(pool, committee.round()).is_none()
     }
 
-    /// Takes in a block whose parent was proposed in round `after`.
-    pub fn record(&mut self, pool: &Arc<Pool>, after: Round, block: Led, lot: BlsSignature) {
+    /// Takes in a block, and its `parent` if that is of the same epoch. A block's conduct counts only with its child.
+    pub fn record(&mut self, pool: &Arc<Pool>, parent: Option<Led>, block: Led, lot: BlsSignature) {
+        parent.into_iter().for_each(|parent| self.terms.record_conduct(pool, parent));
+        let after = parent.map_or(Round(0), |parent| parent.round);
         let broker = |round| pool.member(self.leader(&pool.committee(round), after)).broker;
         let skipped = after.next().through(block.round.previous()).take(BLAMED_ROUNDS_MAX);
         let (failed, succeeded) = (Vec::from_iter(skipped.map(broker)), broker(block.round));
@@ -70,7 +72,7 @@ impl Draw {
         self.lots = Hash::of("lots", &(self.lots, lot));
         if pool.protocol().has(Rule::Terms) {
             self.skipped = List::default();
-            return self.terms.record(pool, block);
+            return self.terms.record_ahead(pool, block);
         }
         let oldest = block.round.minus(TERM_SPAN as u32);
         let earlier = self.skipped.iter().copied().filter(|round| after > Round(0) && *round >= oldest);

@@ -136,6 +136,7 @@ impl Marker {
 pub struct Fingerprints {
     sorted: Arc<[Fingerprint]>,
     footprints: Arc<Footprints>,
+    may_pause: bool,
     digest: Hash,
 }
 
@@ -150,6 +151,7 @@ impl Fingerprints {
             digest: Hash::of_bytes("marks", &[bytes.as_flattened()]),
             sorted: fingerprints.into(),
             footprints: Arc::default(),
+            may_pause: false,
         }
     }
 
@@ -163,7 +165,14 @@ impl Fingerprints {
         let mut packed = Vec::with_capacity((1 + footprints.len()) * (1 + size_of::<Footprint>()));
         pack(&footprints, &mut packed).expect("a vector takes any bytes");
         let digest = Hash::of_bytes("footprints", &[&self.digest.0, &packed]);
-        Self { digest, footprints: Arc::new(footprints), ..self }
+        let may_pause =
+            footprints.iter().any(|it| matches!(it.event, Event::Held(_)) && self.contains(it.page));
+        Self { digest, footprints: Arc::new(footprints), may_pause, ..self }
+    }
+
+    /// Whether the block may have paused a resource. That leaves a mark, and a hold in the page of the same mark.
+    pub fn may_pause(&self) -> bool {
+        self.may_pause
     }
 
     pub fn footprints(&self) -> &[Footprint] {

@@ -29,7 +29,7 @@ pub use decide::Ran;
 pub use fold_certificate::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate};
 pub use payload::{PAYLOAD_BYTES_MAX, PAYLOAD_FOLDS_MAX, Payload};
 pub use snapshot::{Gap, Patch, Snapshot, Sources};
-pub use state::{Block, Changes, Opening, State, StateDelta};
+pub use state::{Block, Changes, Late, Opening, State, StateDelta};
 pub use turns::TURN_BLOCKS;
 pub use weight::{BLOCK_WEIGHT_MAX, checking_weight, weight};
 pub use window::{WINDOW_BYTES_MAX, Window};

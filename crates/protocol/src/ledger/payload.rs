@@ -149,13 +149,14 @@ impl Payload {
             .then_some(())?;
         let batch = Batch::join(parts.iter().map(|part| part.batch.clone()))?;
         let transactions = Vec::from_iter(parts.iter().flat_map(|part| &part.transactions).cloned());
-        let prepared = Prepared::join(&transactions, parts.iter().map(|part| &part.prepared));
-        (batch.len() <= PAYLOAD_BYTES_MAX).then(|| Self {
-            batch,
-            transactions,
-            folds: last.folds.clone(),
-            prepared,
-        })
+        let (prepared, folds) = (Prepared::join(parts.iter().map(|part| &part.prepared)), last.folds.clone());
+        (batch.len() <= PAYLOAD_BYTES_MAX).then(|| Self { batch, transactions, folds, prepared }.completed())
+    }
+
+    /// Does the last of the work that needs no parent. That would be wasted on a portion that is yet to be joined.
+    pub fn completed(self) -> Self {
+        self.prepared.contention(&self.transactions);
+        self
     }
 
     /// This payload with only the transactions at `places`, or with none if one of those is forged.

@@ -1,6 +1,8 @@
 //! The part of deciding a block that needs no parent. A seat does it as it checks the payload, while the round before
 //! is still voting.
 
+use std::sync::OnceLock;
+
 use proofs::cores;
 use proofs::transaction::{Admissible, BorrowedPart, CORE_TRANSACTIONS_MIN};
 
@@ -12,7 +14,7 @@ use super::fingerprints::{Fingerprint, Marker, marked_name};
 #[derive(Debug, Default)]
 pub struct Prepared {
     pub weights: Vec<u32>,
-    pub contention: Contention,
+    contention: OnceLock<Contention>,
     marks: Vec<Fingerprint>,
     /// Where each transaction's marks end.
     ends: Vec<u32>,
@@ -47,20 +49,22 @@ impl Prepared {
             let counts: Vec<u32> = some.iter().map(mark_and_count).collect();
             (counts, Vec::from_iter(marker.finish()))
         };
-        let (contention, marked) = cores::join(
-            transactions.len() >= 2 * CORE_TRANSACTIONS_MIN,
-            || Contention::among(transactions),
-            || cores::split(transactions.len(), CORE_TRANSACTIONS_MIN, |some| mark(&transactions[some])),
-        );
+        let marked =
+            cores::split(transactions.len(), CORE_TRANSACTIONS_MIN, |some| mark(&transactions[some]));
         let (counts, marks) = marked.into_iter().unzip();
         let mut ends = cores::flatten(counts);
         (1..ends.len()).for_each(|place| ends[place] += ends[place - 1]);
-        Self { weights, contention, marks: cores::flatten(marks), ends }
+        Self { weights, contention: OnceLock::new(), marks: cores::flatten(marks), ends }
     }
 
-    /// What [`Self::of`] gives for `transactions`, which were prepared in these `parts`.
-    pub fn join<'a>(transactions: &[Admissible], parts: impl Iterator<Item = &'a Self>) -> Self {
-        let mut whole = Self { contention: Contention::among(transactions), ..Self::default() };
+    /// It is worked out when it is first asked for, since that of a payload's portion is of no use.
+    pub fn contention(&self, transactions: &[Admissible]) -> &Contention {
+        self.contention.get_or_init(|| Contention::among(transactions))
+    }
+
+    /// What [`Self::of`] gives for the transactions that were prepared in these `parts`.
+    pub fn join<'a>(parts: impl Iterator<Item = &'a Self>) -> Self {
+        let mut whole = Self::default();
         for part in parts {
             let before = whole.marks.len() as u32;
             whole.ends.extend(part.ends.iter().map(|end| before + end));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proofs::body::Body;
 use proofs::pool::Pool;
 use proofs::transaction::Batch;
-use proofs::{BadProof, CertifiedHeader, Header};
+use proofs::{BadProof, CertifiedHeader};
 
 use super::{Opening, Payload, State};
 
@@ -24,8 +24,7 @@ impl State {
             .filter(|batch| batch.protocol() <= pool.protocol())
             .and_then(|batch| Payload::unchecked(pool.federation().id, batch, body.folds.to_vec()))
             .ok_or(BadProof("it has a transaction that no seat may accept"))?;
-        let &Header { round, time, lot, nonces, .. } = header.header();
-        let state = self.decide(pool, &Opening { round, time, lot, nonces }, &payload).block.state;
+        let state = self.decide(pool, &Opening::from(header.header()), &payload).block.state;
         BadProof::unless(
             state.header().outcomes == header.outcomes,
             "its transactions should have had other outcomes",

@@ -18,7 +18,8 @@ use proofs::table::Table;
 use proofs::terms::Led;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
 use proofs::{
-    BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Rule, Shards, Time, cores,
+    BadProof, BlockId, CertifiedHeader, Conduct, Genesis, Hash, Header, Leaf, Nonces, Round, Rule, Shards,
+    Time, cores,
 };
 
 use super::budgets::{Budgets, Charges, Debts, digest_with};
@@ -46,7 +47,20 @@ pub struct Opening {
     pub round: Round,
     pub time: Time,
     pub lot: BlsSignature,
-    pub nonces: Option<proofs::Nonces>,
+    pub late: Late,
+}
+
+/// What a leader knows only as it proposes. No verdict and no change depends on it, so seats can decide the block before.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Late {
+    pub nonces: Option<Nonces>,
+    pub conduct: Conduct,
+}
+
+impl From<&Header> for Opening {
+    fn from(&Header { round, time, lot, nonces, conduct, .. }: &Header) -> Self {
+        Self { round, time, lot, late: Late { nonces, conduct } }
+    }
 }
 
 /// What a block did to the state. It is about a third the size of the block, and needs no signature checked.
@@ -142,8 +156,9 @@ pub struct Block {
     pub runs: Option<Arc<Runs>>,
 }
 
-/// Nothing but these two fields of its header depends on a block's nonces.
-fn add_nonces(header: &mut Header, nonces: Option<proofs::Nonces>) {
+/// Nothing but these three fields of its header depends on what a block is given late.
+fn add_late(header: &mut Header, Late { nonces, conduct }: Late) {
+    header.conduct = if header.protocol.has(Rule::KeptDates) { conduct } else { Conduct::default() };
     header.nonces = nonces.filter(|_| header.protocol.has(Rule::SharedFreshness));
     if header.nonces.is_some_and(|it| it.is_urgent) {
         header.quiet = 0;
@@ -151,10 +166,10 @@ fn add_nonces(header: &mut Header, nonces: Option<proofs::Nonces>) {
 }
 
 impl Block {
-    /// What this block would have been with `nonces` in its opening. It must have been decided with none.
-    pub fn with_nonces(mut self, nonces: Option<proofs::Nonces>) -> Self {
+    /// What this block would have been with `late` in its opening. It must have been decided with the default.
+    pub fn with_late(mut self, late: Late) -> Self {
         let (state, step) = (Arc::make_mut(&mut self.state), Arc::make_mut(&mut self.step));
-        add_nonces(&mut state.leaf.header, nonces);
+        add_late(&mut state.leaf.header, late);
         (state.id, step.leaf) = (state.leaf.id(), state.leaf.clone());
         self
     }
@@ -210,8 +225,9 @@ impl State {
 
         let mut draw = self.draw.clone();
         let mut frozen = if starts_epoch { Some(self.registry.clone()) } else { self.frozen.clone() };
-        let led = Led { height, round: opening.round, time: opening.time, weight };
-        draw.record(pool, if starts_epoch { Round(0) } else { parent.round }, led, opening.lot);
+        let led =
+            Led { height, round: opening.round, time: opening.time, weight, conduct: Conduct::default() };
+        draw.record(pool, (!starts_epoch).then(|| parent.into()), led, opening.lot);
         let next_pool = if height == settings.drawing(pool.epoch()) {
             frozen.take().map(|frozen| draw.next_pool(pool, &frozen, &self.registry))
         } else {
@@ -263,6 +279,7 @@ impl State {
             protocol: pool.protocol(),
             v2_since: parent.next_v2_since(pool.protocol()),
             nonces: None,
+            conduct: Conduct::default(),
             keys_changed: match writes_key_material && pool.protocol().has(Rule::DatedKeyMaterial) {
                 true => height,
                 false => parent.keys_changed,
@@ -272,7 +289,7 @@ impl State {
                 .has(Rule::Expulsions)
                 .then(|| registry.count_expelled(&self.registry, parent.expelled)),
         };
-        add_nonces(&mut header, opening.nonces);
+        add_late(&mut header, opening.late);
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(StateDelta { leaf: leaf.clone(), changes });
         let state = Self { id: leaf.id(), leaf, table, window, budgets, registry, next_pool, draw, frozen };
@@ -283,7 +300,7 @@ impl State {
     ///
     /// The actions in a delta carry no signatures, so none is carried out unless the header commits to the delta.
     pub fn apply(&self, pool: &Arc<Pool>, step: &StateDelta) -> Result<Block, BadProof> {
-        let Header { round, time, lot, body, weight, delta, outcomes, transactions, .. } = step.leaf.header;
+        let Header { body, weight, delta, outcomes, transactions, .. } = step.leaf.header;
         BadProof::unless(step.leaf.parent() == self.id, "that block has another parent")?;
         BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;
         let contents = Contents {
@@ -292,8 +309,7 @@ impl State {
             outcomes: (!step.has_outcomes()).then_some((outcomes, transactions)),
             writes_key_material: step.leaf.header.keys_changed == step.leaf.header.height,
         };
-        let opening = Opening { round, time, lot, nonces: step.leaf.header.nonces };
-        let block = self.then(pool, &opening, contents, step.changes.clone());
+        let block = self.then(pool, &Opening::from(&step.leaf.header), contents, step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
     }
 }
@@ -335,12 +351,12 @@ mod tests {
             let state = parent
                 .then(
                     &pool,
-                    &Opening { round: header.round, time: header.time, lot, nonces: None },
+                    &Opening { round: header.round, time: header.time, lot, late: Late::default() },
                     contents,
                     changes,
                 )
                 .state;
-            let opening = Opening { round: next.round, time: next.time, lot, nonces: None };
+            let opening = Opening { round: next.round, time: next.time, lot, late: Late::default() };
             let child = state.decide_for(Default::default(), &pool, &opening, &payload).block.state;
             assert_eq!(child.leaf.parent(), state.id);
             decided += 1;

@@ -337,8 +337,10 @@ impl Liar {
             match &effect {
                 Effect::Disk(Disk::Append(Record::StateDelta(step))) => {
                     let header = &step.leaf.header;
-                    let mut guesses =
-                        self.unproposed.iter().map(|block| block.clone().with_nonces(header.nonces));
+                    let mut guesses = self
+                        .unproposed
+                        .iter()
+                        .map(|block| block.clone().with_late(crate::ledger::Opening::from(header).late));
                     if let Some(block) = guesses.find(|block| block.state.leaf == step.leaf) {
                         self.note_fork(&block);
                     }

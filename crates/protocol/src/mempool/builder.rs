@@ -57,6 +57,8 @@ impl CheckedParts {
 struct Open {
     draft: Draft,
     filling: Filling,
+    /// When the time came to seal it.
+    due_since: Option<Tick>,
     /// How many jobs had ended when the time came to seal it.
     due_at_job: Option<u64>,
     /// Whether the block is wanted even if no part comes.
@@ -66,7 +68,8 @@ struct Open {
 /// One epoch's.
 pub struct Builder {
     open: BTreeMap<Round, Open>,
-    sealed: BTreeSet<Round>,
+    /// Each with when it was due to be.
+    sealed: BTreeMap<Round, Tick>,
     /// Batchers take turns, so that what liars send first keeps no honest part waiting. The turns are of single
     /// transactions: by whole parts, a leader that is short of time would take nothing from those that have the most.
     /// Each batcher is named with its stake. Its brokers take turns too, so what is left unchecked is the busiest's.
@@ -80,6 +83,8 @@ pub struct Builder {
     /// The weight of the transactions in the job under way.
     job_weight: usize,
     jobs_ended: u64,
+    /// A bit for each of our last payloads, set if we were slow to seal it.
+    slow_seals: u8,
     folds: BTreeMap<Shard, FoldCertificate>,
     /// Members that have sent a forgery. An honest one checks first.
     shunned: BTreeSet<MemberId>,
@@ -100,6 +105,7 @@ impl Default for Builder {
             is_checking,
             job_weight,
             jobs_ended,
+            slow_seals: 0,
             folds,
             shunned,
         }
@@ -174,7 +180,7 @@ impl Open {
 impl Builder {
     /// The payload of `round`, if we lead that round and have not sealed it.
     fn open(&mut self, schedule: &Schedule, round: Round) -> Option<&mut Open> {
-        let is_open = schedule.leader_of(round) == Some(schedule.me) && !self.sealed.contains(&round);
+        let is_open = schedule.leader_of(round) == Some(schedule.me) && !self.sealed.contains_key(&round);
         is_open.then(|| self.open.entry(round).or_default())
     }
 
@@ -278,6 +284,18 @@ impl Builder {
         self.open(schedule, schedule.round()).into_iter().for_each(|open| open.is_wanted = true);
     }
 
+    /// A portion of ours has been coded.
+    pub fn note_sealed(&mut self, now: Tick, pacemaker: &mut Pacemaker, sealed: &Sealed) {
+        if let Some(due) = self.sealed.get(&sealed.round()).filter(|_| sealed.portion() == Portion::Last) {
+            self.slow_seals = self.slow_seals << 1 | u8::from(pacemaker.note_sealing(now.since(*due)));
+        }
+    }
+
+    /// Whether another member would lead better. Each new leader may be a liar, so a few slow seals are not enough.
+    pub fn is_too_slow(&self) -> bool {
+        self.slow_seals.count_ones() >= u8::BITS / 2
+    }
+
     pub fn checked(&mut self, now: Tick, checked: CheckedParts) {
         (self.is_checking, self.job_weight, self.jobs_ended) = (false, 0, self.jobs_ended + 1);
         for (batcher, part) in checked.parts {
@@ -307,7 +325,7 @@ impl Builder {
     ) {
         let present = schedule.round();
         self.open.retain(|round, _| *round >= present);
-        self.sealed.retain(|round| *round >= present);
+        self.sealed.retain(|round, _| *round >= present);
         self.offer_late(schedule, tip, limits.payload);
         let (has_unchecked, jobs) = (self.is_checking || !self.unchecked.is_empty(), self.jobs_ended);
         let is_behind = self.is_behind(limits.payload);
@@ -331,8 +349,10 @@ impl Builder {
                 open.for_sealing(cx.now.tick, schedule.pool(), limits.payload),
             );
             let is_empty = open.filling.first_part_at.is_none() && !has_unchecked;
-            let is_due = (seal_at.is_some_and(|at| cx.is_time(at))
-                || open.is_wanted && is_empty && cx.is_time(timing.due))
+            let is_time = seal_at.is_some_and(|at| cx.is_time(at))
+                || open.is_wanted && is_empty && cx.is_time(timing.due);
+            open.due_since = open.due_since.or(is_time.then_some(cx.now.tick));
+            let is_due = is_time
                 && (ahead == 0
                     || !has_unchecked
                     || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind);
@@ -354,7 +374,7 @@ impl Builder {
             open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
             if is_due {
                 let earliest = may_reveal_lot(schedule.pool(), latest, round)
-                    .then(|| pacemaker.forecast(cx.now, timing, ahead));
+                    .then(|| pacemaker.forecast(cx.now, schedule.pool().protocol(), timing, ahead));
                 let earlier = payloads.own_instalments(round).take(open.draft.instalments).collect();
                 self.seal(cx, schedule, (round, earliest, earlier), latest, limits);
             } else if open.draft.has_instalment(schedule.pool(), limits) {
@@ -419,7 +439,7 @@ impl Builder {
         limits: Limits,
     ) {
         let (pool, mut open) = (schedule.pool(), self.open.remove(&round).unwrap_or_default());
-        self.sealed.insert(round);
+        self.sealed.insert(round, open.due_since.unwrap_or(cx.now.tick));
         for (batcher, taken) in open.draft.seal(pool, round, limits, self.unchecked.weight(), cx.random()) {
             cx.out.send(pool.key(batcher), SeatMessage::Taken(taken));
         }

@@ -4,13 +4,13 @@ use proofs::bls::BlsSignature;
 use proofs::committee::Committee;
 use proofs::pieces::Share;
 use proofs::pool::{MemberId, Pool};
-use proofs::{BlockId, Epoch, Nonces, Round, Time};
+use proofs::{BlockId, Epoch, Round, Time};
 
 use crate::consensus::BLOCK_GAP;
-use crate::ledger::{Block, Opening, Payload, State};
+use crate::ledger::{Block, Late, Opening, Payload, State};
 use crate::wire::PayloadId;
 
-/// All that a round's block depends on, but for its nonces, which only its header shows.
+/// All that a round's block depends on, but for what is given [`Late`], which only its header shows.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Inputs {
     pub parent: BlockId,
@@ -36,10 +36,10 @@ pub fn may_follow(parent: &State, pool: &Pool, round: Round, time: Time) -> bool
 }
 
 impl Inputs {
-    /// Decides the block of `committee`'s round, with no nonces. `parent` and `payload` are those that are named here.
+    /// Decides the block of `committee`'s round, with nothing late. `parent` and `payload` are those that are named here.
     pub fn decide(&self, parent: &State, payload: &Payload, committee: &Committee, me: MemberId) -> Decided {
         let (pool, round, seats) = (committee.pool(), committee.round(), committee.seats_of(me));
-        let opening = Opening { round, time: self.time, lot: self.lot, nonces: None };
+        let opening = Opening { round, time: self.time, lot: self.lot, late: Late::default() };
         let is_leaders_vrf_output =
             self.lot.is_by([&pool.member(self.leader).voting], &committee.vrf_digest());
         let ran = is_leaders_vrf_output.then(|| parent.decide_for(seats, pool, &opening, payload));
@@ -48,7 +48,7 @@ impl Inputs {
 }
 
 impl Decided {
-    pub fn with_nonces(self, nonces: Option<Nonces>) -> Self {
-        Self { block: self.block.map(|(block, share)| (block.with_nonces(nonces), share)), ..self }
+    pub fn with_late(self, late: Late) -> Self {
+        Self { block: self.block.map(|(block, share)| (block.with_late(late), share)), ..self }
     }
 }

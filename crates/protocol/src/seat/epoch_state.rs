@@ -9,7 +9,7 @@ use proofs::certificate::{Aggregate, Certificate, Statement, Vote, VoteKind};
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
-use proofs::{BlockId, PeerKey, Round};
+use proofs::{BlockId, Conduct, Leaf, PeerKey, Round, Rule, Time};
 
 use super::blocks::send_delta;
 use super::collector::{Collector, Counted};
@@ -51,6 +51,8 @@ pub struct EpochState {
     pub speculation: Speculation,
     turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
+    /// What each round's collectors say that they have decided, if we lead the round after.
+    announced: BTreeMap<(Round, MemberId), (BlockId, Box<Leaf>)>,
     nonces: Gathered,
     pub indexer: Indexer,
     /// Our votes that are on disk, and so may be sent.
@@ -66,6 +68,8 @@ pub struct EpochState {
 struct Turn {
     /// The block whose state the schedule has as the parent, and since when.
     parent: Option<(Notarized, Tick)>,
+    /// The block by whose date the round is timed, and that date. Both may be known before that state is here.
+    dated: Option<(Notarized, Time)>,
     own_proposal: Option<Arc<Proposal>>,
     voted_at: Option<Tick>,
     /// The earlier round that we have last thought of certifying.
@@ -100,6 +104,7 @@ impl EpochState {
             turn,
             collector: Collector::default(),
             proposals: BTreeMap::new(),
+            announced: BTreeMap::new(),
             nonces: Gathered::default(),
             indexer: Indexer::default(),
             builder: Builder::default(),
@@ -187,6 +192,16 @@ impl EpochState {
                 self.payloads.handle_want(cx, from, (round, Portion::Instalment(number)), held)
             }
             SeatMessage::Proposal(proposal) => self.handle_proposal(cx, held, from, proposal),
+            SeatMessage::Decided(leaf) => {
+                let round = leaf.header.round;
+                if self.is_near(round)
+                    && self.schedule.leader_of(round.next()) == Some(self.me)
+                    && self.pool.committee(round).collectors(COLLECTORS).contains(&from)
+                    && leaf.is_well_formed()
+                {
+                    self.announced.entry((round, from)).or_insert_with(|| (leaf.id(), leaf));
+                }
+            }
             SeatMessage::Vote { vote, is_resent } => self.handle_vote(cx, held, from, vote, is_resent),
             SeatMessage::Certificates(all) => self.handle_certificates(cx, held, from, &all),
             SeatMessage::WantCertificates { from: round, .. } => {
@@ -378,10 +393,16 @@ impl EpochState {
         let stage = decided.block.as_ref().map_or(Stage::Invalid, |(block, _)| Stage::Valid(block.state.id));
         let Some(proposed) = self.proposals.get_mut(&decided.round) else { return };
         (proposed.stage, proposed.decided_at) = (stage, cx.now.tick);
+        proposed.began_at.inspect(|at| held.pacemaker.deciding.note(cx.now.tick.since(*at)));
         if let Some((block, share)) = decided.block {
             cx.out.disk(Disk::Persist(BlockStoreItem::Share(Box::new(block.state.leaf.clone()), share)));
             let crewmates = route::step(&proposed.committee, self.me, &block.state, cx.chain);
             send_delta(cx, crewmates, block.step.clone());
+            let leader = route::header(&proposed.committee, self.me, &block.state);
+            let leader = leader.filter(|_| self.pool.protocol().has(Rule::KeptDates));
+            leader
+                .into_iter()
+                .for_each(|to| cx.out.send(to, SeatMessage::Decided(Box::new(block.state.leaf.clone()))));
             timings::report(cx, &held.pacemaker, (&proposed.committee, self.me), &block.state);
             held.blocks.add(cx, block);
         }
@@ -432,10 +453,15 @@ impl EpochState {
         if self.turn.parent.map(|(parent, _)| parent) != parent {
             self.schedule.parent = parent.and_then(|(_, block)| held.blocks.state(block)).cloned();
             self.turn.parent = parent.zip(self.schedule.parent.as_ref().map(|_| cx.now.tick));
-            if let Some(((round, _), state)) = parent.zip(self.schedule.parent.as_ref()) {
+        }
+        if self.turn.dated.map(|(parent, _)| parent) != parent {
+            let announced = |block| Some(&self.announced.values().find(|(id, _)| *id == block)?.1.header);
+            let header = parent.and_then(|(_, block)| held.blocks.header(block).or_else(|| announced(block)));
+            self.turn.dated = parent.zip(header.map(|header| header.time));
+            if let Some(((round, _), header)) = parent.zip(header) {
                 let (entered_at, follows_skip) =
                     (self.schedule.timing.entered_at, round.next() < self.schedule.round());
-                self.schedule.timing = held.pacemaker.time(cx.now, entered_at, state.header(), follows_skip);
+                self.schedule.timing = held.pacemaker.time(cx.now, entered_at, header, follows_skip);
             }
         }
     }
@@ -512,6 +538,7 @@ impl EpochState {
         self.speculation.enter_round(round);
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);
+        self.announced.retain(|(round, _), _| *round >= oldest);
         self.sent.retain(|vote| vote.statement.round >= oldest);
         let tip = held.blocks.tip.id.height;
         self.proposals.retain(|round, proposed| *round >= oldest && proposed.proposal.parent.1.height >= tip);
@@ -610,6 +637,7 @@ impl EpochState {
             is_leader = schedule.leader() == self.me,
             is_on_duty = schedule.is_on_duty(),
             due_ms = after(schedule.timing.due),
+            was_foreseen = proposed.map(|proposed| proposed.was_foreseen),
             parent_ms = self.turn.parent.map(|(_, held_at)| after(held_at)),
             proposed_ms = proposed.map(|proposed| after(proposed.heard_at)),
             supplied_ms = proposed.and_then(|proposed| proposed.supplied_at).map(after),
@@ -632,21 +660,26 @@ impl EpochState {
         }
     }
 
-    /// Proposes, once the parent is notarized, the payload is sealed and the time has come. No seat is waited for.
+    /// Proposes, once the parent is notarized, the payload is sealed and the time has come. No seat is waited for, and nor is
+    /// the parent's state.
     fn lead(&mut self, cx: &mut Context<impl Host>, held: &Held) -> Option<()> {
         let (parent, timing) = (self.agreement.parent()?, self.schedule.timing);
         let (epoch, round) = (self.pool.epoch(), self.schedule.round());
         let content = if self.agreement.is_closing(parent.1) {
             cx.is_time(Pacemaker::propose_again_at(timing)).then_some(None)?
         } else {
-            let (state, (payload, forecast)) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
+            let (_, parents_date) = self.turn.dated.filter(|(dated, _)| *dated == parent)?;
+            let (payload, forecast) = self.payloads.own(round)?;
             cx.is_time(timing.due).then_some(())?;
             let voting = cx.me.voting.as_ref()?;
             let lot =
                 forecast.map_or_else(|| voting.sign(&self.schedule.committee.vrf_digest()), |it| it.lot);
-            let time = held.pacemaker.date(cx.now, state.header(), forecast.map(|it| it.earliest));
+            let (protocol, earliest) = (self.pool.protocol(), forecast.map(|it| it.earliest));
+            let (time, delay_ms) = held.pacemaker.date(cx.now, protocol, parents_date, earliest);
             let nonces = self.nonces.seal(cx, &self.schedule);
-            Some(Content { time, lot, payload, nonces })
+            let conduct = Conduct { delay_ms, resigns: self.builder.is_too_slow() };
+            let conduct = if protocol.has(Rule::KeptDates) { conduct } else { Conduct::default() };
+            Some(Content { time, lot, payload, nonces, conduct })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.

@@ -209,7 +209,11 @@ impl Seat {
             }
             SeatMessage::StepTimes(round, times) => {
                 let schedule = self.duty.as_ref().map(|duty| &duty.schedule);
-                timings::receive(cx, &mut held.pacemaker, schedule, from, (round, times))
+                timings::receive(cx, &mut held.pacemaker, schedule, from, (round, times, None))
+            }
+            SeatMessage::StepTimesAndDeciding(round, times, deciding_ms) => {
+                let schedule = self.duty.as_ref().map(|duty| &duty.schedule);
+                timings::receive(cx, &mut held.pacemaker, schedule, from, (round, times, Some(deciding_ms)))
             }
             SeatMessage::Snapshot(snapshot) => held.blocks.handle_snapshot(cx, from, snapshot),
             SeatMessage::Rows(rows) => held.blocks.handle_rows(cx.now.tick, from, &rows),
@@ -415,6 +419,7 @@ impl Seat {
                 duty.builder.checked(cx.now.tick, checked)
             }
             (Done::Sealed(sealed), Some(duty)) if sealed.epoch() == epoch => {
+                duty.builder.note_sealed(cx.now.tick, &mut held.pacemaker, &sealed);
                 duty.payloads.sealed(cx, &duty.schedule, *sealed)
             }
             (Done::Rebuilt(rebuilt), Some(duty)) if rebuilt.epoch == epoch => {
@@ -428,7 +433,8 @@ impl Seat {
             }
             (Done::AppliedEarly(applied), _) => held.blocks.early.applied(*applied),
             (Done::DecidedEarly(decided), Some(duty)) if decided.epoch == epoch => {
-                duty.speculation.decided(*decided)
+                let began_at = duty.speculation.decided(*decided);
+                began_at.into_iter().for_each(|at| held.pacemaker.deciding.note(cx.now.tick.since(at)))
             }
             (Done::Decided(decided), _) => {
                 decided.block.into_iter().for_each(|(block, _)| held.blocks.add(cx, block))

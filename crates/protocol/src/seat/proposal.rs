@@ -15,6 +15,7 @@ use super::speculation::Speculation;
 use super::{Done, Host};
 use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
 use crate::dissemination::{Payloads, Supply};
+use crate::ledger::Late;
 use crate::runtime::{Context, Tick, Urgency};
 use crate::wire::{Content, Proposal};
 
@@ -45,6 +46,8 @@ pub struct Proposed {
     pub heard_at: Tick,
     /// When its payload had been checked.
     pub supplied_at: Option<Tick>,
+    /// When we began to decide its block, unless that was done ahead.
+    pub began_at: Option<Tick>,
     /// When its block was decided or, until then, when it was heard.
     pub decided_at: Tick,
     /// When we first had the votes of a quorum in its round, and they notarized nothing.
@@ -82,6 +85,7 @@ impl Proposed {
             proposal,
             heard_at: cx.now.tick,
             supplied_at: None,
+            began_at: None,
             decided_at: cx.now.tick,
             split_at: None,
             stage,
@@ -130,17 +134,18 @@ impl Proposed {
         if self.date == Date::Ahead && content.time != parent.header().time + BLOCK_GAP {
             self.date = Date::Wrong;
         }
-        let Content { time, lot, payload: id, nonces } = *content;
-        let round = self.proposal.round;
+        let Content { time, lot, payload: id, nonces, conduct } = *content;
+        let (round, late) = (self.proposal.round, Late { nonces, conduct });
         let is_valid = may_follow(&parent, self.committee.pool(), round, time)
             && (may_fill || !payload.has_transactions());
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };
         let inputs = Inputs { parent: parent.id, payload: id, leader: self.leader, time, lot };
-        self.was_foreseen = is_valid && speculation.confirm(round, inputs, nonces);
+        self.was_foreseen = is_valid && speculation.confirm(round, inputs, late);
         if is_valid && !self.was_foreseen {
+            self.began_at = Some(cx.now.tick);
             let (committee, me) = (self.committee.clone(), self.me);
             cx.out.work(Urgency::Now, move || {
-                Done::Decided(Box::new(inputs.decide(&parent, &payload, &committee, me).with_nonces(nonces)))
+                Done::Decided(Box::new(inputs.decide(&parent, &payload, &committee, me).with_late(late)))
             });
         }
     }

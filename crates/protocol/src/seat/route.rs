@@ -97,6 +97,15 @@ pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -
     to
 }
 
+/// Who a seat sends the header of the block that it has decided. The next leader needs no more than that to propose, and if
+/// it is on duty it gets no delta, so a whole round would wait while one slow machine decides.
+pub fn header(committee: &Committee, me: MemberId, state: &State) -> Option<PeerKey> {
+    let pool = committee.pool();
+    let leader = state.leader(&pool.committee(committee.round().next()));
+    let is_ours = leader != me && committee.has(leader) && committee.collectors(COLLECTORS).contains(&me);
+    is_ours.then(|| pool.key(leader))
+}
+
 /// Who passes a block's changes to the member with this `home` seat.
 fn delta_senders(committee: &Committee, home: usize, will_lead: bool) -> impl Iterator<Item = MemberId> {
     let seats = [0, SEATS / 3, 2 * SEATS / 3].into_iter().take(if will_lead { 3 } else { 1 });

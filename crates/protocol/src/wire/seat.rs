@@ -10,7 +10,7 @@ use proofs::compressed_fold::CompressedFold;
 use proofs::identity::Signature;
 use proofs::read_index::{ReadIndex, Unvoted};
 use proofs::seats::Seats;
-use proofs::{BlockId, Epoch, Height, Nonces, Round, Shard, Time};
+use proofs::{BlockId, Conduct, Epoch, Height, Leaf, Nonces, Round, Shard, Time};
 
 use super::fresh::{NonceRoots, RootsTaken};
 use super::mempool::{Part, Taken};
@@ -124,6 +124,10 @@ pub enum SeatMessage {
         number: u8,
         held: Seats,
     },
+    /// As `StepTimes`, from protocol version 4, with the milliseconds that deciding takes.
+    StepTimesAndDeciding(Round, StepTimes, u16),
+    /// From a collector that has decided this block to the next leader, if that is a seat too and so is sent no delta.
+    Decided(Box<Leaf>),
 }
 
 impl Portion {
@@ -173,6 +177,7 @@ impl SeatMessage {
             | Self::Recall { epoch, .. }
             | Self::Recalled { epoch, .. } => Some(*epoch),
             Self::Shred { shred, .. } | Self::Instalment { shred, .. } => Some(shred.epoch()),
+            Self::Decided(leaf) => Some(leaf.header.epoch),
             Self::Proposal(proposal) => Some(proposal.epoch),
             Self::Vote { vote, .. } => Some(vote.statement.epoch),
             Self::Certificates(all) => all.first().map(|first| first.statement.epoch),
@@ -192,10 +197,13 @@ pub struct Proposal {
     pub content: Option<Content>,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Content {
     pub time: Time,
     pub lot: BlsSignature,
     pub payload: PayloadId,
     pub nonces: Option<Nonces>,
+    pub conduct: Conduct,
 }
+
+proofs::extended!(Content { time, lot, payload, nonces } + { conduct });

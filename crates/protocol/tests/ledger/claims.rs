@@ -12,7 +12,7 @@ use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{Action, GovernanceOp, Namespace, Sharing};
 use proofs::seats::Seats;
 use proofs::settings::Settings;
-use proofs::transaction::BadTransaction;
+use proofs::transaction::{BadTransaction, SignedTransaction};
 use proofs::{BrokerId, Protocol, Shards, Time};
 
 use crate::{COMMITTED, conflict};
@@ -359,18 +359,52 @@ fn only_the_approval_that_expels_counts_as_freeing_and_so_does_leaving() {
     }
 }
 
+/// Adds a block under a lower cap on rows. With no folds, a shard has no room for enough to reach the real one.
+fn add_within(log: &mut Log, window_rows: usize, all: &[SignedTransaction]) -> Vec<Verdict> {
+    let ((pool, opening), limits) = (log.opening(), Limits { window_rows, ..Limits::PROTOCOL });
+    let block = log.tip.decide_within(limits, &pool, &opening, &log.checked(&[log.batch(all)])).block;
+    let verdicts = block.step.changes.outcomes.all().iter().map(|outcome| outcome.verdict).collect();
+    log.push(block);
+    verdicts
+}
+
 #[test]
 fn a_flood_is_capped_for_a_window_and_takes_no_room_from_others() {
+    for (protocol, cap) in [(Protocol::V3, Limits::PROTOCOL.window_rows), (Protocol::NEWEST, 512)] {
+        let mut log = Log::new(found_on(protocol, &[(1, 1); 4], settings()));
+        let send = |log: &mut Log, broker, claims| {
+            let signed = log.claim(broker, claims).sign();
+            add_within(log, cap, &[signed]).pop()
+        };
+        let note = amendment(1, Target::Old(Default::default()), Edit::Confirm);
+        (0..4).for_each(|_| assert!(is_claimed(&send(&mut log, 1, amending(vec![note.clone(); 512])))));
+        assert_eq!(send(&mut log, 1, door(0)), Some(Verdict::Full));
+        assert!(is_claimed(&send(&mut log, 2, door(0))));
+        assert!(is_claimed(&send(&mut log, 0, amending([note, eviction(1)]))));
+        log.idle(64 - log.tip.id.height.0);
+        assert_eq!(send(&mut log, 1, door(1)), Some(Verdict::Full));
+        assert!(is_claimed(&send(&mut log, 1, door(1))));
+    }
+}
+
+/// A client that has counted a page's rows relies on this, to know that readers will count its own.
+#[test]
+fn a_signers_rows_in_a_page_are_capped_from_a_read_up_to_its_commit() {
     let mut log = Log::default();
-    let note = amendment(1, Target::Old(Default::default()), Edit::Confirm);
-    (0..Limits::PROTOCOL.window_rows / 512)
-        .for_each(|_| commit(&mut log, 1, amending(vec![note.clone(); 512])));
-    assert_eq!(send(&mut log, 1, door(0)), Some(Verdict::Full));
-    commit(&mut log, 2, door(0));
-    commit(&mut log, 0, amending([note, eviction(1)]));
-    log.idle(64 - log.tip.id.height.0);
-    assert_eq!(send(&mut log, 1, door(1)), Some(Verdict::Full));
-    commit(&mut log, 1, door(1));
+    let notes = |log: &Log, count| {
+        log.claim(1, amending(vec![amendment(1, Target::Old(Default::default()), Edit::Confirm); count]))
+            .sign()
+    };
+    let claimed = |log: &mut Log, all: &[SignedTransaction]| {
+        add_within(log, 100, all).into_iter().filter(|verdict| *verdict != Verdict::Full).count()
+    };
+    let [first, too_many] = [100, 101].map(|count| notes(&log, count));
+    assert_eq!([too_many, first].map(|each| claimed(&mut log, &[each])), [0, 1]);
+    let [most, last, one_more] =
+        [notes(&log, 99), log.claim(1, door(0)).sign(), log.claim(1, door(1)).sign()];
+    assert_eq!([most, last, one_more].map(|each| claimed(&mut log, &[each])), [1, 1, 0]);
+    let together = [50, 49, 48].map(|count| notes(&log, count));
+    assert_eq!(claimed(&mut log, &together), 2);
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! A block is the same however many cores check and decide it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use fixtures::claims::{dock, publishing, take, taking, wish};
+use fixtures::claims::{amending, dock, eviction, page, publishing, take, taking, wish};
 use fixtures::{Dice, Log};
-use harborline_protocol::ledger::Payload;
-use proofs::claims::{Kind, Name, Resource, Take};
+use harborline_protocol::ledger::{Block, Payload};
+use proofs::claims::{Against, Amendment, Claims, Guard, Kind, Name, Resource, Take};
+use proofs::codec::List;
 use proofs::cores::{self, Cores, Task};
 use proofs::outcome::Verdict;
 use proofs::seats::{SEATS, Seats};
@@ -88,6 +90,51 @@ fn a_large_block_is_the_same_on_any_number_of_cores() {
     assert!(verdicts.iter().any(|it| matches!(it, Verdict::Contested(_))));
     assert!(verdicts.iter().any(|it| matches!(it, Verdict::Claimed(_))));
     assert!(verdicts.contains(&Verdict::Committed { choice: 2 }));
+}
+
+/// A reader of a resource's folder has all claims granted in the block's order. It conflicts with nothing here.
+#[test]
+fn pages_that_are_granted_apart_end_as_they_would_in_the_blocks_order() {
+    let (mut log, mut dice) = (Log::default(), Dice::new(2));
+    let at = |nth: u64| Resource { name: Name::new(Kind::Facility, &nth.to_string()).unwrap(), ..dock() };
+    let mut contested = 0;
+    for count in [2, 3, 8, 5] {
+        let mut draft = || {
+            let (resource, start) = (at(dice.below(150)), 60 * dice.below(70) as u32);
+            let taking_at = |resource, start| Take { resource, ..take([wish(start..start + 60, 0..2, 1)]) };
+            let claims = match dice.below(60) {
+                0 => taking([taking_at(resource, 1410)]),
+                1 => taking([taking_at(resource, start), taking_at(at(dice.below(150)), start)]),
+                2 => amending([Amendment { resource, ..eviction(dice.below(4) as u32) }]),
+                3..9 => Claims {
+                    guards: List::first_of([Guard {
+                        resource: resource.clone(),
+                        page: page(0),
+                        against: Against::AnyRow,
+                    }]),
+                    ..taking([taking_at(resource, start)])
+                },
+                _ => taking([taking_at(resource, start)]),
+            };
+            let steps = if dice.below(50) == 0 { "dock/hot:=1" } else { "" };
+            let draft = log.draft(dice.below(4) as u32, steps).claiming(claims);
+            draft.read_at(log.tip.id.height.minus(dice.below(3)).0).sign()
+        };
+        let mut all = Vec::from_iter((0..4500).map(|_| draft()));
+        let verdicts = |block: &Block| {
+            BTreeMap::from_iter(block.step.changes.outcomes.all().iter().map(|it| (it.id, it.verdict)))
+        };
+        let (payload, (pool, opening)) = (log.checked(&[log.batch(&all)]), log.opening());
+        let apart = on_cores(count, || log.tip.decide(&pool, &opening, &payload)).block;
+        let folder = at(999).plan_key(None).as_str().trim_end_matches("plan").to_owned();
+        all.push(log.sign(0, &folder));
+        let mut in_order = verdicts(&log.decide(&[log.batch(&all)]).block);
+        assert_eq!(in_order.remove(&all[4500].id()), Some(Verdict::Committed { choice: 0 }));
+        assert!(verdicts(&apart) == in_order);
+        contested += in_order.values().filter(|it| matches!(it, Verdict::Contested(_))).count();
+        log.push(apart);
+    }
+    assert!(contested > 1000, "{contested}");
 }
 
 #[test]

@@ -75,7 +75,8 @@ impl History {
                     time: opening.time,
                     lot: opening.lot,
                     payload: sealed.id(),
-                    nonces: opening.nonces,
+                    nonces: opening.late.nonces,
+                    conduct: opening.late.conduct,
                 }),
             };
             say(leader.contact.key, SeatMessage::Proposal(Arc::new(proposal)));

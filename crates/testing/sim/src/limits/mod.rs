@@ -26,6 +26,7 @@ use crate::event::{Event, HostTask};
 use crate::network::{Network, Place};
 
 const TICK_US: u64 = 1000;
+const STOLEN_MS_MAX: u64 = 150;
 const SLICE_US: u64 = 250;
 /// What a booking adds to a batcher's part.
 const BOOKING_BYTES: usize = 340;
@@ -65,6 +66,10 @@ pub struct Limits {
     /// then take from one to two times that, and each job up to 80% more.
     #[arg(long)]
     pub uneven: bool,
+    /// So many of the first machines are starved by their hosts: three-fifths of the time, for up to 150 ms at once, none of
+    /// their cores run.
+    #[arg(long, default_value_t = 0)]
+    pub starved: usize,
 }
 
 impl Limits {
@@ -236,7 +241,9 @@ impl Machines {
                     let packet = Packet { since_ms: Some(self.now_ms), ..packet };
                     self.peers[packet.to.0].push_packet(Queue::Receive, packet, self.usage.len());
                 }
-                self.compute(machine, &mut events);
+                if !self.is_stolen(machine) {
+                    self.compute(machine, &mut events);
+                }
                 self.leaving.extend(self.machines[machine].uplink.carry(bytes_a_tick));
             }
             for packet in std::mem::take(&mut self.leaving) {
@@ -244,6 +251,15 @@ impl Machines {
             }
         }
         events
+    }
+
+    fn is_stolen(&self, machine: usize) -> bool {
+        let (spell, at) = (self.now_ms / STOLEN_MS_MAX, self.now_ms % STOLEN_MS_MAX);
+        let stolen_ms = || {
+            STOLEN_MS_MAX / 5
+                + Hash::of("stolen", &(machine as u64, spell)).number() % (STOLEN_MS_MAX * 4 / 5)
+        };
+        machine < self.limits.starved && at < stolen_ms()
     }
 
     /// Shares a tick of the machine's cores among its threads, none of which can use more than one core.

@@ -25,6 +25,7 @@ mod restarts;
 mod sleepers;
 mod slow_links;
 mod snapshots;
+mod starved;
 mod uncertified;
 
 use std::sync::Arc;
