@@ -96,8 +96,6 @@ pub struct Pacemaker {
     pub spreading: Lately,
     /// From when we began to decide a block until we had.
     pub deciding: Lately,
-    /// A moving average of the time from when a payload of ours is due to be sealed until its shreds leave.
-    sealing: Duration,
     /// From our vote until the block was notarized.
     pub voting: Lately,
     /// Peers whose link broke, or who did not propose, and that have not been heard from since.
@@ -150,8 +148,7 @@ impl Default for Pacemaker {
             notarizing: Lately::default(),
             proposing: Lately::default(),
             spreading: guess(),
-            deciding: Lately::default(),
-            sealing: Duration::ZERO,
+            deciding: guess(),
             voting: guess(),
             silent: BTreeSet::new(),
             uploads: Uploads::default(),
@@ -187,18 +184,15 @@ impl Pacemaker {
         self.hop() + self.spreading.usual * 3 / 2
     }
 
-    /// How long before its proposal a payload is due to be sealed: so that seats have decided it as the proposal comes. Any
-    /// sooner, and its transactions would only wait. Half of the time that a round has to spare may go to that work too.
+    /// How long before its proposal a payload is due to be sealed, so that seats have decided it as the proposal comes.
     fn head_start(&self) -> Duration {
-        let needed = self.sealing + self.spreading.usual * 5 / 4 + self.deciding.usual;
-        needed.saturating_sub(BLOCK_GAP.saturating_sub(3 * self.hop()) / 2)
+        self.spreading.usual * 5 / 4 + self.deciding.usual
     }
 
-    /// A payload of ours has left this long after it was due to be sealed. Returns whether that shows a slow machine: seats
-    /// have more to do with a payload, and usually take less time.
-    pub fn note_sealing(&mut self, took: Duration) -> bool {
-        self.sealing = (self.sealing + took.min(TIMEOUT_MIN)) / 2;
-        took > self.spreading.usual + BLOCK_GAP / 8
+    /// Whether it shows a slow machine that a payload has left this long after it was due to be sealed. Seats have more to do
+    /// with a payload than that. While rounds are long every leader is behind, and another would be no better.
+    pub fn is_slow_seal(&self, took: Duration) -> bool {
+        took > self.spreading.usual + BLOCK_GAP / 8 && self.period < BLOCK_GAP * 9 / 8
     }
 
     /// With the time for deciding.
@@ -212,7 +206,9 @@ impl Pacemaker {
     /// Takes another member's word as one round's measurements, up to the longest timeout that measurements bring.
     pub fn note_step_times(&mut self, times: StepTimes, deciding_ms: Option<u16>) {
         let steps = [&mut self.proposing, &mut self.spreading, &mut self.voting, &mut self.deciding];
-        let all = [times.proposing_ms, times.spreading_ms, times.voting_ms].into_iter().chain(deciding_ms);
+        // Before protocol version 4, deciding is given as long as a message takes.
+        let deciding_ms = deciding_ms.unwrap_or(times.voting_ms / 2);
+        let all = [times.proposing_ms, times.spreading_ms, times.voting_ms, deciding_ms];
         for (step, took_ms) in steps.into_iter().zip(all) {
             step.note(ms(took_ms.into()).min(3 * TIMEOUT_MIN));
         }
@@ -250,7 +246,7 @@ impl Pacemaker {
 
     /// When batchers begin to fill that round's payload. Any sooner, and more of it would repeat the last blocks.
     pub fn first_parts_at(&self, opening: Timing) -> Tick {
-        opening.due.minus(self.lead().max(self.head_start()) + 2 * self.hop())
+        opening.due.minus(self.lead() + 2 * self.hop())
     }
 
     /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
@@ -566,17 +562,16 @@ mod tests {
     #[test]
     fn a_payload_is_sealed_as_early_as_its_steps_need_and_no_earlier() {
         let round = Timing { entered_at: Tick(ms(1000)), due: Tick(ms(1100)), is_busy: true };
-        let next_is_sealed_at = |[voting, sealing, spreading, deciding]: [u64; 4]| {
+        let next_is_sealed_at = |[voting, spreading, deciding]: [u64; 3]| {
             let mut pacemaker = Pacemaker::default();
             pacemaker.voting.note(ms(voting));
-            pacemaker.note_sealing(ms(2 * sealing));
             pacemaker.spreading.note(ms(spreading));
             pacemaker.deciding.note(ms(deciding));
             let filling = Filling { first_part_at: Some(Tick(ms(900))), opened_at: None };
             pacemaker.seal_at(round, 1, filling).unwrap().0.as_millis()
         };
-        let steps = [[4, 1, 20, 30], [120, 0, 100, 0], [120, 0, 100, 140], [120, 40, 100, 140]];
-        assert_eq!(steps.map(next_is_sealed_at), [1300, 1185, 1045, 1005]);
+        let steps = [[4, 4, 2], [120, 100, 10], [120, 100, 140]];
+        assert_eq!(steps.map(next_is_sealed_at), [1293, 1165, 1035]);
         assert_eq!(Pacemaker::default().seal_at(round, 1, Filling::default()), None);
     }
 

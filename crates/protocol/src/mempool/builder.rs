@@ -285,9 +285,9 @@ impl Builder {
     }
 
     /// A portion of ours has been coded.
-    pub fn note_sealed(&mut self, now: Tick, pacemaker: &mut Pacemaker, sealed: &Sealed) {
+    pub fn note_sealed(&mut self, now: Tick, pacemaker: &Pacemaker, sealed: &Sealed) {
         if let Some(due) = self.sealed.get(&sealed.round()).filter(|_| sealed.portion() == Portion::Last) {
-            self.slow_seals = self.slow_seals << 1 | u8::from(pacemaker.note_sealing(now.since(*due)));
+            self.slow_seals = self.slow_seals << 1 | u8::from(pacemaker.is_slow_seal(now.since(*due)));
         }
     }
 

@@ -391,12 +391,11 @@ fn a_flood_is_capped_for_a_window_and_takes_no_room_from_others() {
 #[test]
 fn a_signers_rows_in_a_page_are_capped_from_a_read_up_to_its_commit() {
     let mut log = Log::default();
-    let notes = |log: &Log, count| {
-        log.claim(1, amending(vec![amendment(1, Target::Old(Default::default()), Edit::Confirm); count]))
-            .sign()
-    };
+    let note =
+        Amendment { is_guarded: false, ..amendment(1, Target::Old(Default::default()), Edit::Confirm) };
+    let notes = |log: &Log, count| log.claim(1, amending(vec![note.clone(); count])).sign();
     let claimed = |log: &mut Log, all: &[SignedTransaction]| {
-        add_within(log, 100, all).into_iter().filter(|verdict| *verdict != Verdict::Full).count()
+        add_within(log, 100, all).into_iter().filter(|verdict| is_claimed(&Some(*verdict))).count()
     };
     let [first, too_many] = [100, 101].map(|count| notes(&log, count));
     assert_eq!([too_many, first].map(|each| claimed(&mut log, &[each])), [0, 1]);

@@ -25,7 +25,7 @@ fn leaders_on_starved_machines_resign_and_no_others_do() {
             None
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
-        let office = Office::open(sim, 8, Rc::default(), PATIENCE);
+        let office = Office::open(sim, 0, Rc::default(), PATIENCE);
         let write = async |nth: usize| {
             while sim.oracle().saved < Height(250) {
                 let rows = [(text(format!("dock/{nth}/row")), Some(text("taken")))];
