@@ -20,12 +20,15 @@ fn leaders_on_starved_machines_resign_and_no_others_do() {
         let seen = proposals.clone();
         let tap = move |from: Place, _: &[PeerKey], message: &Message| {
             if let Message::Seat(SeatMessage::Proposal(proposal)) = message {
-                seen.borrow_mut().extend(proposal.content.as_ref().map(|it| (from, it.conduct.resigns)));
+                seen.borrow_mut()
+                    .extend(proposal.content.as_ref().map(|it| (from, proposal.round, it.conduct.resigns)));
             }
             None
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
-        let office = Office::open(sim, 0, Rc::default(), PATIENCE);
+        let (client, key) = (Office::open(sim, 0, Rc::default(), PATIENCE), sim.plan.secrets(8).0);
+        sim.show_pass(0, &key);
+        let office = client.share(key);
         let write = async |nth: usize| {
             while sim.oracle().saved < Height(250) {
                 let rows = [(text(format!("dock/{nth}/row")), Some(text("taken")))];
@@ -36,9 +39,10 @@ fn leaders_on_starved_machines_resign_and_no_others_do() {
     });
     let proposals = proposals.take();
     let resigned =
-        BTreeSet::from_iter(proposals.iter().filter(|(_, resigns)| *resigns).map(|(from, _)| *from));
+        BTreeSet::from_iter(proposals.iter().filter(|(.., resigns)| *resigns).map(|(from, ..)| *from));
     assert!(!resigned.is_empty() && resigned.iter().all(|place| *place < starved), "{resigned:?}");
-    let led_by_starved = |some: &[(Place, bool)]| some.iter().filter(|(from, _)| *from < starved).count();
-    let [first, last] = [&proposals[..45], &proposals[proposals.len() - 45..]].map(led_by_starved);
-    assert!(last < first, "they led {first} of the first rounds, and {last} of the last");
+    let &(first, round, _) = proposals.iter().find(|(.., resigns)| *resigns).expect("one has resigned");
+    let leader_after =
+        |rounds| proposals.iter().find(|(_, its, _)| *its == round.plus(rounds)).map(|it| it.0);
+    assert!(leader_after(9) == Some(first) && leader_after(18).is_some_and(|heir| heir != first));
 }
