@@ -43,7 +43,7 @@ the p50 was 647 ms before, 712 with early deltas alone, 568 with forecasts alone
 
 ## What it costs
 
-- A wrong guess wastes one decision. A seat stopped deciding ahead while three of its last eight guesses were wrong, until [leaders kept their dates](kept-dates.md).
+- A wrong guess wastes one decision. A seat stopped deciding ahead while three of its last eight guesses were wrong, so a third of the leaders could turn the gain off. Since [leaders keep their dates](kept-dates.md), it takes five.
 - A lying crewmate can have one false delta applied in each round that it is on duty, and one block decided on the result. The delta is at most 4 MB, and may change no enrolment. A test decides a block on every one-byte corruption of a delta's changes.
 - The last VRF outputs before a draw seed the next pool. Shown early, they would tell the leaders before them what withholding a block would gain, so those rounds have no forecast.
 - Every peer has at least two general workers, so that one block is decided while the next payload is checked.

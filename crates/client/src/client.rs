@@ -163,7 +163,8 @@ impl Client {
 impl Core {
     /// A liar can date blocks seconds ahead, which must not make them look fresh for that much longer.
     pub fn age(&self, header: &Header) -> Duration {
-        (self.transport.time() + Duration::from_millis(self.lead_ms.load(Relaxed))).since(header.time)
+        (self.transport.time() + Duration::from_millis(self.lead_ms.load(Relaxed)))
+            .since(header.proposed_at())
     }
 
     pub fn deadline(&self) -> Instant {

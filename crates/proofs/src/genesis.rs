@@ -317,7 +317,7 @@ impl Genesis {
             v2_since: self.predecessor().map_or(Height(0), |old| old.last.header.next_v2_since(protocol)),
             nonces: None,
             keys_changed: Height(0),
-            conduct: Default::default(),
+            delay_ms: 0,
             expelled: None,
         }
     }

@@ -55,17 +55,9 @@ pub struct Header {
     /// How many brokers have been expelled. An expulsion is for good, so a client that knows of that many knows of all.
     /// Version 1 and a genesis header do not say.
     pub expelled: Option<u32>,
-    /// Versions before 4 leave it at its default.
-    pub conduct: Conduct,
-}
-
-/// What a block's leader says of its own work, by which [terms](crate::terms) are judged. Seats take it on its word.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Conduct {
-    /// How much later the block would have been dated, had its leader not kept to the date that it forecast.
+    /// How much later the block would have been dated, had its leader not kept to the date that it forecast. Seats take it on
+    /// the leader's word. It is 0 before version 4.
     pub delay_ms: u16,
-    /// The leader finds its machine too slow, and asks to be replaced.
-    pub resigns: bool,
 }
 
 /// The nonces that a block's leader had gathered for [proofs of freshness](crate::fresh). Seats take it on its word.
@@ -76,16 +68,11 @@ pub struct Nonces {
     pub is_urgent: bool,
 }
 
-impl Conduct {
-    /// An honest leader gives up a forecast sooner than be this late, since readers take a tip of 1.8 s for a stale one.
-    pub const DELAY_MS_MAX: u16 = 800;
-}
-
 extended! {
     Header {
         height, epoch, round, time, lot, table, outcomes, window, delta, registry, brokers, draw, next_pool, body,
         transactions, load, weight, quiet,
-    } + { protocol, v2_since, nonces, keys_changed, expelled } + { conduct }
+    } + { protocol, v2_since, nonces, keys_changed, expelled } + { delay_ms }
 }
 
 /// A header with the log before it, which together give the log's root.
@@ -96,6 +83,14 @@ pub struct Leaf {
 }
 
 impl Header {
+    /// An honest leader gives up its forecast sooner than state a longer delay, and no longer one counts.
+    pub const DELAY_MS_MAX: u16 = 800;
+
+    /// The block's date, with its leader's delay. Its age is counted from then.
+    pub fn proposed_at(&self) -> Time {
+        Time(self.time.0.saturating_add(self.delay_ms.min(Self::DELAY_MS_MAX).into()))
+    }
+
     /// Whether version 1 decided this block, or any before it.
     pub fn has_run_v1(&self) -> bool {
         !self.protocol.has(Rule::Claims) || self.v2_since > Height(0)

@@ -66,7 +66,7 @@ pub mod version;
 pub use certified::{BareHeader, CertifiedHeader, Descendant, SealedHeader};
 pub use genesis::Genesis;
 pub use hash::{FederationId, Hash};
-pub use header::{BlockId, Conduct, Header, Leaf, Nonces};
+pub use header::{BlockId, Header, Leaf, Nonces};
 pub use identity::{Address, Contact, PeerKey, SecretKey};
 pub use key::{BadKey, Folder, Key, Shards, Value};
 pub use numbers::{BrokerId, Epoch, Generation, Height, PeerId, Position, Round, Shard, Time, Writer};

@@ -58,7 +58,7 @@ impl ReadIndex {
         let is_closing = header.height == pool.federation().settings.closing(epoch);
         BadProof::unless(!is_closing, "no index follows an epoch's last block")?;
         // The block may be dated later than the index, since one fast clock moves the log's time ahead.
-        let is_recent = date.since(header.time) <= Unvoted::HEADER_AGE_MAX;
+        let is_recent = date.since(header.proposed_at()) <= Unvoted::HEADER_AGE_MAX;
         BadProof::unless(is_recent, "the index is dated long after its block")?;
         verify_quorums([self.signed(pool)], pool)
     }

@@ -3,8 +3,7 @@
 //! Every ninth round is in the same *lane*. A lane's leader keeps its *term*, across epochs too, until one of its rounds
 //! is skipped or a review ends it. After a skip, the lane's next round goes to that round's drawn leader, and after a
 //! review to the *heir* that the review named. That leader's block begins a new term. A failed leader delays every
-//! booking in flight, so reviews are rare, end one term each, and keep away from an epoch's edge. From version 4, a leader
-//! that finds its own machine slow may also resign, which ends its term as a review would.
+//! booking in flight, so reviews are rare, end one term each, and keep away from an epoch's edge.
 //!
 //! Anyone can foresee the drawn leaders, so a liar can time a skip to pass its lane to another liar. Lanes therefore
 //! come up for review in a fixed order, whoever holds them, and who is named heir does not depend on when.
@@ -22,7 +21,7 @@ use crate::bls::BlsSignature;
 use crate::codec::List;
 use crate::committee::{Committee, TERM_GAP, TERM_SPAN};
 use crate::pool::{Incumbents, LEADERS, MemberId, Pool};
-use crate::{Conduct, Epoch, Header, Height, Round, Rule, Time};
+use crate::{Epoch, Header, Height, Round, Rule, Time};
 
 const _: () = assert!(LEADERS == TERM_GAP as usize, "each lane has one leader");
 
@@ -33,11 +32,8 @@ const REVIEW_BLOCKS: u64 = 100;
 /// A term is judged by a moving average of about this many of its blocks, once it has the least of them.
 const SAMPLES_MAX: u8 = 8;
 const SAMPLES_MIN: u8 = 3;
-/// Two blocks' dates are at least 200 ms apart.
+/// No stated delay makes a span shorter than dates could, or liars could have every honest term look slow beside their own.
 const SPAN_MIN: Duration = Duration::from_millis(400);
-/// A leader may resign only while fewer early ends than this are owed. So in the long run, liars that can make honest
-/// leaders resign end no more terms than reviews let them.
-const OWED_ENDS_MAX: u8 = 3;
 /// While blocks usually weigh less, a thin or late one may be chance.
 const TELLING_WEIGHT: u32 = 4 << 10;
 
@@ -46,9 +42,9 @@ const TELLING_WEIGHT: u32 = 4 << 10;
 pub struct Led {
     pub height: Height,
     pub round: Round,
+    /// When it was [proposed](Header::proposed_at).
     pub time: Time,
     pub weight: u32,
-    pub conduct: Conduct,
 }
 
 /// The terms after some block.
@@ -175,10 +171,10 @@ impl Terms {
     /// Takes in the next block, which `pool` made.
     pub fn record(&mut self, pool: &Arc<Pool>, block: Led) {
         self.record_ahead(pool, block);
-        self.record_conduct(pool, block);
+        self.record_time(pool, block);
     }
 
-    /// The same, but for the block's conduct, which seats do not know while they decide the block.
+    /// The same, but from version 4 not the block's time, since seats do not know its leader's delay while they decide it.
     pub fn record_ahead(&mut self, pool: &Arc<Pool>, block: Led) {
         if self.epoch != pool.epoch() {
             *self = Self::opening(pool);
@@ -201,34 +197,24 @@ impl Terms {
         // There are more terms than lanes only after a block whose round is not past its parent's, which gets no vote.
         self.running = List::first_of(terms);
         if !pool.protocol().has(Rule::KeptDates) {
-            self.sample_parent(block);
+            self.sample_parent(block, Duration::ZERO);
         }
         self.review(pool, block.height);
     }
 
     /// Takes in the rest of the block that was last [recorded ahead](Self::record_ahead).
-    pub fn record_conduct(&mut self, pool: &Arc<Pool>, block: Led) {
-        if !pool.protocol().has(Rule::KeptDates) {
-            return;
-        }
-        let Conduct { delay_ms, resigns } = block.conduct;
-        // No delay makes a span shorter than dates could, or liars could have every honest term look slow beside their own.
-        let delayed = block.time + Duration::from_millis(delay_ms.min(Conduct::DELAY_MS_MAX).into());
-        self.sample_parent(Led { time: delayed.max(self.times[1] + SPAN_MIN), ..block });
-        let lane = block.round.plus(TERM_GAP);
-        let has_term = self.running.iter().any(|term| term.next == lane) && !self.is_ending(lane);
-        if resigns && has_term && self.early_ends < OWED_ENDS_MAX {
-            self.name_heir(pool, lane);
-            self.add_early_ends(1);
+    pub fn record_time(&mut self, pool: &Arc<Pool>, block: Led) {
+        if pool.protocol().has(Rule::KeptDates) {
+            self.sample_parent(block, SPAN_MIN);
         }
     }
 
     /// Times the parent of `block`, which is the latest.
-    fn sample_parent(&mut self, block: Led) {
+    fn sample_parent(&mut self, block: Led, span_min: Duration) {
         let mut terms = std::mem::take(&mut self.running).into_vec();
         let parents = terms.iter_mut().find(|term| term.next == block.round.previous().plus(TERM_GAP));
         if let Some(term) = parents.filter(|_| self.unbroken >= 3) {
-            term.sample(self.weight, block.time.since(self.times[1]));
+            term.sample(self.weight, block.time.since(self.times[1]).max(span_min));
         }
         (self.running, self.weight, self.times) =
             (List::first_of(terms), block.weight, [block.time, self.times[0]]);
@@ -289,8 +275,8 @@ pub struct Leaders {
 }
 
 impl From<&Header> for Led {
-    fn from(&Header { height, round, time, weight, conduct, .. }: &Header) -> Self {
-        Self { height, round, time, weight, conduct }
+    fn from(header: &Header) -> Self {
+        Self { height: header.height, round: header.round, time: header.proposed_at(), weight: header.weight }
     }
 }
 

@@ -17,7 +17,7 @@ use proofs::codec::List;
 use proofs::pool::{MemberId, Pool};
 use proofs::settings::Settings;
 use proofs::transaction::{Admissible, Batch, Transaction};
-use proofs::{BlockId, Conduct, Epoch, Hash, Nonces, Round};
+use proofs::{BlockId, Epoch, Hash, Nonces, Round};
 use store::{Simulated, Store};
 
 /// A member that is off duty in round 1, and on duty in round 2. The log has round 1's block.
@@ -123,12 +123,12 @@ impl Member {
     fn hear_proposal(
         &mut self,
         sealed: &Sealed,
-        &Opening { round, time, lot, late: Late { nonces, conduct } }: &Opening,
+        &Opening { round, time, lot, late: Late { nonces, delay_ms } }: &Opening,
     ) -> [usize; 2] {
         let (epoch, parent) = (Epoch(1), (Round(1), self.log.tip.id));
         let statement = Statement { epoch, round: parent.0, vote_kind: VoteKind::Notarize(parent.1) };
         let certificates = List::first_of([votes(&self.pool, statement, 0..200)]);
-        let content = Some(Content { time, lot, payload: sealed.id(), nonces, conduct });
+        let content = Some(Content { time, lot, payload: sealed.id(), nonces, delay_ms });
         self.hear(
             self.leader(),
             SeatMessage::Proposal(Arc::new(Proposal { epoch, round, parent, certificates, content })),
@@ -144,9 +144,8 @@ impl Member {
 
 #[test]
 fn a_proposal_that_was_forecast_leaves_nothing_to_apply_or_decide_whatever_its_nonces() {
-    let (nonces, conduct) =
-        (Some(Nonces { root: Hash([7; 32]), is_urgent: true }), Conduct { delay_ms: 700, resigns: true });
-    for late in [Late::default(), Late { nonces, conduct }] {
+    let (nonces, delay_ms) = (Some(Nonces { root: Hash([7; 32]), is_urgent: true }), 700);
+    for late in [Late::default(), Late { nonces, delay_ms }] {
         let mut member = Member::start();
         let (opening, parent) = (Opening { late, ..member.log.opening().1 }, member.log.block(1).clone());
         let sealed = member.seal("dock/2=b", &opening);
@@ -166,7 +165,7 @@ fn an_empty_block_that_gets_its_nonces_late_is_the_one_that_had_them_from_the_st
         let decide = |late| log.tip.decide(&pool, &Opening { late, ..opening }, &Default::default()).block;
         for is_urgent in [false, true] {
             let nonces = Some(Nonces { root: Hash([7; 32]), is_urgent });
-            let given = Late { nonces, conduct: Conduct { delay_ms: 700, resigns: is_urgent } };
+            let given = Late { nonces, delay_ms: 700 };
             let (late, expected) = (decide(Late::default()).with_late(given), decide(given).state.id);
             assert_eq!(late.state.header().quiet == 0, is_urgent);
             assert_eq!([late.state.id, log.tip.apply(&pool, &late.step).unwrap().state.id], [expected; 2]);

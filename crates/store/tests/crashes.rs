@@ -46,7 +46,7 @@ fn leaf(height: u64) -> Leaf {
         v2_since: Height(0),
         nonces: None,
         keys_changed: Height(0),
-        conduct: Default::default(),
+        delay_ms: 0,
         expelled: None,
     };
     Leaf { header, before: Frontier::default() }

@@ -149,10 +149,7 @@ fn an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do() {
         let genesis = found_on(protocol, &[(1, 1); 16], Settings { epoch_blocks: 1000, ..settings() });
         let (committee, mut leaders) = (genesis.pool().committee(Round(891)), Leaders::default());
         for (round, height) in (1..891).filter(|round| *round != skipped).map(Round).zip((1..).map(Height)) {
-            leaders.record(
-                genesis.pool(),
-                Led { height, round, time: Time(200 * height.0), weight: 0, conduct: Default::default() },
-            );
+            leaders.record(genesis.pool(), Led { height, round, time: Time(200 * height.0), weight: 0 });
         }
         let lot = |broker: u32| fixtures::voting(&format!("b{broker}.0")).sign(&committee.vrf_digest());
         let passing = (0..16).filter(|broker| leaders.allow(&committee, &lot(*broker))).count();

@@ -6,7 +6,7 @@ use fixtures::{found, settings};
 use harborline_proofs::pool::Pool;
 use harborline_proofs::settings::Settings;
 use harborline_proofs::terms::{Led, Terms};
-use harborline_proofs::{Conduct, Epoch, Hash, Height, Round, Time};
+use harborline_proofs::{Epoch, Hash, Height, Round, Time};
 
 /// What a leader makes of its round.
 #[derive(Clone, Copy, PartialEq)]
@@ -16,8 +16,6 @@ enum Deed {
     Empty,
     /// It is 250 ms late, which seats put up with, and dates its block as if it were not.
     Late,
-    /// Its block is good, and asks for another leader.
-    Resigned,
 }
 
 struct Turn {
@@ -60,13 +58,7 @@ fn run_with_foresight(
             if deed != Deed::Skipped {
                 height = height.next();
                 let weight = if deed == Deed::Empty { 0 } else { 100_000 };
-                // Each leader keeps to a date that it forecast, in the last three rounds.
-                let delay_ms = (Hash::of("delay", &(broker, epoch)).number() % 600).min(now) as u16;
-                let conduct = Conduct { delay_ms, resigns: deed == Deed::Resigned };
-                terms.record(
-                    &pool,
-                    Led { height, round, time: Time(now - u64::from(delay_ms)), weight, conduct },
-                );
+                terms.record(&pool, Led { height, round, time: Time(now), weight });
             }
             if deed != Deed::Skipped && height == settings.drawing(epoch) {
                 let seed = Hash::of("seed", &epoch);
@@ -176,28 +168,4 @@ fn liars_that_can_end_any_honest_term_gather_no_more_terms() {
     });
     let percent = 100 * turns.iter().filter(|turn| lies(turn.broker)).count() / turns.len();
     assert!(percent <= 45, "a third of the stake led {percent}% of the rounds");
-}
-
-#[test]
-fn a_leader_that_resigns_leads_one_more_round_while_few_others_do() {
-    let turns =
-        run(600, (12, 1000), |height, _| if height % 250 == 50 { Deed::Resigned } else { Deed::Good });
-    for (nth, turn) in turns.iter().enumerate().filter(|(_, turn)| turn.deed == Deed::Resigned) {
-        assert!(turns[nth + 18].is_trial, "at {}", turn.height);
-    }
-}
-
-/// Liars that could make any honest leader find itself slow, at any time, gain no more than by framing one at each review.
-#[test]
-fn honest_leaders_that_all_resign_leave_liars_under_twice_their_share() {
-    for nth in [3, 10] {
-        let lies = |broker: u32| broker.is_multiple_of(nth);
-        let turns = run(600, (40, 1000), |_, broker| if lies(broker) { Deed::Good } else { Deed::Resigned });
-        let led = turns.iter().filter(|turn| lies(turn.broker)).count();
-        assert!(
-            led * (nth as usize) < 2 * turns.len(),
-            "one broker in {nth} lies, and they led {led} rounds"
-        );
-        assert!(turns.iter().filter(|turn| turn.is_trial).count() < turns.len() / 45);
-    }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use proofs::pool::LEADERS;
-use proofs::{Conduct, Header, Height, PeerKey, Protocol, Rule, Time};
+use proofs::{Header, Height, PeerKey, Protocol, Rule, Time};
 
 use super::late_votes::LateVotes;
 use super::uploads::{Upload, Uploads};
@@ -148,7 +148,7 @@ impl Default for Pacemaker {
             notarizing: Lately::default(),
             proposing: Lately::default(),
             spreading: guess(),
-            deciding: guess(),
+            deciding: Lately::default(),
             voting: guess(),
             silent: BTreeSet::new(),
             uploads: Uploads::default(),
@@ -186,13 +186,7 @@ impl Pacemaker {
 
     /// How long before its proposal a payload is due to be sealed, so that seats have decided it as the proposal comes.
     fn head_start(&self) -> Duration {
-        self.spreading.usual * 5 / 4 + self.deciding.usual
-    }
-
-    /// Whether it shows a slow machine that a payload has left this long after it was due to be sealed. Seats have more to do
-    /// with a payload than that. While rounds are long every leader is behind, and another would be no better.
-    pub fn is_slow_seal(&self, took: Duration) -> bool {
-        took > self.spreading.usual + BLOCK_GAP / 8 && self.period < BLOCK_GAP * 9 / 8
+        self.lead().max(self.spreading.usual * 5 / 4 + self.deciding.usual)
     }
 
     /// With the time for deciding.
@@ -206,9 +200,7 @@ impl Pacemaker {
     /// Takes another member's word as one round's measurements, up to the longest timeout that measurements bring.
     pub fn note_step_times(&mut self, times: StepTimes, deciding_ms: Option<u16>) {
         let steps = [&mut self.proposing, &mut self.spreading, &mut self.voting, &mut self.deciding];
-        // Before protocol version 4, deciding is given as long as a message takes.
-        let deciding_ms = deciding_ms.unwrap_or(times.voting_ms / 2);
-        let all = [times.proposing_ms, times.spreading_ms, times.voting_ms, deciding_ms];
+        let all = [times.proposing_ms, times.spreading_ms, times.voting_ms].into_iter().chain(deciding_ms);
         for (step, took_ms) in steps.into_iter().zip(all) {
             step.note(ms(took_ms.into()).min(3 * TIMEOUT_MIN));
         }
@@ -250,10 +242,12 @@ impl Pacemaker {
     }
 
     /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
-    /// A date that is kept must not turn out to be in the future, so it counts on the quickest rounds.
+    /// A date that is kept is of no use if it turns out to be in the future, so it counts on quick rounds, as far as half of the
+    /// longest delay allows.
     pub fn forecast(&self, now: Now, protocol: Protocol, round: Timing, ahead: u32) -> Time {
-        let period = if protocol.has(Rule::KeptDates) { BLOCK_GAP } else { self.period };
-        backdated(now.wall + (round.due + period * ahead).since(now.tick))
+        let margin = if protocol.has(Rule::KeptDates) { Header::DELAY_MS_MAX / 2 } else { 0 };
+        let rounds = (self.period * ahead).saturating_sub(ms(margin.into())).max(BLOCK_GAP * ahead);
+        backdated(now.wall + (round.due + rounds).since(now.tick))
     }
 
     /// The first date from `earliest` on that a block may have, given its `parent`'s.
@@ -268,12 +262,12 @@ impl Pacemaker {
     /// the last leader's dawdling on the next.
     pub fn date(&self, now: Now, protocol: Protocol, parent: Time, forecast: Option<Time>) -> (Time, u16) {
         let fresh = Self::date_from(backdated(now.wall), parent);
-        let delay_max =
-            if protocol.has(Rule::KeptDates) { ms(Conduct::DELAY_MS_MAX.into()) } else { self.period / 3 };
+        let states_delay = protocol.has(Rule::KeptDates);
+        let delay_max = if states_delay { ms(Header::DELAY_MS_MAX.into()) } else { self.period / 3 };
         let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= delay_max;
         let date =
             forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh);
-        (date, fresh.since(date).as_millis().try_into().unwrap_or(u16::MAX))
+        (date, if states_delay { fresh.since(date).as_millis() as u16 } else { 0 })
     }
 
     /// When the payload for `ahead` rounds after the present one is best sealed. There is no such time while it is too early
@@ -570,8 +564,8 @@ mod tests {
             let filling = Filling { first_part_at: Some(Tick(ms(900))), opened_at: None };
             pacemaker.seal_at(round, 1, filling).unwrap().0.as_millis()
         };
-        let steps = [[4, 4, 2], [120, 100, 10], [120, 100, 140]];
-        assert_eq!(steps.map(next_is_sealed_at), [1293, 1165, 1035]);
+        let steps = [[4, 2, 1], [120, 100, 10], [120, 100, 140]];
+        assert_eq!(steps.map(next_is_sealed_at), [1295, 1090, 1035]);
         assert_eq!(Pacemaker::default().seal_at(round, 1, Filling::default()), None);
     }
 
@@ -586,7 +580,20 @@ mod tests {
         let cases = [(9000, 9300), (10_000, 10_200), (10_000, 10_900), (10_000, 11_000), (10_000, 9900)];
         let dates = |protocol| cases.map(|case| date(protocol, case));
         assert_eq!(dates(Protocol::NEWEST), [(9200, 0), (10_000, 50), (10_000, 750), (10_850, 0), (9750, 0)]);
-        assert_eq!(dates(Protocol::V3)[2], (10_750, 0));
+        assert_eq!(dates(Protocol::V3)[1..3], [(10_000, 0), (10_750, 0)]);
+    }
+
+    #[test]
+    fn a_forecast_is_kept_however_long_steady_rounds_are() {
+        for took in [200, 400, 900, 2000].map(ms) {
+            let (mut pacemaker, at) = (Pacemaker::default(), Tick::default());
+            (0..40).for_each(|_| pacemaker.notarized(Some(took), false));
+            let (round, now) =
+                (Timing { entered_at: at, due: at, is_busy: true }, Now { tick: at, wall: Time(9000) });
+            let forecast = pacemaker.forecast(now, Protocol::NEWEST, round, SEALING_ROUNDS_MAX);
+            let due = Now { wall: now.wall + took * SEALING_ROUNDS_MAX, ..now };
+            assert_eq!(pacemaker.date(due, Protocol::NEWEST, Time(0), Some(forecast)).0, forecast);
+        }
     }
 
     #[test]

@@ -55,9 +55,9 @@ impl Draw {
         pool.protocol().has(Rule::Terms) && self.terms.holder(pool, committee.round()).is_none()
     }
 
-    /// Takes in a block, and its `parent` if that is of the same epoch. A block's conduct counts only with its child.
+    /// Takes in a block, and its `parent` if that is of the same epoch. A block's time counts only with its child.
     pub fn record(&mut self, pool: &Arc<Pool>, parent: Option<Led>, block: Led, lot: BlsSignature) {
-        parent.into_iter().for_each(|parent| self.terms.record_conduct(pool, parent));
+        parent.into_iter().for_each(|parent| self.terms.record_time(pool, parent));
         let after = parent.map_or(Round(0), |parent| parent.round);
         let broker = |round| pool.member(self.leader(&pool.committee(round), after)).broker;
         let skipped = after.next().through(block.round.previous()).take(BLAMED_ROUNDS_MAX);

@@ -18,8 +18,7 @@ use proofs::table::Table;
 use proofs::terms::Led;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
 use proofs::{
-    BadProof, BlockId, CertifiedHeader, Conduct, Genesis, Hash, Header, Leaf, Nonces, Round, Rule, Shards,
-    Time, cores,
+    BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Nonces, Round, Rule, Shards, Time, cores,
 };
 
 use super::budgets::{Budgets, Charges, Debts, digest_with};
@@ -54,12 +53,12 @@ pub struct Opening {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Late {
     pub nonces: Option<Nonces>,
-    pub conduct: Conduct,
+    pub delay_ms: u16,
 }
 
 impl From<&Header> for Opening {
-    fn from(&Header { round, time, lot, nonces, conduct, .. }: &Header) -> Self {
-        Self { round, time, lot, late: Late { nonces, conduct } }
+    fn from(&Header { round, time, lot, nonces, delay_ms, .. }: &Header) -> Self {
+        Self { round, time, lot, late: Late { nonces, delay_ms } }
     }
 }
 
@@ -157,8 +156,8 @@ pub struct Block {
 }
 
 /// Nothing but these three fields of its header depends on what a block is given late.
-fn add_late(header: &mut Header, Late { nonces, conduct }: Late) {
-    header.conduct = if header.protocol.has(Rule::KeptDates) { conduct } else { Conduct::default() };
+fn add_late(header: &mut Header, Late { nonces, delay_ms }: Late) {
+    header.delay_ms = if header.protocol.has(Rule::KeptDates) { delay_ms } else { 0 };
     header.nonces = nonces.filter(|_| header.protocol.has(Rule::SharedFreshness));
     if header.nonces.is_some_and(|it| it.is_urgent) {
         header.quiet = 0;
@@ -225,8 +224,7 @@ impl State {
 
         let mut draw = self.draw.clone();
         let mut frozen = if starts_epoch { Some(self.registry.clone()) } else { self.frozen.clone() };
-        let led =
-            Led { height, round: opening.round, time: opening.time, weight, conduct: Conduct::default() };
+        let led = Led { height, round: opening.round, time: opening.time, weight };
         draw.record(pool, (!starts_epoch).then(|| parent.into()), led, opening.lot);
         let next_pool = if height == settings.drawing(pool.epoch()) {
             frozen.take().map(|frozen| draw.next_pool(pool, &frozen, &self.registry))
@@ -279,7 +277,7 @@ impl State {
             protocol: pool.protocol(),
             v2_since: parent.next_v2_since(pool.protocol()),
             nonces: None,
-            conduct: Conduct::default(),
+            delay_ms: 0,
             keys_changed: match writes_key_material && pool.protocol().has(Rule::DatedKeyMaterial) {
                 true => height,
                 false => parent.keys_changed,

@@ -57,8 +57,6 @@ impl CheckedParts {
 struct Open {
     draft: Draft,
     filling: Filling,
-    /// When the time came to seal it.
-    due_since: Option<Tick>,
     /// How many jobs had ended when the time came to seal it.
     due_at_job: Option<u64>,
     /// Whether the block is wanted even if no part comes.
@@ -68,8 +66,7 @@ struct Open {
 /// One epoch's.
 pub struct Builder {
     open: BTreeMap<Round, Open>,
-    /// Each with when it was due to be.
-    sealed: BTreeMap<Round, Tick>,
+    sealed: BTreeSet<Round>,
     /// Batchers take turns, so that what liars send first keeps no honest part waiting. The turns are of single
     /// transactions: by whole parts, a leader that is short of time would take nothing from those that have the most.
     /// Each batcher is named with its stake. Its brokers take turns too, so what is left unchecked is the busiest's.
@@ -83,8 +80,6 @@ pub struct Builder {
     /// The weight of the transactions in the job under way.
     job_weight: usize,
     jobs_ended: u64,
-    /// A bit for each of our last payloads, set if we were slow to seal it.
-    slow_seals: u8,
     folds: BTreeMap<Shard, FoldCertificate>,
     /// Members that have sent a forgery. An honest one checks first.
     shunned: BTreeSet<MemberId>,
@@ -105,7 +100,6 @@ impl Default for Builder {
             is_checking,
             job_weight,
             jobs_ended,
-            slow_seals: 0,
             folds,
             shunned,
         }
@@ -180,7 +174,7 @@ impl Open {
 impl Builder {
     /// The payload of `round`, if we lead that round and have not sealed it.
     fn open(&mut self, schedule: &Schedule, round: Round) -> Option<&mut Open> {
-        let is_open = schedule.leader_of(round) == Some(schedule.me) && !self.sealed.contains_key(&round);
+        let is_open = schedule.leader_of(round) == Some(schedule.me) && !self.sealed.contains(&round);
         is_open.then(|| self.open.entry(round).or_default())
     }
 
@@ -284,18 +278,6 @@ impl Builder {
         self.open(schedule, schedule.round()).into_iter().for_each(|open| open.is_wanted = true);
     }
 
-    /// A portion of ours has been coded.
-    pub fn note_sealed(&mut self, now: Tick, pacemaker: &Pacemaker, sealed: &Sealed) {
-        if let Some(due) = self.sealed.get(&sealed.round()).filter(|_| sealed.portion() == Portion::Last) {
-            self.slow_seals = self.slow_seals << 1 | u8::from(pacemaker.is_slow_seal(now.since(*due)));
-        }
-    }
-
-    /// Whether another member would lead better. Each new leader may be a liar, so a few slow seals are not enough.
-    pub fn is_too_slow(&self) -> bool {
-        self.slow_seals.count_ones() >= u8::BITS / 2
-    }
-
     pub fn checked(&mut self, now: Tick, checked: CheckedParts) {
         (self.is_checking, self.job_weight, self.jobs_ended) = (false, 0, self.jobs_ended + 1);
         for (batcher, part) in checked.parts {
@@ -325,7 +307,7 @@ impl Builder {
     ) {
         let present = schedule.round();
         self.open.retain(|round, _| *round >= present);
-        self.sealed.retain(|round, _| *round >= present);
+        self.sealed.retain(|round| *round >= present);
         self.offer_late(schedule, tip, limits.payload);
         let (has_unchecked, jobs) = (self.is_checking || !self.unchecked.is_empty(), self.jobs_ended);
         let is_behind = self.is_behind(limits.payload);
@@ -349,10 +331,8 @@ impl Builder {
                 open.for_sealing(cx.now.tick, schedule.pool(), limits.payload),
             );
             let is_empty = open.filling.first_part_at.is_none() && !has_unchecked;
-            let is_time = seal_at.is_some_and(|at| cx.is_time(at))
-                || open.is_wanted && is_empty && cx.is_time(timing.due);
-            open.due_since = open.due_since.or(is_time.then_some(cx.now.tick));
-            let is_due = is_time
+            let is_due = (seal_at.is_some_and(|at| cx.is_time(at))
+                || open.is_wanted && is_empty && cx.is_time(timing.due))
                 && (ahead == 0
                     || !has_unchecked
                     || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind);
@@ -439,7 +419,7 @@ impl Builder {
         limits: Limits,
     ) {
         let (pool, mut open) = (schedule.pool(), self.open.remove(&round).unwrap_or_default());
-        self.sealed.insert(round, open.due_since.unwrap_or(cx.now.tick));
+        self.sealed.insert(round);
         for (batcher, taken) in open.draft.seal(pool, round, limits, self.unchecked.weight(), cx.random()) {
             cx.out.send(pool.key(batcher), SeatMessage::Taken(taken));
         }

@@ -9,7 +9,7 @@ use proofs::certificate::{Aggregate, Certificate, Statement, Vote, VoteKind};
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
-use proofs::{BlockId, Conduct, Leaf, PeerKey, Round, Rule, Time};
+use proofs::{BlockId, Leaf, PeerKey, Round, Rule, Time};
 
 use super::blocks::send_delta;
 use super::collector::{Collector, Counted};
@@ -677,9 +677,7 @@ impl EpochState {
             let (protocol, earliest) = (self.pool.protocol(), forecast.map(|it| it.earliest));
             let (time, delay_ms) = held.pacemaker.date(cx.now, protocol, parents_date, earliest);
             let nonces = self.nonces.seal(cx, &self.schedule);
-            let conduct = Conduct { delay_ms, resigns: self.builder.is_too_slow() };
-            let conduct = if protocol.has(Rule::KeptDates) { conduct } else { Conduct::default() };
-            Some(Content { time, lot, payload, nonces, conduct })
+            Some(Content { time, lot, payload, nonces, delay_ms })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.

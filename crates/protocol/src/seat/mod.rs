@@ -419,7 +419,6 @@ impl Seat {
                 duty.builder.checked(cx.now.tick, checked)
             }
             (Done::Sealed(sealed), Some(duty)) if sealed.epoch() == epoch => {
-                duty.builder.note_sealed(cx.now.tick, &held.pacemaker, &sealed);
                 duty.payloads.sealed(cx, &duty.schedule, *sealed)
             }
             (Done::Rebuilt(rebuilt), Some(duty)) if rebuilt.epoch == epoch => {

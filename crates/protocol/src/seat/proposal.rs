@@ -134,8 +134,8 @@ impl Proposed {
         if self.date == Date::Ahead && content.time != parent.header().time + BLOCK_GAP {
             self.date = Date::Wrong;
         }
-        let Content { time, lot, payload: id, nonces, conduct } = *content;
-        let (round, late) = (self.proposal.round, Late { nonces, conduct });
+        let Content { time, lot, payload: id, nonces, delay_ms } = *content;
+        let (round, late) = (self.proposal.round, Late { nonces, delay_ms });
         let is_valid = may_follow(&parent, self.committee.pool(), round, time)
             && (may_fill || !payload.has_transactions());
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };

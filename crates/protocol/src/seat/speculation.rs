@@ -18,7 +18,12 @@ use crate::ledger::Late;
 use crate::runtime::{Context, Tick, Urgency};
 use crate::wire::Forecast;
 
+/// While more of the last eight guesses were wrong, guesses are only scored, since each miss doubles a seat's work. A third of
+/// the leaders cannot bring that about.
+const MISSES_MAX: u32 = 4;
+
 enum Work {
+    NotStarted,
     Running(Tick),
     Finished(Decided),
 }
@@ -34,6 +39,8 @@ struct Guess {
 #[derive(Default)]
 pub struct Speculation {
     guesses: BTreeMap<Round, Guess>,
+    /// A bit for each of the last guesses, set if it was wrong.
+    misses: u8,
 }
 
 impl Speculation {
@@ -56,14 +63,18 @@ impl Speculation {
             let Some(parent) = parent.filter(|_| !self.guesses.contains_key(&round)) else { continue };
             let time = Pacemaker::date_from(earliest, parent.header().time);
             let inputs = Inputs { parent: parent.id, payload: id, leader, time, lot };
-            if time.since(cx.now.wall) <= CLOCK_SKEW_MAX && may_follow(parent, pool, round, time) {
+            let mut work = Work::NotStarted;
+            if self.misses.count_ones() <= MISSES_MAX
+                && time.since(cx.now.wall) <= CLOCK_SKEW_MAX
+                && may_follow(parent, pool, round, time)
+            {
                 let (parent, payload, committee, me) =
                     (parent.clone(), payload.clone(), committee.clone(), schedule.me);
                 let decide = move || inputs.decide(&parent, &payload, &committee, me);
                 cx.out.work(Urgency::Soon, move || Done::DecidedEarly(Box::new(decide())));
-                self.guesses
-                    .insert(round, Guess { inputs, work: Work::Running(cx.now.tick), confirmed: None });
+                work = Work::Running(cx.now.tick);
             }
+            self.guesses.insert(round, Guess { inputs, work, confirmed: None });
         }
     }
 
@@ -71,11 +82,13 @@ impl Speculation {
     pub fn confirm(&mut self, round: Round, inputs: Inputs, late: Late) -> bool {
         let Some(guess) = self.guesses.remove(&round) else { return false };
         let is_right = guess.inputs == inputs;
-        tracing::debug!(round = round.0, is_right, "a proposal was compared with its forecast");
-        if is_right {
+        let is_useful = is_right && !matches!(guess.work, Work::NotStarted);
+        tracing::debug!(round = round.0, is_right, is_useful, "a proposal was compared with its forecast");
+        self.misses = self.misses << 1 | u8::from(!is_right);
+        if is_useful {
             self.guesses.insert(round, Guess { confirmed: Some(late), ..guess });
         }
-        is_right
+        is_useful
     }
 
     /// Returns when that work was begun.

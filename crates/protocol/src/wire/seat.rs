@@ -10,7 +10,7 @@ use proofs::compressed_fold::CompressedFold;
 use proofs::identity::Signature;
 use proofs::read_index::{ReadIndex, Unvoted};
 use proofs::seats::Seats;
-use proofs::{BlockId, Conduct, Epoch, Height, Leaf, Nonces, Round, Shard, Time};
+use proofs::{BlockId, Epoch, Height, Leaf, Nonces, Round, Shard, Time};
 
 use super::fresh::{NonceRoots, RootsTaken};
 use super::mempool::{Part, Taken};
@@ -203,7 +203,7 @@ pub struct Content {
     pub lot: BlsSignature,
     pub payload: PayloadId,
     pub nonces: Option<Nonces>,
-    pub conduct: Conduct,
+    pub delay_ms: u16,
 }
 
-proofs::extended!(Content { time, lot, payload, nonces } + { conduct });
+proofs::extended!(Content { time, lot, payload, nonces } + { delay_ms });

@@ -76,7 +76,7 @@ impl History {
                     lot: opening.lot,
                     payload: sealed.id(),
                     nonces: opening.late.nonces,
-                    conduct: opening.late.conduct,
+                    delay_ms: opening.late.delay_ms,
                 }),
             };
             say(leader.contact.key, SeatMessage::Proposal(Arc::new(proposal)));

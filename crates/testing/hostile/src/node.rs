@@ -362,10 +362,7 @@ pub fn samples() -> Vec<Message> {
             120,
         ),
         SeatMessage::Decided(Box::new(proofs::Leaf {
-            header: proofs::Header {
-                conduct: proofs::Conduct { delay_ms: 700, resigns: true },
-                ..log.block(1).state.header().clone()
-            },
+            header: proofs::Header { delay_ms: 700, ..log.block(1).state.header().clone() },
             before: log.block(1).state.leaf.before.clone(),
         })),
     ];

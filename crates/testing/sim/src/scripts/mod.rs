@@ -25,7 +25,6 @@ mod restarts;
 mod sleepers;
 mod slow_links;
 mod snapshots;
-mod starved;
 mod uncertified;
 
 use std::sync::Arc;
