@@ -38,7 +38,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [a-shorter-path](decisions/a-shorter-path.md) | When a leader asks for a read index, and why clients and members prefer near peers |
 | [instalments](decisions/instalments.md) | Sending a payload while it fills, against sealing later |
 | [a-members-limit-with-instalments](measurements/a-members-limit-with-instalments.md) | Members with machines of their own stop at 23,500 to 28,300 bookings a second, and deciding is why |
-| [kept-dates](decisions/kept-dates.md) | Deciding ahead in uneven rounds, when to seal, starved leaders, and granting pages apart |
+| [kept-dates](decisions/kept-dates.md) | Deciding ahead in uneven rounds, granting pages apart, and why seals and terms did not change |
 | [no-one-up-to-ask](testing/no-one-up-to-ask.md) | An ordeal struck again because every survivor was down |
 | [one-signal](decisions/one-signal.md) | A gate with one signal and a waitlist: built, raced, and not merged |
 | [instalments-and-dense-forms-raced](measurements/instalments-and-dense-forms-raced.md) | What those changes gained together, against their parent and against 0.2.0 |

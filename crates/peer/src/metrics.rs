@@ -82,7 +82,7 @@ impl Kind {
             Message::Seat(Proposal(_) | NonceRoots(_) | SpareRoots(_) | RootsTaken(_) | StepTimes(..)) => {
                 Self::Leading
             }
-            Message::Seat(StepTimesAndDeciding(..) | Decided(_)) => Self::Leading,
+            Message::Seat(Decided(_)) => Self::Leading,
             Message::Seat(WantIndex(_) | IndexSignature(..) | RootsIndexed(..)) => Self::Indexes,
             Message::Seat(
                 Fold(_)

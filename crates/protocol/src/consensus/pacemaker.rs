@@ -94,8 +94,6 @@ pub struct Pacemaker {
     pub proposing: Lately,
     /// From a payload's first shred until it was checked.
     pub spreading: Lately,
-    /// From when we began to decide a block until we had.
-    pub deciding: Lately,
     /// From our vote until the block was notarized.
     pub voting: Lately,
     /// Peers whose link broke, or who did not propose, and that have not been heard from since.
@@ -148,7 +146,6 @@ impl Default for Pacemaker {
             notarizing: Lately::default(),
             proposing: Lately::default(),
             spreading: guess(),
-            deciding: Lately::default(),
             voting: guess(),
             silent: BTreeSet::new(),
             uploads: Uploads::default(),
@@ -184,24 +181,16 @@ impl Pacemaker {
         self.hop() + self.spreading.usual * 3 / 2
     }
 
-    /// How long before its proposal a payload is due to be sealed, so that seats have decided it as the proposal comes.
-    fn head_start(&self) -> Duration {
-        self.lead().max(self.spreading.usual * 5 / 4 + self.deciding.usual)
-    }
-
-    /// With the time for deciding.
-    pub fn step_times(&self) -> (StepTimes, u16) {
-        let [proposing_ms, spreading_ms, voting_ms, deciding_ms] =
-            [&self.proposing, &self.spreading, &self.voting, &self.deciding]
-                .map(|step| step.usual.as_millis().try_into().unwrap_or(u16::MAX));
-        (StepTimes { proposing_ms, spreading_ms, voting_ms }, deciding_ms)
+    pub fn step_times(&self) -> StepTimes {
+        let [proposing_ms, spreading_ms, voting_ms] = [&self.proposing, &self.spreading, &self.voting]
+            .map(|step| step.usual.as_millis().try_into().unwrap_or(u16::MAX));
+        StepTimes { proposing_ms, spreading_ms, voting_ms }
     }
 
     /// Takes another member's word as one round's measurements, up to the longest timeout that measurements bring.
-    pub fn note_step_times(&mut self, times: StepTimes, deciding_ms: Option<u16>) {
-        let steps = [&mut self.proposing, &mut self.spreading, &mut self.voting, &mut self.deciding];
-        let all = [times.proposing_ms, times.spreading_ms, times.voting_ms].into_iter().chain(deciding_ms);
-        for (step, took_ms) in steps.into_iter().zip(all) {
+    pub fn note_step_times(&mut self, StepTimes { proposing_ms, spreading_ms, voting_ms }: StepTimes) {
+        let steps = [&mut self.proposing, &mut self.spreading, &mut self.voting];
+        for (step, took_ms) in steps.into_iter().zip([proposing_ms, spreading_ms, voting_ms]) {
             step.note(ms(took_ms.into()).min(3 * TIMEOUT_MIN));
         }
     }
@@ -270,11 +259,11 @@ impl Pacemaker {
         (date, if states_delay { fresh.since(date).as_millis() as u16 } else { 0 })
     }
 
-    /// When the payload for `ahead` rounds after the present one is best sealed. There is no such time while it is too early
-    /// to tell.
+    /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its
+    /// proposal comes. There is no such time while it is too early to tell.
     pub fn best_seal(&self, round: Timing, ahead: u32) -> Option<Tick> {
         let rounds_max = if round.is_busy { SEALING_ROUNDS_MAX } else { 0 };
-        (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.head_start()))
+        (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.lead()))
     }
 
     /// When a payload has been open for an eighth longer than the quickest of the last rounds took. Any longer, and all that
@@ -546,26 +535,24 @@ mod tests {
         let (mut seat, mut newcomer) = (Pacemaker::default(), Pacemaker::default());
         seat.proposing.note(ms(400));
         seat.spreading.note(ms(250));
-        seat.deciding.note(ms(140));
-        let (times, deciding_ms) = seat.step_times();
-        newcomer.note_step_times(times, Some(deciding_ms));
+        newcomer.note_step_times(seat.step_times());
         assert_eq!((newcomer.timeout(), newcomer.lead()), (ms(800), seat.lead()));
-        assert_eq!(newcomer.head_start(), seat.head_start());
     }
 
     #[test]
-    fn a_payload_is_sealed_as_early_as_its_steps_need_and_no_earlier() {
+    fn a_payload_is_sealed_as_early_as_its_spreading_needs_and_no_earlier() {
         let round = Timing { entered_at: Tick(ms(1000)), due: Tick(ms(1100)), is_busy: true };
-        let next_is_sealed_at = |[voting, spreading, deciding]: [u64; 3]| {
+        let next_is_sealed_at = |voting, spreading| {
             let mut pacemaker = Pacemaker::default();
             pacemaker.voting.note(ms(voting));
             pacemaker.spreading.note(ms(spreading));
-            pacemaker.deciding.note(ms(deciding));
-            let filling = Filling { first_part_at: Some(Tick(ms(900))), opened_at: None };
-            pacemaker.seal_at(round, 1, filling).unwrap().0.as_millis()
+            pacemaker
+                .seal_at(round, 1, Filling { first_part_at: Some(Tick(ms(900))), opened_at: None })
+                .unwrap()
+                .0
+                .as_millis()
         };
-        let steps = [[4, 2, 1], [120, 100, 10], [120, 100, 140]];
-        assert_eq!(steps.map(next_is_sealed_at), [1295, 1090, 1035]);
+        assert_eq!([next_is_sealed_at(4, 2), next_is_sealed_at(120, 100)], [1295, 1090]);
         assert_eq!(Pacemaker::default().seal_at(round, 1, Filling::default()), None);
     }
 

@@ -393,7 +393,6 @@ impl EpochState {
         let stage = decided.block.as_ref().map_or(Stage::Invalid, |(block, _)| Stage::Valid(block.state.id));
         let Some(proposed) = self.proposals.get_mut(&decided.round) else { return };
         (proposed.stage, proposed.decided_at) = (stage, cx.now.tick);
-        proposed.began_at.inspect(|at| held.pacemaker.deciding.note(cx.now.tick.since(*at)));
         if let Some((block, share)) = decided.block {
             cx.out.disk(Disk::Persist(BlockStoreItem::Share(Box::new(block.state.leaf.clone()), share)));
             let crewmates = route::step(&proposed.committee, self.me, &block.state, cx.chain);

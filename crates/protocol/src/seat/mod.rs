@@ -209,11 +209,7 @@ impl Seat {
             }
             SeatMessage::StepTimes(round, times) => {
                 let schedule = self.duty.as_ref().map(|duty| &duty.schedule);
-                timings::receive(cx, &mut held.pacemaker, schedule, from, (round, times, None))
-            }
-            SeatMessage::StepTimesAndDeciding(round, times, deciding_ms) => {
-                let schedule = self.duty.as_ref().map(|duty| &duty.schedule);
-                timings::receive(cx, &mut held.pacemaker, schedule, from, (round, times, Some(deciding_ms)))
+                timings::receive(cx, &mut held.pacemaker, schedule, from, (round, times))
             }
             SeatMessage::Snapshot(snapshot) => held.blocks.handle_snapshot(cx, from, snapshot),
             SeatMessage::Rows(rows) => held.blocks.handle_rows(cx.now.tick, from, &rows),
@@ -432,8 +428,7 @@ impl Seat {
             }
             (Done::AppliedEarly(applied), _) => held.blocks.early.applied(*applied),
             (Done::DecidedEarly(decided), Some(duty)) if decided.epoch == epoch => {
-                let began_at = duty.speculation.decided(*decided);
-                began_at.into_iter().for_each(|at| held.pacemaker.deciding.note(cx.now.tick.since(at)))
+                duty.speculation.decided(*decided)
             }
             (Done::Decided(decided), _) => {
                 decided.block.into_iter().for_each(|(block, _)| held.blocks.add(cx, block))

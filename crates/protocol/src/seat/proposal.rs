@@ -46,8 +46,6 @@ pub struct Proposed {
     pub heard_at: Tick,
     /// When its payload had been checked.
     pub supplied_at: Option<Tick>,
-    /// When we began to decide its block, unless that was done ahead.
-    pub began_at: Option<Tick>,
     /// When its block was decided or, until then, when it was heard.
     pub decided_at: Tick,
     /// When we first had the votes of a quorum in its round, and they notarized nothing.
@@ -85,7 +83,6 @@ impl Proposed {
             proposal,
             heard_at: cx.now.tick,
             supplied_at: None,
-            began_at: None,
             decided_at: cx.now.tick,
             split_at: None,
             stage,
@@ -142,7 +139,6 @@ impl Proposed {
         let inputs = Inputs { parent: parent.id, payload: id, leader: self.leader, time, lot };
         self.was_foreseen = is_valid && speculation.confirm(round, inputs, late);
         if is_valid && !self.was_foreseen {
-            self.began_at = Some(cx.now.tick);
             let (committee, me) = (self.committee.clone(), self.me);
             cx.out.work(Urgency::Now, move || {
                 Done::Decided(Box::new(inputs.decide(&parent, &payload, &committee, me).with_late(late)))

@@ -15,7 +15,7 @@ use super::{Done, Host};
 use crate::consensus::{CLOCK_SKEW_MAX, Pacemaker, Schedule};
 use crate::dissemination::{Payloads, Unproposed};
 use crate::ledger::Late;
-use crate::runtime::{Context, Tick, Urgency};
+use crate::runtime::{Context, Urgency};
 use crate::wire::Forecast;
 
 /// While more of the last eight guesses were wrong, guesses are only scored, since each miss doubles a seat's work. A third of
@@ -24,7 +24,7 @@ const MISSES_MAX: u32 = 4;
 
 enum Work {
     NotStarted,
-    Running(Tick),
+    Running,
     Finished(Decided),
 }
 
@@ -72,7 +72,7 @@ impl Speculation {
                     (parent.clone(), payload.clone(), committee.clone(), schedule.me);
                 let decide = move || inputs.decide(&parent, &payload, &committee, me);
                 cx.out.work(Urgency::Soon, move || Done::DecidedEarly(Box::new(decide())));
-                work = Work::Running(cx.now.tick);
+                work = Work::Running;
             }
             self.guesses.insert(round, Guess { inputs, work, confirmed: None });
         }
@@ -91,13 +91,10 @@ impl Speculation {
         is_useful
     }
 
-    /// Returns when that work was begun.
-    pub fn decided(&mut self, decided: Decided) -> Option<Tick> {
-        let guess = self.guesses.get_mut(&decided.round)?;
-        let Work::Running(began_at) = std::mem::replace(&mut guess.work, Work::Finished(decided)) else {
-            return None;
-        };
-        Some(began_at)
+    pub fn decided(&mut self, decided: Decided) {
+        if let Some(guess) = self.guesses.get_mut(&decided.round) {
+            guess.work = Work::Finished(decided);
+        }
     }
 
     /// A block that has been both decided and proposed.

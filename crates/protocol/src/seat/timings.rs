@@ -5,7 +5,7 @@
 
 use proofs::committee::Committee;
 use proofs::pool::MemberId;
-use proofs::{PeerKey, Round, Rule};
+use proofs::{PeerKey, Round};
 
 use super::Host;
 use super::route::{self, COLLECTORS};
@@ -33,12 +33,7 @@ pub fn report(
         to.extend(route::incoming(committee, me, state, cx.chain));
     }
     if !to.is_empty() {
-        let (times, deciding_ms) = pacemaker.step_times();
-        let message = match pool.protocol().has(Rule::KeptDates) {
-            true => SeatMessage::StepTimesAndDeciding(round, times, deciding_ms),
-            false => SeatMessage::StepTimes(round, times),
-        };
-        cx.out.send_all(to, message);
+        cx.out.send_all(to, SeatMessage::StepTimes(round, pacemaker.step_times()));
     }
 }
 
@@ -48,7 +43,7 @@ pub fn receive(
     pacemaker: &mut Pacemaker,
     schedule: Option<&Schedule>,
     from: PeerKey,
-    (round, times, deciding_ms): (Round, StepTimes, Option<u16>),
+    (round, times): (Round, StepTimes),
 ) {
     let is_reporter = match schedule {
         Some(schedule) => {
@@ -60,6 +55,6 @@ pub fn receive(
         None => route::feeds_incoming(cx.chain, from, cx.me.key),
     };
     if is_reporter && cx.grants(from, "step times", 8 * BLOCK_GAP) {
-        pacemaker.note_step_times(times, deciding_ms);
+        pacemaker.note_step_times(times);
     }
 }

@@ -124,8 +124,6 @@ pub enum SeatMessage {
         number: u8,
         held: Seats,
     },
-    /// As `StepTimes`, from protocol version 4, with the milliseconds that deciding takes.
-    StepTimesAndDeciding(Round, StepTimes, u16),
     /// From a collector that has decided this block to the next leader, if that is a seat too and so is sent no delta.
     Decided(Box<Leaf>),
 }

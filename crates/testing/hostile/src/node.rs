@@ -356,11 +356,6 @@ pub fn samples() -> Vec<Message> {
             protocol::wire::StepTimes { proposing_ms: 30, spreading_ms: 60, voting_ms: 90 },
         ),
         SeatMessage::Abstaining { epoch, doubt: protocol::storage::AbstainReason::Copied },
-        SeatMessage::StepTimesAndDeciding(
-            Round(1),
-            protocol::wire::StepTimes { proposing_ms: 30, spreading_ms: 60, voting_ms: 90 },
-            120,
-        ),
         SeatMessage::Decided(Box::new(proofs::Leaf {
             header: proofs::Header { delay_ms: 700, ..log.block(1).state.header().clone() },
             before: log.block(1).state.leaf.before.clone(),

@@ -87,14 +87,9 @@ impl Costs {
                 ("shreds", 1.0, 0, 15.0 + bytes as f64 / 1000.0)
             }
             Message::Seat(StateDelta(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
-            Message::Seat(
-                NonceRoots(_)
-                | SpareRoots(_)
-                | RootsTaken(_)
-                | StepTimes(..)
-                | StepTimesAndDeciding(..)
-                | Decided(_),
-            ) => ("leading", 1.0, 0, 10.0),
+            Message::Seat(NonceRoots(_) | SpareRoots(_) | RootsTaken(_) | StepTimes(..) | Decided(_)) => {
+                ("leading", 1.0, 0, 10.0)
+            }
             Message::Seat(WantIndex(_)) => ("leading", 1.0, 0, PAIRING_US / 8.0),
             Message::Seat(IndexSignature(..)) => ("leading", 1.0, 0, 10.0),
             Message::Seat(RootsIndexed(..)) => ("leading", 1.0, 0, PAIRING_US),
