@@ -55,6 +55,9 @@ pub struct Header {
     /// How many brokers have been expelled. An expulsion is for good, so a client that knows of that many knows of all.
     /// Version 1 and a genesis header do not say.
     pub expelled: Option<u32>,
+    /// How much later the block would have been dated, had its leader not kept to the date that it forecast. Seats take it on
+    /// the leader's word. It is 0 before version 4.
+    pub delay_ms: u16,
 }
 
 /// The nonces that a block's leader had gathered for [proofs of freshness](crate::fresh). Seats take it on its word.
@@ -69,7 +72,7 @@ extended! {
     Header {
         height, epoch, round, time, lot, table, outcomes, window, delta, registry, brokers, draw, next_pool, body,
         transactions, load, weight, quiet,
-    } + { protocol, v2_since, nonces, keys_changed, expelled }
+    } + { protocol, v2_since, nonces, keys_changed, expelled } + { delay_ms }
 }
 
 /// A header with the log before it, which together give the log's root.
@@ -80,6 +83,14 @@ pub struct Leaf {
 }
 
 impl Header {
+    /// An honest leader gives up its forecast sooner than state a longer delay, and no longer one counts.
+    pub const DELAY_MS_MAX: u16 = 800;
+
+    /// The block's date, with its leader's delay. Its age is counted from then.
+    pub fn proposed_at(&self) -> Time {
+        Time(self.time.0.saturating_add(self.delay_ms.min(Self::DELAY_MS_MAX).into()))
+    }
+
     /// Whether version 1 decided this block, or any before it.
     pub fn has_run_v1(&self) -> bool {
         !self.protocol.has(Rule::Claims) || self.v2_since > Height(0)

@@ -32,6 +32,8 @@ const REVIEW_BLOCKS: u64 = 100;
 /// A term is judged by a moving average of about this many of its blocks, once it has the least of them.
 const SAMPLES_MAX: u8 = 8;
 const SAMPLES_MIN: u8 = 3;
+/// No stated delay makes a span shorter than dates could, or liars could have every honest term look slow beside their own.
+const SPAN_MIN: Duration = Duration::from_millis(400);
 /// While blocks usually weigh less, a thin or late one may be chance.
 const TELLING_WEIGHT: u32 = 4 << 10;
 
@@ -40,6 +42,7 @@ const TELLING_WEIGHT: u32 = 4 << 10;
 pub struct Led {
     pub height: Height,
     pub round: Round,
+    /// When it was [proposed](Header::proposed_at).
     pub time: Time,
     pub weight: u32,
 }
@@ -167,6 +170,12 @@ impl Terms {
 
     /// Takes in the next block, which `pool` made.
     pub fn record(&mut self, pool: &Arc<Pool>, block: Led) {
+        self.record_ahead(pool, block);
+        self.record_time(pool, block);
+    }
+
+    /// The same, but from version 4 not the block's time, since seats do not know its leader's delay while they decide it.
+    pub fn record_ahead(&mut self, pool: &Arc<Pool>, block: Led) {
         if self.epoch != pool.epoch() {
             *self = Self::opening(pool);
         }
@@ -174,10 +183,6 @@ impl Terms {
         let skipped = block.round.since(self.latest.next());
         self.add_early_ends(skipped);
         self.unbroken = if skipped == 0 { self.unbroken.saturating_add(1) } else { 1 };
-        let parents = terms.iter_mut().find(|term| term.next == self.latest.plus(TERM_GAP));
-        if let Some(term) = parents.filter(|_| self.unbroken >= 3) {
-            term.sample(self.weight, block.time.since(self.times[1]));
-        }
         let heir = self.heir(block.round);
         self.heirs = List::first_of(self.heirs.iter().copied().filter(|(first, _)| *first > block.round));
         terms.retain(|term| term.next > block.round || term.next == block.round && heir.is_none());
@@ -188,10 +193,31 @@ impl Terms {
         if let Some(term) = terms.iter_mut().find(|term| term.next == block.round) {
             term.next = block.round.plus(TERM_GAP);
         }
-        (self.latest, self.weight, self.times) = (block.round, block.weight, [block.time, self.times[0]]);
+        self.latest = block.round;
         // There are more terms than lanes only after a block whose round is not past its parent's, which gets no vote.
         self.running = List::first_of(terms);
+        if !pool.protocol().has(Rule::KeptDates) {
+            self.sample_parent(block, Duration::ZERO);
+        }
         self.review(pool, block.height);
+    }
+
+    /// Takes in the rest of the block that was last [recorded ahead](Self::record_ahead).
+    pub fn record_time(&mut self, pool: &Arc<Pool>, block: Led) {
+        if pool.protocol().has(Rule::KeptDates) {
+            self.sample_parent(block, SPAN_MIN);
+        }
+    }
+
+    /// Times the parent of `block`, which is the latest.
+    fn sample_parent(&mut self, block: Led, span_min: Duration) {
+        let mut terms = std::mem::take(&mut self.running).into_vec();
+        let parents = terms.iter_mut().find(|term| term.next == block.round.previous().plus(TERM_GAP));
+        if let Some(term) = parents.filter(|_| self.unbroken >= 3) {
+            term.sample(self.weight, block.time.since(self.times[1]).max(span_min));
+        }
+        (self.running, self.weight, self.times) =
+            (List::first_of(terms), block.weight, [block.time, self.times[0]]);
     }
 
     fn add_early_ends(&mut self, failures: u32) {
@@ -249,8 +275,8 @@ pub struct Leaders {
 }
 
 impl From<&Header> for Led {
-    fn from(&Header { height, round, time, weight, .. }: &Header) -> Self {
-        Self { height, round, time, weight }
+    fn from(header: &Header) -> Self {
+        Self { height: header.height, round: header.round, time: header.proposed_at(), weight: header.weight }
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use proofs::pool::LEADERS;
-use proofs::{Header, Height, PeerKey, Time};
+use proofs::{Header, Height, PeerKey, Protocol, Rule, Time};
 
 use super::late_votes::LateVotes;
 use super::uploads::{Upload, Uploads};
@@ -231,22 +231,32 @@ impl Pacemaker {
     }
 
     /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
-    pub fn forecast(&self, now: Now, round: Timing, ahead: u32) -> Time {
-        backdated(now.wall + (round.due + self.period * ahead).since(now.tick))
+    /// A date that is kept is of no use if it turns out to be in the future, so it counts on quick rounds, as far as half of the
+    /// longest delay allows.
+    pub fn forecast(&self, now: Now, protocol: Protocol, round: Timing, ahead: u32) -> Time {
+        let margin = if protocol.has(Rule::KeptDates) { Header::DELAY_MS_MAX / 2 } else { 0 };
+        let rounds = (self.period * ahead).saturating_sub(ms(margin.into())).max(BLOCK_GAP * ahead);
+        backdated(now.wall + (round.due + rounds).since(now.tick))
     }
 
-    /// The first date from `earliest` on that a child of `parent` may have.
-    pub fn date_from(earliest: Time, parent: &Header) -> Time {
-        earliest.max(parent.time + BLOCK_GAP)
+    /// The first date from `earliest` on that a block may have, given its `parent`'s.
+    pub fn date_from(earliest: Time, parent: Time) -> Time {
+        earliest.max(parent + BLOCK_GAP)
     }
 
-    /// The time that a leader gives the child of `parent`. Seats may have decided the block by its `forecast`, so it keeps
-    /// to that unless the date would be in the future, or a third of a round too old. Terms are judged by dates, and an older
-    /// one would put the blame for the last leader's delay on the next.
-    pub fn date(&self, now: Now, parent: &Header, forecast: Option<Time>) -> Time {
+    /// The date that a leader gives its block, and how many milliseconds later that would be with no `forecast`. Seats may have
+    /// decided the block by the forecast, so the leader keeps to that unless the date would be in the future, or too old.
+    ///
+    /// Terms are judged by dates. Where a header cannot state the delay, one of over a third of a round would put the blame for
+    /// the last leader's dawdling on the next.
+    pub fn date(&self, now: Now, protocol: Protocol, parent: Time, forecast: Option<Time>) -> (Time, u16) {
         let fresh = Self::date_from(backdated(now.wall), parent);
-        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= self.period / 3;
-        forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh)
+        let states_delay = protocol.has(Rule::KeptDates);
+        let delay_max = if states_delay { ms(Header::DELAY_MS_MAX.into()) } else { self.period / 3 };
+        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= delay_max;
+        let date =
+            forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh);
+        (date, if states_delay { fresh.since(date).as_millis() as u16 } else { 0 })
     }
 
     /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its
@@ -544,6 +554,33 @@ mod tests {
         };
         assert_eq!([next_is_sealed_at(4, 2), next_is_sealed_at(120, 100)], [1295, 1090]);
         assert_eq!(Pacemaker::default().seal_at(round, 1, Filling::default()), None);
+    }
+
+    #[test]
+    fn a_leader_keeps_to_its_forecast_through_long_rounds_only_where_the_header_says_by_how_much() {
+        let (pacemaker, parent) = (Pacemaker::default(), Time(9000));
+        let date = |protocol, (forecast, wall)| {
+            let now = Now { tick: Tick::default(), wall: Time(wall) };
+            let (date, delay_ms) = pacemaker.date(now, protocol, parent, Some(Time(forecast)));
+            (date.0, delay_ms)
+        };
+        let cases = [(9000, 9300), (10_000, 10_200), (10_000, 10_900), (10_000, 11_000), (10_000, 9900)];
+        let dates = |protocol| cases.map(|case| date(protocol, case));
+        assert_eq!(dates(Protocol::NEWEST), [(9200, 0), (10_000, 50), (10_000, 750), (10_850, 0), (9750, 0)]);
+        assert_eq!(dates(Protocol::V3)[1..3], [(10_000, 0), (10_750, 0)]);
+    }
+
+    #[test]
+    fn a_forecast_is_kept_however_long_steady_rounds_are() {
+        for took in [200, 400, 900, 2000].map(ms) {
+            let (mut pacemaker, at) = (Pacemaker::default(), Tick::default());
+            (0..40).for_each(|_| pacemaker.notarized(Some(took), false));
+            let (round, now) =
+                (Timing { entered_at: at, due: at, is_busy: true }, Now { tick: at, wall: Time(9000) });
+            let forecast = pacemaker.forecast(now, Protocol::NEWEST, round, SEALING_ROUNDS_MAX);
+            let due = Now { wall: now.wall + took * SEALING_ROUNDS_MAX, ..now };
+            assert_eq!(pacemaker.date(due, Protocol::NEWEST, Time(0), Some(forecast)).0, forecast);
+        }
     }
 
     #[test]

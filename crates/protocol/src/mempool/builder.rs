@@ -354,7 +354,7 @@ impl Builder {
             open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
             if is_due {
                 let earliest = may_reveal_lot(schedule.pool(), latest, round)
-                    .then(|| pacemaker.forecast(cx.now, timing, ahead));
+                    .then(|| pacemaker.forecast(cx.now, schedule.pool().protocol(), timing, ahead));
                 let earlier = payloads.own_instalments(round).take(open.draft.instalments).collect();
                 self.seal(cx, schedule, (round, earliest, earlier), latest, limits);
             } else if open.draft.has_instalment(schedule.pool(), limits) {

@@ -15,6 +15,7 @@ use super::speculation::Speculation;
 use super::{Done, Host};
 use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
 use crate::dissemination::{Payloads, Supply};
+use crate::ledger::Late;
 use crate::runtime::{Context, Tick, Urgency};
 use crate::wire::{Content, Proposal};
 
@@ -130,17 +131,17 @@ impl Proposed {
         if self.date == Date::Ahead && content.time != parent.header().time + BLOCK_GAP {
             self.date = Date::Wrong;
         }
-        let Content { time, lot, payload: id, nonces } = *content;
-        let round = self.proposal.round;
+        let Content { time, lot, payload: id, nonces, delay_ms } = *content;
+        let (round, late) = (self.proposal.round, Late { nonces, delay_ms });
         let is_valid = may_follow(&parent, self.committee.pool(), round, time)
             && (may_fill || !payload.has_transactions());
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };
         let inputs = Inputs { parent: parent.id, payload: id, leader: self.leader, time, lot };
-        self.was_foreseen = is_valid && speculation.confirm(round, inputs, nonces);
+        self.was_foreseen = is_valid && speculation.confirm(round, inputs, late);
         if is_valid && !self.was_foreseen {
             let (committee, me) = (self.committee.clone(), self.me);
             cx.out.work(Urgency::Now, move || {
-                Done::Decided(Box::new(inputs.decide(&parent, &payload, &committee, me).with_nonces(nonces)))
+                Done::Decided(Box::new(inputs.decide(&parent, &payload, &committee, me).with_late(late)))
             });
         }
     }

@@ -2,22 +2,25 @@
 //!
 //! A payload's seal has its leader's [`Forecast`] of the proposal. A seat guesses that the parent will be the last round's
 //! block, and decides on that. The result is used only if a valid proposal names the very same inputs, so a wrong guess or
-//! a false forecast costs one decision's work and nothing else.
+//! a false forecast costs one decision's work and nothing else. An honest leader keeps to its forecast however uneven rounds
+//! are, so a guess is seldom wrong unless a round is skipped.
 
 use std::collections::BTreeMap;
 
-use proofs::{Nonces, Round};
+use proofs::Round;
 
 use super::blocks::Blocks;
 use super::decision::{Decided, Inputs, may_follow};
 use super::{Done, Host};
 use crate::consensus::{CLOCK_SKEW_MAX, Pacemaker, Schedule};
 use crate::dissemination::{Payloads, Unproposed};
+use crate::ledger::Late;
 use crate::runtime::{Context, Urgency};
 use crate::wire::Forecast;
 
-/// While more of the last eight guesses were wrong, guesses are only scored. Rounds are that uneven when cores are short.
-const MISSES_MAX: u32 = 2;
+/// While more of the last eight guesses were wrong, guesses are only scored, since each miss doubles a seat's work. A third of
+/// the leaders cannot bring that about.
+const MISSES_MAX: u32 = 4;
 
 enum Work {
     NotStarted,
@@ -29,7 +32,7 @@ struct Guess {
     inputs: Inputs,
     work: Work,
     /// What the proposal added, once it has confirmed the inputs.
-    confirmed: Option<Option<Nonces>>,
+    confirmed: Option<Late>,
 }
 
 /// One epoch's guesses, one for each round at most.
@@ -58,7 +61,7 @@ impl Speculation {
             let (round, Forecast { lot, earliest }) = (committee.round(), forecast);
             let parent = blocks.likely_state(pool.epoch(), round.previous());
             let Some(parent) = parent.filter(|_| !self.guesses.contains_key(&round)) else { continue };
-            let time = Pacemaker::date_from(earliest, parent.header());
+            let time = Pacemaker::date_from(earliest, parent.header().time);
             let inputs = Inputs { parent: parent.id, payload: id, leader, time, lot };
             let mut work = Work::NotStarted;
             if self.misses.count_ones() <= MISSES_MAX
@@ -76,14 +79,14 @@ impl Speculation {
     }
 
     /// A valid proposal has named `inputs`. Returns whether its block is being decided already.
-    pub fn confirm(&mut self, round: Round, inputs: Inputs, nonces: Option<Nonces>) -> bool {
+    pub fn confirm(&mut self, round: Round, inputs: Inputs, late: Late) -> bool {
         let Some(guess) = self.guesses.remove(&round) else { return false };
         let is_right = guess.inputs == inputs;
         let is_useful = is_right && !matches!(guess.work, Work::NotStarted);
         tracing::debug!(round = round.0, is_right, is_useful, "a proposal was compared with its forecast");
         self.misses = self.misses << 1 | u8::from(!is_right);
         if is_useful {
-            self.guesses.insert(round, Guess { confirmed: Some(nonces), ..guess });
+            self.guesses.insert(round, Guess { confirmed: Some(late), ..guess });
         }
         is_useful
     }
@@ -99,7 +102,7 @@ impl Speculation {
         let is_ready = |guess: &Guess| guess.confirmed.is_some() && matches!(guess.work, Work::Finished(_));
         match self.guesses.extract_if(.., |_, guess| is_ready(guess)).next()? {
             (_, Guess { work: Work::Finished(decided), confirmed, .. }) => {
-                Some(decided.with_nonces(confirmed?))
+                Some(decided.with_late(confirmed?))
             }
             _ => None,
         }

@@ -75,7 +75,8 @@ impl History {
                     time: opening.time,
                     lot: opening.lot,
                     payload: sealed.id(),
-                    nonces: opening.nonces,
+                    nonces: opening.late.nonces,
+                    delay_ms: opening.late.delay_ms,
                 }),
             };
             say(leader.contact.key, SeatMessage::Proposal(Arc::new(proposal)));
