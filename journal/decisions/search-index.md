@@ -37,7 +37,7 @@ redb checks its checksums only after a crash, so each block names the next one, 
 
 [The figures](../../docs/performance.md#search) are of an optimized build with 64 codegen units, beside a load of 35 to 55 on 32 cores. A throwaway script booked trips of ten in random order of days. The gateway's memory was 560 MB before the index and 535 after among 150,000, and 765 and 794 among 2 million.
 A search that finds nothing scans every block, which takes about 0.13 s among 2 million on one thread. So the aim of 0.2 s holds there only while few are found. A scan on several threads is the next step.
-Ten searches for a load at once took 0.1 s among 150,000. Python's index in memory was not timed.
+Ten searches for a load at once took 0.1 s among 150,000, and 0.3 s among 2 million. One search by the command line took 0.06 and 0.29 s. Python's index in memory was not timed.
 
 Our generated histories passed while a quiet broker's search took 4 s, since they ran on a paused clock and checked only rows. A keeper holds a question about changes until there is one, unless the reader is over 16 blocks behind.
 A separate reading and trial found that. A search now asks from 18 blocks back, and drops the rows that it has. The same review found that an owner's gate could spell out its firm's private fields by `q`.

@@ -85,3 +85,5 @@ A gateway that is stopped lets its calls end for 5 s. By reading, one that is st
 - About one gateway in a hundred overflows by chance. It then loses its stretch too, falls far behind, and gives its callers long waits. Only members can see that the other gateways are not overflowing, and to say so would change a message.
 - The gate still has three signals, two throttles and two excuses, and hedging still has several rules. The client's flow control has grown.
 - Nothing here was run among thousands of real peers.
+
+The code of the options that were not taken is in commit 3a1be810, which reads each from the environment.
