@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Query, Request};
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use client::Kind;
@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Gateway;
-use super::guard::{POSTED_READ, is_read};
+use super::guard::POSTED_READ;
 use super::refusal::Refusal;
 
 /// Every answer has this. Only one with a `height` has the date in its body too, since programs compare the others, such
@@ -39,12 +39,20 @@ struct Answer {
     height: u64,
 }
 
+/// By which the read at `path` is asked.
+fn method_of(path: &str) -> Method {
+    if path == POSTED_READ { Method::POST } else { Method::GET }
+}
+
 fn reads(document: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
     let paths = document["paths"].as_object_mut().into_iter().flatten();
-    let method = |path| if path == POSTED_READ { "post" } else { "get" };
-    paths.filter_map(move |(path, item)| Some((path, item.get_mut(method(path))?))).filter(|(_, read)| {
-        read["parameters"].as_array().is_some_and(|all| all.iter().any(|each| each["name"] == "min_height"))
-    })
+    paths
+        .filter_map(|(path, item)| Some((path, item.get_mut(method_of(path).as_str().to_lowercase())?)))
+        .filter(|(_, read)| {
+            read["parameters"]
+                .as_array()
+                .is_some_and(|all| all.iter().any(|each| each["name"] == "min_height"))
+        })
 }
 
 pub fn add_to(document: &mut Value) {
@@ -88,7 +96,8 @@ pub async fn prove_and_date(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    if !is_read(request.method(), route) || !READS.contains(&route.replace("{*", "{")) {
+    let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
+    if method != method_of(route) || !READS.contains(&route.replace("{*", "{")) {
         return Ok(next.run(request).await);
     }
     Box::pin(read(gateway, request, next)).await

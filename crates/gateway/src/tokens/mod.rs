@@ -42,6 +42,7 @@ pub struct NewToken {
     pub scope: Scope,
     /// How long it works. It then goes, with the tokens and webhooks that were made with it. It never outlasts its maker.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "freight::whole_or_none")]
     #[schema(minimum = 1, maximum = 316224000)]
     pub expires_in_seconds: Option<u64>,
 }

@@ -12,7 +12,7 @@ use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
-use crate::error::{quoted, require};
+use crate::error::quoted;
 use crate::fetch::copies::rows_ever;
 use crate::fetch::stories::Sighted;
 use crate::fetch::survey::Doors;
@@ -79,11 +79,9 @@ impl Dock {
     #[boxed]
     pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
         let wanted = search.parse()?;
-        require!(
-            wanted.admits_facility(&self.id.label()),
-            "this list is of {}: leave `facility` out",
-            self.id
-        );
+        if !wanted.admits_facility(&self.id.label()) {
+            return Err(Error::Conflict(format!("this list is of {}: leave `facility` out", self.id)));
+        }
         self.list(&wanted).await
     }
 
