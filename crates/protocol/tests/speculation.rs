@@ -48,7 +48,8 @@ impl Member {
         let leaders = [1, 2, 3].map(|round| log.tip.leader(&pool.committee(Round(round))));
         let is_fit = |id: &MemberId| !first.has(*id) && pool.stake(*id) == 1 && !leaders.contains(id);
         let seat = second.holders().iter().position(is_fit).unwrap();
-        log.submit(log.sign(0, "dock/1=a"));
+        let others = (0..leading.map_or(0, |_| 15)).map(|nth| log.sign(0, &format!("dock/other-{nth}=a")));
+        log.add(&Vec::from_iter([log.sign(0, "dock/1=a")].into_iter().chain(others)));
 
         let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
         let name =

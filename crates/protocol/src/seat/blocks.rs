@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::codec::encoded_len;
-use proofs::{BlockId, Epoch, Header, Height, PeerKey, Round};
+use proofs::{BlockId, Epoch, Height, PeerKey, Round};
 
 use super::early_deltas::EarlyDeltas;
 use super::transfer::Transfer;
@@ -191,11 +191,6 @@ impl Blocks {
 
     pub fn state(&self, id: BlockId) -> Option<&Arc<State>> {
         if id == self.tip.id { Some(&self.tip) } else { self.open.get(&id).map(|block| &block.state) }
-    }
-
-    /// The header of block `id`. Even a false step has the true one, since the identity commits to it.
-    pub fn header(&self, id: BlockId) -> Option<&Header> {
-        self.state(id).map(|state| state.header()).or_else(|| Some(&self.any_step(id)?.leaf.header))
     }
 
     /// The state after that round's block, as far as we can guess. The block may never be notarized.

@@ -455,7 +455,11 @@ impl EpochState {
         }
         if self.turn.dated.map(|(parent, _)| parent) != parent {
             let announced = |block| Some(&self.announced.values().find(|(id, _)| *id == block)?.1.header);
-            let header = parent.and_then(|(_, block)| held.blocks.header(block).or_else(|| announced(block)));
+            let ahead = parent.and_then(|(_, block)| {
+                held.blocks.any_step(block).map(|step| &step.leaf.header).or_else(|| announced(block))
+            });
+            let header = self.schedule.parent.as_ref().map(|state| state.header());
+            let header = header.or(ahead.filter(|header| route::is_slow_to_decide(header)));
             self.turn.dated = parent.zip(header.map(|header| header.time));
             if let Some(((round, _), header)) = parent.zip(header) {
                 let (entered_at, follows_skip) =

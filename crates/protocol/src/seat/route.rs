@@ -6,7 +6,7 @@ use proofs::certificate::{Statement, VoteKind};
 use proofs::committee::Committee;
 use proofs::pool::{LEADERS, MemberId, Pool};
 use proofs::seats::SEATS;
-use proofs::{Height, PeerKey, Round};
+use proofs::{Header, Height, PeerKey, Round};
 
 use crate::consensus::LEADER_WARNING_ROUNDS;
 use crate::ledger::State;
@@ -97,12 +97,21 @@ pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -
     to
 }
 
+/// Whether the next leader proposes on this header alone. A block of a few transactions is decided at once, unless its bytes
+/// are still on a slow line, and the leader's own payload should then wait for them.
+pub fn is_slow_to_decide(header: &Header) -> bool {
+    header.transactions >= 16
+}
+
 /// Who a seat sends the header of the block that it has decided. The next leader needs no more than that to propose, and if
 /// it is on duty it gets no delta, so a whole round would wait while one slow machine decides.
 pub fn header(committee: &Committee, me: MemberId, state: &State) -> Option<PeerKey> {
     let pool = committee.pool();
     let leader = state.leader(&pool.committee(committee.round().next()));
-    let is_ours = leader != me && committee.has(leader) && committee.collectors(COLLECTORS).contains(&me);
+    let is_ours = is_slow_to_decide(state.header())
+        && leader != me
+        && committee.has(leader)
+        && committee.collectors(COLLECTORS).contains(&me);
     is_ours.then(|| pool.key(leader))
 }
 
