@@ -9,10 +9,11 @@ Rounds were then longer and less even, so forecasts stayed wrong. [Keeping an ol
 
 ## The choice
 
-- **A header has two times** from version 4. The date is the forecast one. `delay_ms` says how much later the leader would have dated the block, up to 800 ms. Like the nonces, it is added once the block is decided, and terms take it in with the next block. A header's age counts from the two together.
+- **A header has two times** from version 4. The date is the forecast one. `delay_ms` says how much later the leader would have dated the block, up to 800 ms. Like the nonces, it is added once the block is decided, and terms take it in with the next block. A header's age, and when the next proposal is due, count from the two together.
+  Pacing by the date alone failed the test of large writes among four offices, probably since a long round was then followed by a burst of quick ones. The simulated figures below are from before that fix.
 - **Forecasts err early,** by up to 400 ms, since a date in the future cannot be kept. Seats stop guessing only after five misses in eight.
 - **A leader proposes on its parent's header.** It used to wait until it had applied or decided that block, which on a slow machine held up a round by 260 to 370 ms. A leader that was a seat gets no delta, so collectors send it the header.
-  That holds only for a parent of 16 transactions or more. With no such limit, a booking beside large writes on slow lines took 15 s, where a test allows 12. The figures below are from before that limit.
+  That holds only for a parent of 16 transactions or more. We added that for the same test, which it did not mend. It spares light blocks the extra messages, with which two tests of large pools missed their limits narrowly. The figures below are from before that limit.
 - **Pages are granted apart.** Granting was the largest serial step of deciding, at about a fifth of the work. A page whose transactions all only take, keep to it and contend for no key is now granted on any core. Test builds grant each small block both ways, and compare.
   A take looks for a pause only if the window has one, and contention is found once for a payload, and not also for each instalment.
 - **Rows are capped since the read.** A client relies only on its signer adding at most 2,048 rows to a page from its read to its commit. Version 4 says just that, and allows 8,192 in a window. Weight bounds the window's memory, as before. A flood reaches the 16,384 rows that readers count four times sooner.

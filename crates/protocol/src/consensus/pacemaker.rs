@@ -203,11 +203,11 @@ impl Pacemaker {
 
     /// The timing of a round whose parent is known. After a skip there is work waiting, whatever the parent shows.
     ///
-    /// A proposal is due one gap after the parent's time. But a liar can date a block seconds ahead, and later ones
+    /// A proposal is due one gap after the parent's time and delay. But a liar can date a block seconds ahead, and later ones
     /// must follow it. Members then keep to the beat that its time sets, which they still all share. That is done
     /// only then, since a member that has missed a block can land on the beat before everyone else's.
     pub fn time(&mut self, now: Now, entered_at: Tick, parent: &Header, follows_skip: bool) -> Timing {
-        let mut due = now.tick_of(parent.time + BLOCK_GAP, 2 * CLOCK_SKEW_MAX);
+        let mut due = now.tick_of(parent.proposed_at() + BLOCK_GAP, 2 * CLOCK_SKEW_MAX);
         let after_last = if self.last.0 == parent.height { Duration::ZERO } else { BLOCK_GAP / 2 };
         let earliest = entered_at.minus(BACKDATING_MAX).max(self.last.1 + after_last);
         if due > entered_at + 2 * BLOCK_GAP {
