@@ -113,6 +113,8 @@ rules! {
         RowChecksums,
         /// On disk, each file of blocks has a state of the ledger.
         StatesWithBlocks,
+        /// On disk, an archived epoch leaves out what its empty blocks have in common.
+        PackedEpochs,
         /// A run's filter knows a claim by its page as well as by its resource.
         PagedFilters,
         /// Keepers' answers to reads and scans leave out what the reader can work out.

@@ -124,7 +124,8 @@ impl Entry {
     }
 }
 
-fn table_root(height: Height, shards: Shards, entries: Hash) -> Hash {
+/// The root that a header has for a table whose entries have the root `entries`.
+pub fn table_root(height: Height, shards: Shards, entries: Hash) -> Hash {
     Hash::of("table", &(height, shards, entries))
 }
 
@@ -156,6 +157,11 @@ impl Table {
 
     pub fn root(&self) -> Hash {
         table_root(self.height, self.shards, self.tree.root())
+    }
+
+    /// Unlike [`Self::root`], this stays the same while no entry changes.
+    pub fn entries_root(&self) -> Hash {
+        self.tree.root()
     }
 
     pub fn height(&self) -> Height {

@@ -6,6 +6,7 @@ use proofs::codec::decode;
 use proofs::pieces::Share;
 use proofs::registry::Bundle;
 
+use super::packing::read_manifest;
 use crate::Stored;
 use crate::storage::archive::{Disk, Page, Volume};
 
@@ -23,6 +24,6 @@ pub(super) fn partly_repaired(disk: &dyn Disk, volume: Volume, item: u32) -> Opt
 }
 
 pub(super) fn kept_manifest(stored: &Stored, bundle: Bundle) -> Option<Manifest> {
-    volumes(stored, bundle)
-        .find_map(|volume| decode(&stored.block_store.archive().read(volume, Page::Manifest)?).ok())
+    let page = |volume| stored.block_store.archive().read(volume, Page::Manifest);
+    volumes(stored, bundle).find_map(|volume| read_manifest(stored.federation, &page(volume)?))
 }

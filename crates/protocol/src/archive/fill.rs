@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::Catalog;
-use proofs::codec::{List, encode};
+use proofs::codec::List;
 use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::{Assignment, Bundle};
 use proofs::seats::Seats;
@@ -22,6 +22,7 @@ use proofs::{Contact, Hash, Height, Key, PeerId, PeerKey};
 use super::job::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::own_stripe::OwnStripe;
 use super::pace::stripe_bytes;
+use super::packing::{manifest_page, stripe_page};
 use super::parcels::Packed;
 use super::read::table_at;
 use super::schedule::Schedule;
@@ -29,6 +30,7 @@ use super::snapshot::{inspect, recode};
 use super::view::View;
 use super::{Host, Tools, fetch, pace};
 use crate::consensus::BLOCK_GAP;
+use crate::ledger::Preimage;
 use crate::runtime::{Context, Tick, ms};
 use crate::storage::archive::{Disk, Page, Pieces, Volume, check_room};
 use crate::wire::Message;
@@ -104,8 +106,8 @@ fn quiet(cx: &Context<impl Host>, bytes: usize, leisure: Duration) -> Duration {
     parts.into_iter().map(|part| part.min(QUIET_MAX) * pace::slowness(options)).sum()
 }
 
-fn write(disk: &dyn Disk, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
-    let bytes = encode(pieces);
+fn write(disk: &dyn Disk, catalog: &Catalog, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
+    let bytes = stripe_page(catalog, pieces);
     let is_large = bytes.len() > UNSYNCED_BYTES_MAX;
     disk.write(volume, Page::Stripe(first), bytes)?;
     if is_large { disk.sync(volume) } else { Ok(()) }
@@ -212,8 +214,12 @@ impl Filling {
                     catalog.bytes() * places as u64 / PIECES_NEEDED as u64,
                     cx.me.options.archive_bytes_max.unwrap_or(u64::MAX),
                 );
+                let preimages = match catalog.bundle() {
+                    Bundle::Epoch(epoch) => tools.preimages.of(cx.federation().settings, epoch),
+                    _ => Vec::new(),
+                };
                 let survey = move |disk: &dyn Disk| {
-                    survey(disk, &catalog, &volumes, from, budget.saturating_sub(needed))
+                    survey(disk, (&catalog, &preimages), &volumes, from, budget.saturating_sub(needed))
                 };
                 // A large stripe costs its repairer seconds of the pace. If it took no parcels meanwhile, and its word
                 // were needed, the whole vault would be no quicker than one repairer.
@@ -316,7 +322,7 @@ impl Filling {
                     pieces.len() == Range::len(&items) && are_whole(&pieces, &catalog, &items, places)
                 };
                 if !written.contains(&(first, volume)) && catalog.stripe_of(first).is_some_and(is_right) {
-                    write(disk, volume, first, &pieces)?;
+                    write(disk, &catalog, volume, first, &pieces)?;
                     written.push((first, volume));
                 }
             }
@@ -432,7 +438,8 @@ impl Filling {
             let (coded, first) = (recode(&catalog, &items, &gathered)?, items.start);
             let pieces =
                 |places| List::first_of((0..).zip(&coded).map(|(nth, coded)| (nth, coded.share(places))));
-            own.iter().try_for_each(|(volume, places)| write(disk, *volume, first, &pieces(*places)))?;
+            own.iter()
+                .try_for_each(|(volume, places)| write(disk, &catalog, *volume, first, &pieces(*places)))?;
             let parcel = |(to, volume, places)| {
                 (to, Message::Parcel(Parcel { volume, first, pieces: pieces(places) }))
             };
@@ -445,14 +452,14 @@ impl Filling {
 /// A volume is begun only while the disk holds no more than `bytes_max`.
 fn survey(
     disk: &dyn Disk,
-    catalog: &Catalog,
+    (catalog, preimages): (&Catalog, &[(Height, Preimage)]),
     volumes: &[Volume],
     mut next: usize,
     bytes_max: u64,
 ) -> io::Result<Step> {
     for volume in volumes.iter().filter(|volume| next == 0 && disk.read(**volume, Page::Manifest).is_none()) {
         check_room(disk, bytes_max)?;
-        disk.write(*volume, Page::Manifest, encode(catalog.contents()))?;
+        disk.write(*volume, Page::Manifest, manifest_page(catalog, preimages))?;
     }
     let (mut lacking, mut bytes) = (Vec::new(), 0);
     while let Some(items) = catalog.stripes().get(next).filter(|_| bytes < SURVEY_BYTES) {

@@ -17,6 +17,7 @@ mod leftovers;
 mod outbox;
 mod own_stripe;
 mod pace;
+pub mod packing;
 mod parcels;
 mod partial_repair;
 mod pre_recovery;
@@ -60,7 +61,7 @@ use self::vault_task::VaultTask;
 pub use self::view::View;
 pub(crate) use self::wanted::{Rebuilt, Wanted};
 use crate::keeper;
-use crate::ledger::State;
+use crate::ledger::{Preimages, State};
 use crate::runtime::{Context, Effect, Enrolled, RoleHost, Tick, ms};
 use crate::storage::BlockStoreItem;
 use crate::wire::archive::{Bookmark, Handover, Parcel};
@@ -105,6 +106,7 @@ pub(crate) struct Tools {
     fetcher: Fetcher,
     parcels: Parcels,
     outbox: Outbox,
+    preimages: Preimages,
     /// For the log, each with how often its vault has been reported on already.
     reports: Vec<(Shard, Report, u32)>,
     /// When the pace allows more work on a new bundle, and on a safe one.
@@ -285,6 +287,7 @@ impl Archivist {
         fresh: Height,
     ) -> Vec<(Shard, Report, u32)> {
         let (tip, now) = (cx.chain.tip().height, cx.now.tick);
+        state.into_iter().for_each(|state| self.tools.preimages.note(cx.federation().settings, state));
         if self.called != Some(own.entry.changed) {
             self.read_duties(cx, own);
         } else if self.rest.is_some_and(|(at, until)| at == tip && !cx.is_time(until)) {

@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::{Catalog, Manifest, STRIPE_ITEMS_MAX};
-use proofs::codec::{List, decode};
+use proofs::codec::List;
 use proofs::pieces::{Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
 use proofs::registry::{Bundle, LAST_BLOCKS_MAX};
@@ -19,6 +19,7 @@ use proofs::seats::{SEATS, Seats};
 use proofs::{BadProof, BlockId, CertifiedHeader, Contact, Genesis, Height, Leaf, Shard};
 
 use super::disk::{kept_manifest, partly_repaired, volumes};
+use super::packing::read_stripe;
 use crate::Stored;
 use crate::storage::archive::{Page, Pieces, Volume};
 use crate::wire::archive::{PreRecoveryBlock, Query};
@@ -311,7 +312,7 @@ fn catalog(disk: &Stored, bundle: Bundle) -> Option<Catalog> {
 
 fn stripe(disk: &Stored, volume: Volume, first: u32) -> Pieces {
     let page = disk.block_store.archive().read(volume, Page::Stripe(first));
-    page.and_then(|page| decode(&page).ok()).unwrap_or_default()
+    page.and_then(|page| read_stripe(&page)).unwrap_or_default()
 }
 
 /// The places of which `volume` has a piece of every one of `items`.

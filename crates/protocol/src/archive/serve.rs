@@ -2,15 +2,16 @@
 
 use proofs::CertifiedHeader;
 use proofs::bundle::{Manifest, STRIPE_ITEMS_MAX};
-use proofs::codec::{List, decode};
+use proofs::codec::List;
 use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::Bundle;
 use proofs::seats::Seats;
 
 use super::disk::{kept_manifest, volumes};
+use super::packing::read_stripe;
 use super::pre_recovery;
 use crate::Stored;
-use crate::storage::archive::{Page, Pieces};
+use crate::storage::archive::Page;
 use crate::wire::Answer;
 use crate::wire::archive::Query;
 
@@ -51,7 +52,7 @@ pub fn answer(stored: &Stored, query: Query) -> Option<Answer> {
         Query::Manifest(bundle) => contents(stored, bundle, CertifiedHeader::is_sealed)
             .map(|contents| Answer::Manifest(contents.into())),
         Query::Pieces { bundle, first, count } => {
-            let read = |volume| decode::<Pieces>(&disk.read(volume, Page::Stripe(first))?).ok();
+            let read = |volume| read_stripe(&disk.read(volume, Page::Stripe(first))?);
             let mut pieces: Vec<_> = volumes(stored, bundle).filter_map(read).flatten().collect();
             if let Bundle::PreRecovery(number) = bundle {
                 pre_recovery::add_to_stripe(stored, number, (first, count), &mut pieces);

@@ -34,7 +34,7 @@ pub struct Marked {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub height: Height,
-    table_before: Hash,
+    pub(super) table_before: Hash,
     pub fingerprints: Hash,
 }
 

@@ -14,7 +14,8 @@ use proofs::pieces::{Coding, Gathered, Share};
 use proofs::registry::{Assignment, Bundle, Registry, Renewal, Vault};
 use proofs::table::Table;
 use proofs::{Epoch, Genesis, Header, Height, Leaf, PeerId};
-use protocol::storage::archive::{Disk, Page, Pieces, Volume};
+use protocol::archive::packing::{read_manifest, read_stripe};
+use protocol::storage::archive::{Disk, Page, Volume};
 
 use super::checkpoints::Checkpoints;
 use super::{Oracle, QUORUM};
@@ -61,7 +62,7 @@ fn shares(disk: &dyn Disk, volume: Volume, count: usize) -> impl Iterator<Item =
     let pages =
         (0..count).filter_map(move |first| Some((first, disk.read(volume, Page::Stripe(first as u32))?)));
     pages.flat_map(|(first, page)| {
-        let pieces = decode::<Pieces>(&page).expect("a page decodes").into_iter();
+        let pieces = read_stripe(&page).expect("a page decodes").into_iter();
         pieces.map(move |(nth, share)| (first + usize::from(nth), share))
     })
 }
@@ -227,7 +228,7 @@ impl Oracle {
             });
             let contents = disk.read(volume, Page::Manifest).unwrap_or_else(|| panic!("{}", lacks()));
             let (_, items) = found.get_or_insert_with(|| {
-                let contents = decode::<Manifest>(&contents).expect("a page decodes");
+                let contents = read_manifest(self.federation, &contents).expect("a page decodes");
                 let items = Vec::from_iter(self.codings(bundle, &contents).into_iter().map(Gathered::new));
                 (contents, items)
             });

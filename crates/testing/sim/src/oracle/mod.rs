@@ -70,6 +70,7 @@ pub struct Oracle {
     /// If set, the seats owe no pieces of a block that the archive has.
     pub trusts_the_archive: bool,
     settings: Settings,
+    federation: proofs::Federation,
     archive: Archive,
     machines: Vec<Suspect>,
     pools: BTreeMap<Epoch, Arc<Pool>>,
@@ -113,6 +114,7 @@ impl Oracle {
             has_lost_a_block: false,
             may_damage_a_quorum: false,
             settings: genesis.federation().settings,
+            federation: genesis.federation(),
             archive: Archive::new(&genesis),
             machines: machines.map(suspect).collect(),
             pools: [(Epoch(1), genesis.pool().clone())].into(),
