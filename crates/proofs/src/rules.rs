@@ -127,6 +127,8 @@ rules! {
         ChunksSince,
         /// Among many archivists, two snapshots at most are under way, and each keeps its turn while it is inspected.
         PacedSnapshots,
+        /// A shard whose keepers all ignore a roll call gets others at once.
+        RollCalls,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
         /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.

@@ -105,3 +105,25 @@ fn a_keeper_writes_no_snapshot_that_the_archive_has_no_room_for() {
         federation.peers.iter().map(log).find(|log| log.contains("could not be made (it would pass"))
     });
 }
+
+/// Their heartbeats are good for 7,000 blocks, and no keeper is drawn before block 16,384.
+#[test]
+fn a_shard_whose_keepers_die_is_served_again_long_before_their_heartbeats_lapse() {
+    let federation = Federation::start("--peers 12 --keepers 2 --shards 1 --epoch-blocks 1000");
+    let keeps = |peer: &&Peer| peer.get("/v1/status")["shards"] == json!([0]);
+    let (keepers, others): (Vec<_>, Vec<_>) = federation.peers.iter().partition(keeps);
+    let booked = others[1].book(SLOT, "load L1");
+    has(&others[0].read(SLOT, &booked), json!({"value": "load L1"}));
+
+    assert_eq!(keepers.len(), 2);
+    keepers.iter().for_each(|keeper| keeper.kill());
+    let read =
+        || Some(others[0].ask(&format!("GET /v1/keys/{SLOT}"), &[], "")).filter(|(status, _)| *status == 200);
+    // A put reads nothing, and hurries the log.
+    let (_, row) = eventually("the booking is read again", || {
+        (0..20).for_each(|_| _ = others[1].put(json!({"dock/clock": "tock"})));
+        read()
+    });
+    has(&row, json!({"value": "load L1"}));
+    assert!(others[0].height() < 1000);
+}

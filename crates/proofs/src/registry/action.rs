@@ -54,6 +54,8 @@ pub enum Action {
         broker: BrokerId,
         is_barred: bool,
     },
+    /// Asks this shard's keepers to show that they are alive. Signed by any enrolled key.
+    CallRoll(Shard),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -415,6 +417,7 @@ impl Action {
             Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
             Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
             Self::Ready(_) | Self::Bar { .. } => Protocol::V2,
+            Self::CallRoll(_) => Rule::RollCalls.since(),
         }
     }
 
@@ -488,7 +491,7 @@ impl Action {
             // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
             Self::BrokerOp { .. } | Self::Join(..) | Self::Bar { .. } => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,
-            Self::Archive(..) => 8,
+            Self::Archive(..) | Self::CallRoll(_) => 8,
             Self::Present(_) | Self::Leave | Self::Move(_) | Self::Ready(_) => 2,
         };
         besides_keys + self.applicants().count() + BLS_CHECKS * self.new_keys().len()

@@ -57,7 +57,10 @@ impl Registry {
             Action::Join(..) | Action::Present(_) | Action::Leave | Action::Move(_) | Action::Ready(_) => {
                 true
             }
-            other => matches!(other, Action::Filled(_) | Action::Cosign(..) | Action::Archive(..)),
+            other => matches!(
+                other,
+                Action::Filled(_) | Action::Cosign(..) | Action::Archive(..) | Action::CallRoll(_)
+            ),
         };
         if is_upkeep || self.closed_at().is_none() { Ok(()) } else { Err(Refusal::Closed) }
     }
@@ -103,6 +106,7 @@ impl Registry {
                 standby,
                 recent_bars,
                 invitations,
+                calls_earned,
                 ..
             } = new.clone();
             let is_removed = old.is_removed || new.is_removed || left_out.contains(&BrokerId(id));
@@ -120,6 +124,7 @@ impl Registry {
                 standby,
                 recent_bars,
                 invitations,
+                calls_earned,
                 ..old
             };
             self.rows.accounts.set(id, Some(account));

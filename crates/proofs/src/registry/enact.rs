@@ -102,6 +102,7 @@ impl Registry {
         }
         deeds.iter().for_each(|deed| _ = draft.enact(deed));
         draft.expire();
+        draft.end_roll_calls();
         draft.replace_absent_witness();
         draft.renew_lines();
         draft.reassign();
@@ -200,6 +201,7 @@ impl Draft<'_> {
             Action::Present(epoch) => self.hear_from(own?.0, *read_height, Presence::Present(*epoch)),
             Action::Leave => self.hear_from(own?.0, *read_height, Presence::Leaving(self.height)),
             Action::Bar { broker, is_barred } => self.bar(signer, *read_height, *broker, *is_barred),
+            Action::CallRoll(shard) => self.call_roll(signer, *shard),
             Action::Ready(protocol) => self.handle_ready(own?.0, *protocol),
             Action::Move(address) => self.move_to(own?.0, address),
             Action::Filled(shards) => self.filled(own?.0, shards),

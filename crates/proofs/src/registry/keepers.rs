@@ -82,7 +82,14 @@ impl Draft<'_> {
         let tenures = self.registry.rows.keepers.get(shard.0.into()).into_iter().flat_map(|row| &row.tenures);
         let tenures = List::first_of(tenures.copied().filter(|(id, _)| peers.contains(id)));
         let leaving = List::first_of(self.registry.leavers(shard).iter().copied());
-        let keepers = Keepers { peers, tenures, changed: self.height, leaving };
+        let roll_call = self.registry.rows.keepers.get(shard.0.into()).map(|row| row.roll_call.among(&peers));
+        let keepers = Keepers {
+            peers,
+            tenures,
+            changed: self.height,
+            leaving,
+            roll_call: roll_call.unwrap_or_default(),
+        };
         self.registry.rows.keepers.set(shard.0.into(), Some(keepers));
         self.touched.push(shard);
     }
@@ -164,17 +171,21 @@ impl Draft<'_> {
         for shard in self.shards_to_look_at() {
             let mut keepers = self.thin_out(shard);
             let places = usize::from(self.settings.keepers_per_shard);
+            // A move would put out a stand-in, and not the keeper that it was made for, over and over.
+            let is_settled = !self.registry.has_silent_keepers(shard);
             while let Some(hand) =
-                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places)
+                self.best_for(shard, &keepers, &hands, is_settled && moves > 0 && keepers.len() == places)
             {
                 moves -= usize::from(keepers.len() == places);
                 self.appoint(hand.id, shard);
+                self.note_stand_in(hand.id, shard);
                 let hand = Hand { load: hand.load + 1, filling: hand.filling + 1, ..hand };
                 if let Some(listed) = hands.iter_mut().find(|other| other.id == hand.id) {
                     *listed = hand;
                 }
                 keepers.push(hand);
             }
+            self.confirm_stand_ins(shard);
         }
     }
 
@@ -234,6 +245,7 @@ impl Draft<'_> {
             let hand = Hand { tenure: self.registry.tenure(id, shard, self.height), ..self.hand(id, entry) };
             match entry.filling.iter().find(|(other, _)| *other == shard) {
                 own if !entry.presence.is_present() => absent.push((own.is_none(), entry.presence, id)),
+                _ if self.registry.is_silent(id, shard) => {}
                 Some((_, since)) if self.height.since(*since) > self.settings.presence_blocks() => {
                     overdue.push(hand)
                 }
@@ -253,9 +265,15 @@ impl Draft<'_> {
         }
         // So it does if those who claim to hold it all refuse. A drawn keeper may go on trying, but takes up no place.
         overdue.retain(|hand| hand.tenure == Height(0));
+        let rank = |full: &[Hand], place: usize| {
+            Some((
+                self.registry.is_stand_in(full[place].id, shard),
+                strain(&full[place], full)?,
+                Reverse(place),
+            ))
+        };
         while full.len() > places
-            && let Some((_, Reverse(worst))) =
-                (0..full.len()).filter_map(|place| Some((strain(&full[place], &full)?, Reverse(place)))).max()
+            && let Some((.., Reverse(worst))) = (0..full.len()).filter_map(|place| rank(&full, place)).max()
         {
             spare.push(full.remove(worst).id);
         }

@@ -32,6 +32,7 @@ mod readiness;
 mod recover;
 mod registry_proof;
 mod resign;
+mod roll_call;
 mod rotation;
 mod rows;
 mod stake_line;
@@ -370,7 +371,7 @@ impl Registry {
     ///
     /// Brokers take turns, in an order that is the same for every shard, so a peer that is late in one list is late
     /// in the others. Clients ask the first few, and most peers are then asked by no one. The order goes by the
-    /// broker's number, which enrolling more peers cannot change.
+    /// broker's number, which enrolling more peers cannot change. Those that have ignored a roll call come last.
     pub fn keepers(&self, shard: Shard) -> impl Iterator<Item = Contact> {
         let mut all =
             Vec::from_iter(self.keeper_ids(shard).iter().filter_map(|id| Some((id, self.entry(*id)?))));
@@ -379,9 +380,9 @@ impl Registry {
         }
         all.sort_unstable_by_key(|(id, _)| *id);
         let mut turns = BTreeMap::<BrokerId, usize>::new();
-        let rank = |(_, Entry { peer, .. }): (_, &Entry)| {
+        let rank = |(id, Entry { peer, .. }): (&PeerId, &Entry)| {
             let turn = turns.entry(peer.broker).and_modify(|turn| *turn += 1).or_default();
-            Some(((*turn, Hash::of("rank", &peer.broker)), peer.contact()?))
+            Some(((self.is_silent(*id, shard), *turn, Hash::of("rank", &peer.broker)), peer.contact()?))
         };
         BTreeMap::from_iter(all.into_iter().filter_map(rank)).into_values()
     }
@@ -402,11 +403,15 @@ impl Registry {
         self.rows.keepers.get(shard.0.into()).map_or(&[], |keepers| &keepers.leaving)
     }
 
-    /// Whom a keeper can copy `shard` from: its [keepers](Self::keepers), and then the present peers that are leaving it.
+    /// Whom a keeper can copy `shard` from: its [keepers](Self::keepers) that are not silent, and then the present peers that are leaving it.
     pub fn holders(&self, shard: Shard) -> impl Iterator<Item = Contact> {
         let leavers = self.leavers(shard).iter().filter_map(|(id, _)| self.entry(*id));
         let present = leavers.filter(|entry| entry.presence.is_present());
-        self.keepers(shard).chain(present.filter_map(|entry| entry.peer.contact()))
+        let is_silent =
+            move |keeper: &Contact| self.find(&keeper.key).is_some_and(|(id, _)| self.is_silent(id, shard));
+        self.keepers(shard)
+            .filter(move |keeper| !is_silent(keeper))
+            .chain(present.filter_map(|entry| entry.peer.contact()))
     }
 
     pub fn shards_kept_by(&self, peer: PeerId) -> &[Shard] {

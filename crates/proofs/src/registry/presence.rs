@@ -179,7 +179,9 @@ impl Draft<'_> {
         let is_news = match (entry.presence, word) {
             (_, Presence::Present(epoch)) if epoch > self.settings.epoch_of(self.height) => false,
             _ if word.good_through(self.settings) < self.height => false,
-            (Presence::Present(old), Presence::Present(new)) => old < new,
+            (Presence::Present(old), Presence::Present(new)) => {
+                old < new || old == new && entry.spoke_at < read_height && self.registry.is_called(id)
+            }
             (Presence::Present(_), _) => entry.spoke_at <= read_height,
             (_, Presence::Present(_)) => entry.spoke_at <= read_height,
             _ => false,
@@ -190,6 +192,9 @@ impl Draft<'_> {
         if !entry.presence.is_present() {
             self.arrivals.push(id);
             self.stir(id);
+        }
+        if let Presence::Present(_) = word {
+            self.answer_roll_calls(id, read_height);
         }
         let height = self.height;
         self.edit(id, |entry| {

@@ -129,6 +129,8 @@ pub struct Account {
     /// Its standby voters, in order.
     pub(super) standby: List<PeerId, BROKER_PEERS_MAX>,
     pub invitations: Invitations,
+    /// The height by which it will have earned back all its roll calls.
+    pub(super) calls_earned: Height,
 }
 
 extended!(
@@ -142,7 +144,7 @@ extended!(
         witnesses_earned,
         spent,
         stranded
-    } + { barred, standby, recent_bars } + { invitations }
+    } + { barred, standby, recent_bars } + { invitations, calls_earned }
 );
 
 /// A peer, and what the log has made of it.
@@ -184,9 +186,19 @@ pub(super) struct Keepers {
     pub changed: Height,
     /// Former keepers that still hold the rows, each with the height at which it was let go. Version 2 lists none.
     pub leaving: List<(PeerId, Height), 255>,
+    pub roll_call: RollCall,
 }
 
-extended!(Keepers { peers, tenures, changed } + { leaving });
+extended!(Keepers { peers, tenures, changed } + { leaving } + { roll_call });
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct RollCall {
+    /// The block of the call that is open.
+    pub since: Option<Height>,
+    pub silent: List<PeerId, 255>,
+    /// The keepers that were appointed while some were silent, until the shard is back to its number.
+    pub stand_ins: List<PeerId, 255>,
+}
 
 impl Peer {
     pub fn contact(&self) -> Option<Contact> {

@@ -20,6 +20,8 @@ use crate::wire::{Message, Submission};
 const REPEAT_BLOCKS: u64 = 4;
 /// Nothing shows a peer that its cosignature counted, so it is sent this often. Batchers drop the spare one.
 const COSIGNINGS: u32 = 2;
+/// The first answer ends a roll call, so keepers spread theirs over this many blocks.
+const ANSWERING_BLOCKS: u64 = 16;
 
 #[derive(Default)]
 pub struct Herald {
@@ -67,7 +69,9 @@ impl Herald {
         {
             return;
         }
-        let presence = self.presence_due(cx, enrolled);
+        let is_called =
+            place.called_at.is_some_and(|at| tip.since(at) >= stagger(&(cx.me.key, at), ANSWERING_BLOCKS));
+        let presence = self.presence_due(cx, enrolled, is_called);
         self.presence.say(cx, place, presence);
 
         // Once the log has switched there is no way back, and so nothing left for the operator to decide.
@@ -97,14 +101,14 @@ impl Herald {
     }
 
     /// A heartbeat is renewed in the middle third of its life, which leaves a third for it to get through.
-    fn presence_due(&self, cx: &Context, enrolled: &Enrolled) -> Option<Action> {
+    fn presence_due(&self, cx: &Context, enrolled: &Enrolled, is_called: bool) -> Option<Action> {
         let (settings, tip) = (cx.federation().settings, cx.chain.tip().height);
         let third = settings.presence_blocks() / 3;
         match enrolled.entry.presence {
             Presence::Present(_) if self.is_leaving => Some(Action::Leave),
             _ if self.is_leaving => None,
             Presence::Present(epoch)
-                if tip < settings.closing(epoch).plus(third + stagger(&cx.me.key, third)) =>
+                if !is_called && tip < settings.closing(epoch).plus(third + stagger(&cx.me.key, third)) =>
             {
                 None
             }

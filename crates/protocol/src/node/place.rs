@@ -34,6 +34,8 @@ pub struct Place {
     pub enrolled: Option<Arc<Enrolled>>,
     /// Whether clients ask this peer first for one of its shards.
     pub is_front: bool,
+    /// The height at which this peer saw that a roll call waits for its heartbeat, while one does.
+    pub called_at: Option<Height>,
     /// As of the last registry that was read.
     pub archive: Health,
     pub safe_epochs: EpochSet,
@@ -214,6 +216,7 @@ impl Place {
         if is_same {
             return None;
         }
+        self.called_at = registry.is_called(id).then(|| self.called_at.unwrap_or(height));
         (self.changed, self.enrolled) =
             (changed, Some(Arc::new(Enrolled { id, entry: entry.clone(), broker: broker.clone() })));
         // A newcomer gets its first shards with its first heartbeat, and must not claim to serve before then.

@@ -14,6 +14,7 @@ mod presence;
 mod proposals;
 mod registry;
 mod rights;
+mod roll_calls;
 mod room;
 mod rotation;
 mod serial;

@@ -77,6 +77,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Action::Archive(Shard(0), Report::Snapshot(Height(1), Hash::ZERO)),
         Action::Ready(next),
         Action::Bar { broker: rival, is_barred: true },
+        Action::CallRoll(Shard(0)),
     ];
     let orders = [
         BrokerOp::Revoke(PeerId(4)),
