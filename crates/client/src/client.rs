@@ -81,6 +81,8 @@ pub struct Core {
     pub tip_moved: Notify,
     /// Something suggests that the log has moved on without this client.
     pub tip_doubted: Notify,
+    /// A link has broken, or could not be made.
+    pub link_failed: Notify,
     /// Held while a certificate is checked, so that those who were sent the same one wait for the result.
     pub checking: tokio::sync::Mutex<()>,
     pub canvassed: tokio::sync::Mutex<Option<Canvass>>,

@@ -83,6 +83,7 @@ impl Client {
             trust: RwLock::new(Trust::new(&config.genesis, tip)),
             tip_moved: Notify::new(),
             tip_doubted: Notify::new(),
+            link_failed: Notify::new(),
             checking: Default::default(),
             canvassed: Default::default(),
             lead_ms: AtomicU64::new(0),
@@ -128,6 +129,7 @@ impl Client {
         tasks.spawn(core.clone().keep_renewing());
         tasks.spawn(core.clone().keep_near());
         tasks.spawn(core.clone().keep_enrolment());
+        tasks.spawn(core.clone().keep_addresses());
         Ok(Self { core, _tasks: Arc::new(tasks) })
     }
 

@@ -56,6 +56,9 @@ impl Inbox {
 
     pub fn link_down(&self, key: PeerKey, fault: Fault) {
         let Some(core) = self.0.upgrade() else { return };
+        if !matches!(fault, Fault::Idle) {
+            core.link_failed.notify_one();
+        }
         if let Some(remote) = core.remotes.get(&key) {
             remote.lost(Trouble::Link(fault));
         }

@@ -191,7 +191,8 @@ impl Table {
             own,
             book: HashMap::new(),
             misaddressed: HashMap::new(),
-            named: config.contacts.iter().map(|it| (it.key, (it.address.clone(), false))).collect(),
+            // Of two addresses for one key, the first is the newer.
+            named: config.contacts.iter().rev().map(|it| (it.key, (it.address.clone(), false))).collect(),
             brokers: HashMap::new(),
             owners: HashMap::new(),
             introduced: VecDeque::new(),

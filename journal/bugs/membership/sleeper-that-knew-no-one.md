@@ -19,6 +19,9 @@ That arm of `called_at` had been tried and undone, since a test of the archive t
 **What is left.** A sleeper that has also moved knows no address that anyone has, and no one knows its own. No message can pass either way, so no rule can help, short of a directory outside the federation. Its operator must name new `contacts`.
 `a_sleeper_that_has_moved_catches_up_though_every_peer_that_it_knows_has_gone` is expected to fail, and `a_sleeper_that_kept_its_address_is_found_among_strangers` is the same story without the move.
 
+That takes the retirement of every peer that the sleeper knows, and not only moves. While one of them keeps its name or its relay, [a sleeper finds the others](../client/moved-offices.md).
+Having the sleeper heed whichever key now answers at an old address was considered. It would help an office that is replaced in place, but not this story, in which the addresses go too. It was not built.
+
 **Wrong guess.** That the archive had lost the epoch after block 60. The peer never reached anyone who could be asked for it.
 
 **What was tried against it.** The first script passed on 20 other seeds.

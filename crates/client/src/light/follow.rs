@@ -372,7 +372,7 @@ impl Core {
     ///
     /// Only a client that has nothing but genesis, or whose next header the block stores have dropped, looks for a
     /// checkpoint. Where the brokers changed too fast for any to bridge, one is found again further on.
-    async fn walk_to(&self, from: &Remote, epoch: Epoch) -> Result<Arc<Pool>, Trouble> {
+    pub(super) async fn walk_to(&self, from: &Remote, epoch: Epoch) -> Result<Arc<Pool>, Trouble> {
         let (settings, mut look_from, mut is_pruned) = (self.settings(), Height(0), false);
         if self.trust.read().pool(epoch).is_none() {
             self.follow_host();

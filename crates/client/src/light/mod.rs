@@ -6,6 +6,7 @@ mod enrolment;
 pub mod expelled;
 pub mod follow;
 pub mod host;
+mod moved;
 pub mod place;
 pub mod pre_recovery;
 mod provenance;

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Federation, Peer, SLOT, eventually, has, signal};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, signal};
 
 pub fn change_settings(peer: &Peer, changes: Value) {
     let path = peer.data.with_file_name("settings.toml");
@@ -50,16 +50,11 @@ fn a_peer_that_slept_until_it_was_absent_and_then_moved_is_needed_for_a_quorum_a
     has(&ann.book("dock/D/day/0900", "load L2"), json!({"result": "booked"}));
 }
 
-#[test]
-fn a_laptop_books_though_every_office_has_moved_since_the_roster_was_drawn() {
-    let federation = Federation::start("--shards 4 --epoch-blocks 2000");
-    let _laptop =
-        federation.serving(&format!("join {} --dir laptop --name laptop", federation.out("invite")));
-    federation.out("put @b0/desk/first taken --dir laptop");
-
-    let ports = operator::ports::Claims::for_later(4).unwrap();
+/// Gives each of `offices` another port, one after another.
+fn move_offices(offices: &[Peer]) -> Vec<Running> {
+    let ports = operator::ports::Claims::for_later(offices.len()).unwrap();
     let mut running = Vec::new();
-    for (nth, office) in federation.peers.iter().enumerate() {
+    for (nth, office) in offices.iter().enumerate() {
         office.kill();
         let moved = format!("127.0.0.1:{}", ports[nth]);
         change_settings(office, json!({"listen": moved, "address": moved}));
@@ -70,10 +65,41 @@ fn a_laptop_books_though_every_office_has_moved_since_the_roster_was_drawn() {
         let from = tick();
         while tick() < from + 24 {}
     }
+    running
+}
 
-    // Its client may have reached the last office before that one moved.
-    let booked = federation.run("put @b0/desk/again taken --dir laptop");
-    fixtures::may_fail(booked.code == Some(0), booked.errors);
+#[test]
+fn a_laptop_books_though_every_office_has_moved_since_the_roster_was_drawn() {
+    let federation = Federation::start("--shards 4 --epoch-blocks 2000");
+    let _laptop =
+        federation.serving(&format!("join {} --dir laptop --name laptop", federation.out("invite")));
+    federation.out("put @b0/desk/first taken --dir laptop");
+    let _offices = move_offices(&federation.peers);
+
+    federation.out("put @b0/desk/again taken --dir laptop");
+    assert!(federation.out("peers --dir laptop").contains("p0"));
+    federation.run("doctor --dir p0").says(0, "3 of the 3 peers");
+    let code = federation.out("invite --dir p0 --root roots");
+    let _newcomer = federation.serving(&format!("join {code} --dir new --name new"));
+    federation.out("put @b0/desk/third taken --dir new");
+}
+
+#[test]
+fn a_sleeper_and_an_old_invitation_work_though_all_offices_but_one_have_moved_meanwhile() {
+    let federation = Federation::start("--shards 4 --epoch-blocks 2000");
+    let laptop = federation.serving(&format!("join {} --dir laptop --name laptop", federation.out("invite")));
+    let old_code = federation.out("invite");
+    drop(laptop);
+    // The office that made both invitations is among those that move.
+    let _offices = move_offices(&federation.peers[..3]);
+
+    let _laptop = Running::start(&mut federation.command("peer --dir laptop"));
+    eventually("it serves", || {
+        federation.run("status --dir laptop").out.contains("is serving").then_some(())
+    });
+    federation.out("put @b0/desk/first taken --dir laptop");
+    let _newcomer = federation.serving(&format!("join {old_code} --dir new --name new"));
+    federation.out("put @b0/desk/second taken --dir new");
 }
 
 #[test]

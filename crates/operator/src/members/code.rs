@@ -6,12 +6,15 @@ use anyhow::{Context, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
 use proofs::BlockId;
 use proofs::codec::{self, List};
 use proofs::registry::{BrokerOp, Invitation, ListedInvitation, Refusal, Rollout, Terms};
 use proofs::{Contact, FederationId, Hash, SecretKey};
 
 use super::root::Root;
+
+const CONTACTS_MAX: usize = 8;
 
 /// So that a code never starts with a dash, and its format can change.
 const PREFIX: &str = "hl1";
@@ -26,7 +29,7 @@ pub struct Code {
     /// The block that closed the last epoch, so that keys which were retired before it can fool no one.
     pub pin: BlockId,
     /// Enough that one is nearly always honest and there, even just after a fifth of all peers have gone.
-    pub contacts: List<Contact, 8>,
+    pub contacts: List<Contact, CONTACTS_MAX>,
     /// Whether a sibling has been told to hand the newcomer the sealing key, so that it is worth waiting for.
     pub has_sibling: bool,
 }
@@ -56,10 +59,16 @@ impl Root {
         let mut contacts: Vec<_> = self.contacts.iter().take(1).cloned().collect();
         if tip.epoch.0 > 0 {
             let committee = self.client.committee(&tip).await?;
-            // Those who signed the newest block are up.
-            let mut signers = committee.holders_of(tip.sealed().votes.seats.iter());
-            signers.sort_by_cached_key(|_| rand::random::<u32>());
-            contacts.extend(signers.into_iter().map(|id| committee.pool().member(id).contact.clone()));
+            // Those who signed the newest block are up. Any other may be the one that keeps its address.
+            let signers = committee.holders_of(tip.sealed().votes.seats.iter());
+            let mut members = Vec::from_iter(
+                committee.pool().members().filter(|(id, member)| member.is_present || signers.contains(id)),
+            );
+            members.sort_by_cached_key(|(id, _)| (!signers.contains(id), rand::random::<u32>()));
+            let members = members.into_iter().map(|(_, member)| member.contact.clone());
+            let others = members.filter(|member| contacts.iter().all(|own| own.key != member.key));
+            let others = join_all(others.take(CONTACTS_MAX).map(|it| self.client.whereabouts(it))).await;
+            contacts.extend(others);
         }
         if self.lists_invitations() {
             // A code that has expired already needs no place on the list, and `join` says why it does not work.

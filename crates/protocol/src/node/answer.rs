@@ -5,11 +5,11 @@ use std::sync::Arc;
 use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::log::{ConsistencyProof, Subtree};
-use proofs::registry::{Predecessor, Registry};
+use proofs::registry::{Predecessor, Registry, RegistryProof, Topic};
 use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
 use super::Context;
-use super::place::STALE_BLOCKS;
+use super::place::{Place, STALE_BLOCKS};
 use crate::mempool::Client;
 use crate::recent::{Recent, advance};
 use crate::seat::Seat;
@@ -27,7 +27,7 @@ fn message(id: AskId, reply: Reply) -> Message {
     Message::Answer { id, advance, answer }
 }
 
-pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, query: Query) {
+pub fn answer(cx: &mut Context, (seat, place): (&Seat, &Place), asker: Client, id: AskId, query: Query) {
     let tip = cx.chain.tip().height;
     let query = match query {
         Query::Next if tip.since(asker.known) <= FAR_BLOCKS => Query::Headers { from: asker.known.next() },
@@ -60,6 +60,9 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, query: Qu
                     } else {
                         Cannot::NotHeld
                     }),
+                own_place: matches!(query, Query::Registry(Topic::Place(key)) if key == cx.me.key)
+                    .then(|| place.proof.clone())
+                    .flatten(),
                 members: List::first_of(std::iter::from_fn(|| {
                     Some(cx.pick(&pool.roster().members)?.contact.clone())
                 })),
@@ -139,6 +142,8 @@ struct Log {
     genesis: Arc<Genesis>,
     /// A member's registry, and its height. Clients take the members' "not held" to mean that a key is not enrolled.
     state: Result<(Height, Arc<Registry>), Cannot>,
+    /// This peer's last proof of its own place, if that is what is asked for.
+    own_place: Option<(Height, RegistryProof)>,
     /// A few of the pool.
     members: List<Contact, 3>,
 }
@@ -174,11 +179,11 @@ impl Log {
                 (!headers.is_empty()).then_some(Answer::Headers(headers))
             }
             Query::Registry(topic) => {
-                let (height, registry) = self.state.as_ref().map_err(|why| *why)?;
-                return Ok((
-                    with_header(*height)?.0,
-                    Answer::Registry(*height, Box::new(registry.registry_proof(topic))),
-                ));
+                let (height, proof) = match &self.state {
+                    Ok((height, registry)) => (*height, registry.registry_proof(topic)),
+                    Err(why) => self.own_place.clone().ok_or(*why)?,
+                };
+                return Ok((with_header(height)?.0, Answer::Registry(height, Box::new(proof))));
             }
             Query::Checkpoint { from } => {
                 let route = self.state.as_ref().ok().and_then(|(_, registry)| registry.route(from));

@@ -415,7 +415,7 @@ impl Roles {
             }
             Message::Ask { id, known, query } => {
                 self.unopened.open(cx, &mut self.place);
-                answer::answer(cx, &self.seat, Client { key: from, known }, id, query)
+                answer::answer(cx, (&self.seat, &self.place), Client { key: from, known }, id, query)
             }
             Message::Feed { header, feed, changed } => {
                 let is_urgent = self.seat.follows_at(cx, header.leaf.header.height);

@@ -40,6 +40,8 @@ pub struct Place {
     pub archive: Health,
     pub safe_epochs: EpochSet,
     pub closed_at: Option<Height>,
+    /// The last proof of this place, with its height. It is all that a peer outside the pool can show of where members are.
+    pub proof: Option<(Height, RegistryProof)>,
     /// The height of the last registry that was read, and of the last change to the place by then.
     as_of: Height,
     changed: Height,
@@ -148,11 +150,16 @@ impl Place {
         if let Some((height, registry_proof)) = self.offered.take_if(|(height, _)| *height <= tip)
             && let Some(header) = cx.chain.header(height).filter(|_| tip.since(height) <= STALE_BLOCKS)
             && let Some(topic) = self.wanted
-            && let Ok(registry) = registry_proof.check(&header, topic)
+            && let Ok(registry) = registry_proof.clone().check(&header, topic)
         {
             match topic {
                 Topic::Account(_) => self.read_account(cx, &registry),
-                _ => self.read(cx, &registry, height, false),
+                _ => {
+                    if height >= self.as_of && registry.find(&cx.me.key).is_some() {
+                        self.proof = Some((height, registry_proof));
+                    }
+                    self.read(cx, &registry, height, false)
+                }
             };
         }
         let feeder = self.feeder(cx);

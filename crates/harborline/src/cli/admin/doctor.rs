@@ -227,7 +227,9 @@ async fn others(home: &Home) -> Result<String> {
     let pool =
         timeout(BLOCK_TIME_MAX, present_pool(home)).await.ok().and_then(Result::ok).unwrap_or_default();
     let known = pool.into_iter().chain(home.contacts()?).chain(founders).filter(|contact| contact.key != own);
-    let known: BTreeMap<_, _> = known.take(OTHERS_MAX).map(|contact| (contact.key, contact)).collect();
+    // Of two addresses for one key, the first is the newer.
+    let known = Vec::from_iter(known.take(OTHERS_MAX)).into_iter().rev();
+    let known: BTreeMap<_, _> = known.map(|contact| (contact.key, contact)).collect();
     let others: Vec<_> = known.into_values().collect();
     let answers = dial(genesis.id(), &others, DIAL_TIME_MAX).await;
     let faults = || {
@@ -255,7 +257,9 @@ async fn others(home: &Home) -> Result<String> {
 async fn present_pool(home: &Home) -> Result<Vec<Contact>> {
     let (client, _) = operator::connect(home.dir())?;
     let pool = client.pool(client.latest().await?.epoch).await?;
-    Ok(pool.members().map(|(_, member)| member.contact.clone()).collect())
+    let members =
+        pool.members().take(OTHERS_MAX).map(|(_, member)| client.whereabouts(member.contact.clone()));
+    Ok(futures::future::join_all(members).await)
 }
 
 /// An old block may mean a stalled log as well as a fast clock. Only one that was just made tells the time.
