@@ -35,7 +35,10 @@ pub async fn replace_founders(sim: &Sim) {
     for (new, old) in spares {
         while !sim.has_archived_its_rows() || sim.oracle().saved.0 < sim.plan.churn_from {
             let height = sim.oracle().saved;
-            assert!(height.0 < SNAPSHOTS_BLOCKS, "the first rows have not been archived");
+            assert!(
+                height.0 < SNAPSHOTS_BLOCKS || sim.has_archived_its_rows(),
+                "the first rows have not been archived"
+            );
             sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;
         }
         select(pin!(replace(sim, new, old)), pin!(keep_one_keeper_honest(sim))).await;
@@ -121,6 +124,7 @@ async fn with_new_clients(sim: &Sim, succeeds: impl AsyncFn(&Client) -> bool) {
         if succeeds(&client).await {
             return;
         }
+        tracing::debug!("{} ms: a new client got to block {} of {began}", sim.now_ms(), client.tip().height);
         left_behind += u32::from(client.tip().height < began && began < sim.oracle().saved);
         assert!(left_behind < LEFT_BEHIND_MAX, "no new client catches up, though the log goes on");
     }

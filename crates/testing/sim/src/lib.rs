@@ -36,6 +36,7 @@ pub mod rogue;
 mod schemes;
 #[cfg(test)]
 mod scripts;
+mod soak;
 mod story;
 mod timing;
 mod upgrade;

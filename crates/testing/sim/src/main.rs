@@ -33,6 +33,9 @@ struct Args {
     /// change.
     #[arg(long, conflicts_with_all = ["churn", "timed", "load"])]
     lifetime: bool,
+    /// Run this many days of a small federation, with nights, weekends, upgrades and new offices. A day has 100 epochs.
+    #[arg(long, value_name = "DAYS", conflicts_with_all = ["churn", "timed", "load", "lifetime"])]
+    soak: Option<u64>,
     /// What to show of each run: "debug" for its faults and blocks, "trace" for its messages too.
     #[arg(long)]
     log: Option<tracing::Level>,
@@ -44,7 +47,8 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { first, count, cores, churn, peers_max, timed, lifetime, log, load, offered } = Args::parse();
+    let Args { first, count, cores, churn, peers_max, timed, lifetime, soak, log, load, offered } =
+        Args::parse();
     if let Some(level) = log {
         tracing_subscriber::fmt()
             .with_max_level(level)
@@ -57,10 +61,11 @@ fn main() -> ExitCode {
         return run_load(&offered, first..first + count);
     }
     let cores = cores.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let plans = (first..first + count).map(match (timed, lifetime) {
-        (true, _) => Plan::timed,
-        (_, true) => Plan::lifetime,
-        _ => Plan::random,
+    let plans = (first..first + count).map(|seed| match (timed, lifetime, soak) {
+        (true, ..) => Plan::timed(seed),
+        (_, true, _) => Plan::lifetime(seed),
+        (.., Some(days)) => Plan::soak(seed, days),
+        _ => Plan::random(seed),
     });
     let plans =
         plans.filter(|plan| plan.peers.iter().filter(|peer| peer.replaces.is_none()).count() <= peers_max);

@@ -185,3 +185,11 @@ fn the_first_lifetimes_keep_every_promise() {
         assert!(sum.count(sight) > 0, "{sight} never came about");
     }
 }
+
+/// `harborline-sim 1 --soak 365` runs the whole year.
+#[test]
+fn a_week_of_nights_a_weekend_and_new_offices_loses_no_booking() {
+    let report = crate::pass(Plan::soak(1, 7));
+    assert!(report.count("epochs") >= 700 && report.count("episode: Sleep") >= 8, "{:?}", report.counts);
+    assert_eq!(report.count("founders replaced"), 4);
+}
