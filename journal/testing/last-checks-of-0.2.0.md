@@ -4,7 +4,7 @@ These ran on 4717d761, on one machine that was also running the whole test suite
 
 ## The simulation
 
-Of 2,000 new seeds from 940001, about 1,000 were run, on a build from just before the last changes to freight. Three failed, and none was looked into. None lost data or answered wrongly.
+Of 2,000 new seeds from 940001, about 1,000 were run, on a build from just before the last changes to freight. Three failed, and none was looked into. None lost data or answered wrongly. [They were looked into later](three-seeds.md).
 
 | seed | peers | how it failed |
 | --- | --- | --- |
