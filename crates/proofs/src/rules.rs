@@ -113,6 +113,8 @@ rules! {
         RowChecksums,
         /// On disk, each file of blocks has a state of the ledger.
         StatesWithBlocks,
+        /// On disk, an archived epoch leaves out what its empty blocks have in common.
+        PackedEpochs,
         /// A run's filter knows a claim by its page as well as by its resource.
         PagedFilters,
         /// Keepers' answers to reads and scans leave out what the reader can work out.
@@ -125,6 +127,8 @@ rules! {
         ChunksSince,
         /// Among many archivists, two snapshots at most are under way, and each keeps its turn while it is inspected.
         PacedSnapshots,
+        /// A shard whose keepers all ignore a roll call gets others at once.
+        RollCalls,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
         /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.
