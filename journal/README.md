@@ -15,6 +15,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [the-release-on-one-machine](measurements/the-release-on-one-machine.md) | The figures for one machine, raced against 882db9df, and each target met or missed |
 | [fixes-after-protocol-2](measurements/fixes-after-protocol-2.md) | What the fixes to release 9647447a cost a booking |
 | [earlier-performance](measurements/earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
+| [sizing-an-office](measurements/sizing-an-office.md) | One office's cores, memory, line and growth on disk, for the guide to sizing |
 | [build-and-test-times](measurements/build-and-test-times.md) | One queue for every check, and what a build optimizes |
 | [agreement](decisions/agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](decisions/sortition.md) | A pool for the epoch and a committee for the round |
@@ -30,7 +31,11 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [first-window](decisions/first-window.md) | A backlog for the log no longer cuts the load to far under what the log carries, and the other cures that were raced |
 | [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
 | [spare-lane](decisions/spare-lane.md) | The archive takes only what a line has left |
+| [an-even-edge](decisions/an-even-edge.md) | Keepers call the next pool from the draw on, so few links are made at an epoch's edge |
+| [snapshots-at-one-pace](decisions/snapshots-at-one-pace.md) | Inspecting snapshots at one pace and in larger messages, and copies of shards that yield |
+| [the-peaks-scenario](testing/the-peaks-scenario.md) | Races, a newcomer and a loss of power in one run on many machines, with a whole check |
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
+| [search-index](decisions/search-index.md) | An index that only proposes, and who made a change |
 | [freights-pure-core](decisions/freights-pure-core.md) | Freight's rules as functions that wait for nothing |
 | [an-owners-move](decisions/an-owners-move.md) | The design by which an owner could move a visitor, which is not built |
 | [dense-forms](decisions/dense-forms.md) | Proofs, folds and batches without what the reader can work out, and fetching only what has changed |

@@ -11,5 +11,6 @@ pub mod spacing;
 pub mod stops;
 pub mod stories;
 pub mod survey;
+pub mod touched;
 pub mod upcoming;
 pub mod version_1;

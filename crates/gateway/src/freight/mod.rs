@@ -3,6 +3,7 @@
 mod appointments;
 mod dock;
 mod facilities;
+pub mod index;
 pub mod lease;
 mod stops;
 mod trailers;
@@ -12,7 +13,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::HeaderMap;
 use freight::{
-    Appointment, ChangeKind, Difference, Error, Freight, Replaces, Saved, Secret, Space, State, StopChange,
+    Appointment, ChangeKind, Difference, Error, Freight, Index, Replaces, Saved, Secret, Space, State,
+    StopChange,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -31,6 +33,7 @@ use super::{Gateway, Reply};
 pub struct Lazy {
     secret: Secret,
     opened: OnceCell<Freight>,
+    index: Index,
 }
 
 /// What became of a request to book, move, cancel or give back.
@@ -102,8 +105,8 @@ pub struct Over {
 }
 
 impl Lazy {
-    pub fn new(secret: Secret) -> Self {
-        Self { secret, opened: OnceCell::new() }
+    pub fn new(secret: Secret, home: &home::Home) -> Self {
+        Self { secret, opened: OnceCell::new(), index: Index::in_file(home.index()) }
     }
 
     pub fn guard(&self, broker: client::Broker) -> client::Broker {
@@ -120,7 +123,7 @@ impl Gateway {
     /// The same for a read, whose caller may have named a height.
     pub(super) async fn freight_since(&self, since: Since) -> Result<Freight, Refusal> {
         self.client().await?;
-        let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
+        let (Lazy { secret, opened, .. }, writer) = (&self.freight, self.writer().await?);
         let least = self.least(since.min_height).await?;
         let open = || Box::pin(Freight::open(writer.clone(), secret.clone()));
         Ok(opened.get_or_try_init(open).await?.at_least(least))

@@ -3,6 +3,7 @@
 //! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
 //! is on disk or in the log before it is confirmed. [`Revocations`] keeps an old copy of the file from undoing it.
 
+pub(super) mod expiry;
 mod first_digests;
 pub(super) mod revocations;
 pub mod sessions;
@@ -19,7 +20,7 @@ use self::first_digests::FirstDigests;
 use self::revocations::Revocations;
 use self::sessions::Sessions;
 use crate::body::Body;
-use crate::grant::{Grant, check_name, digest, new_secret};
+use crate::grant::{EXPIRES, Grant, check_name, digest, new_secret};
 pub use crate::grant::{Revoked, Scope, Token};
 use crate::refusal::Refusal;
 use crate::stored::Stored;
@@ -39,6 +40,10 @@ pub struct NewToken {
     #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
     pub name: String,
     pub scope: Scope,
+    /// How long it works. It then goes, with the tokens and webhooks that were made with it. It never outlasts its maker.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 316224000)]
+    pub expires_in_seconds: Option<u64>,
 }
 
 /// A new token with its secret, which is never shown again.
@@ -47,6 +52,10 @@ pub struct Issued {
     pub name: String,
     pub scope: Scope,
     pub token: String,
+    /// When it stops working, in RFC 3339.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub expires_at: Option<jiff::Timestamp>,
 }
 
 /// Every named token, in order of name.
@@ -82,7 +91,8 @@ pub struct Tokens {
 impl Tokens {
     /// Reads `file` if it exists. `owner` is the token in `secrets.toml`.
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
-        let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
+        let token =
+            Token { name: OWNER.into(), scope: Scope::Admin, created: String::new(), expires_at: None };
         let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
         let sessions = Sessions::open(file.with_file_name(home::SESSIONS))?;
         let first_digests = FirstDigests::open(file.with_file_name("rotated.toml"))?;
@@ -90,6 +100,10 @@ impl Tokens {
         for (digest, grant) in by_digest.rows().iter_mut() {
             (grant.digest, grant.is_from_disk) = (digest.clone(), true);
             grant.token.scope = Scope::of_prefix(digest).unwrap_or(grant.token.scope);
+            if digest.ends_with(EXPIRES) {
+                // Release 0.2.0 drops the date when it saves the file.
+                grant.token.expires_at.get_or_insert_default();
+            }
         }
         Ok(Self {
             owner: Grant::new(token, owner, String::new()),
@@ -137,11 +151,15 @@ fn take_with_successors(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&
     taken
 }
 
-/// Drops the tokens and webhooks that old files have brought back: those noted as revoked, those among `logged`, and
-/// all that was made with them. A disk that cannot be written does not keep any of them.
+/// Drops the tokens and webhooks that old files have brought back: those noted as revoked, those among `logged`, those
+/// that have expired, and all that was made with them. A disk that cannot be written does not keep any of them.
 pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logged: &[String]) {
     let revocations = &tokens.revocations;
-    let is_revoked = |digest: &str| revocations.has(digest) || logged.iter().any(|it| it == digest);
+    let expired = Vec::from_iter(
+        tokens.by_digest.rows().values().filter(|it| it.token.has_expired()).map(|it| it.digest.clone()),
+    );
+    let is_revoked =
+        |digest: &str| revocations.has(digest) || logged.iter().chain(&expired).any(|it| it == digest);
     let gone = tokens.by_digest.change_in_memory(|all| take_with_successors(all, is_revoked));
     let mut digests = webhooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, is_revoked));
     digests.extend(gone.into_iter().map(|grant| grant.digest));
@@ -175,12 +193,13 @@ pub async fn list_tokens(State(gateway): Shared) -> Json<TokenList> {
 pub async fn create_token(
     State(gateway): Shared,
     Extension(by): Extension<Grant>,
-    Body(NewToken { name, scope }): Body<NewToken>,
+    Body(NewToken { name, scope, expires_in_seconds }): Body<NewToken>,
 ) -> Reply<Issued> {
     check_name(&name)?;
+    let expires_at = expiry::date(expires_in_seconds, &by)?;
     gateway.tokens.revocations.check_room()?;
-    let secret = new_secret(scope.prefix().unwrap_or(PREFIX));
-    gateway.tokens.by_digest.change(|all| {
+    let secret = new_secret(scope.prefix().unwrap_or(PREFIX)) + expires_at.map_or("", |_| EXPIRES);
+    let grant = gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(client::Kind::Refused, why));
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());
@@ -191,12 +210,14 @@ pub async fn create_token(
         if all.len() >= TOKENS_MAX {
             return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
         }
-        let token = Token { name: name.clone(), scope, created: home::date(home::now()) };
-        all.insert(digest(&secret), Grant::new(token, &secret, by.token.name.clone()));
-        Ok(())
+        let token = Token { name: name.clone(), scope, created: home::date(home::now()), expires_at };
+        let grant = Grant::new(token, &secret, by.token.name.clone());
+        all.insert(digest(&secret), grant.clone());
+        Ok(grant)
     })?;
+    expiry::arrange(&gateway, &grant);
     tracing::info!(name, %scope, by = by.token.name, "made a token");
-    Ok(Json(Issued { name, scope, token: secret }))
+    Ok(Json(Issued { name, scope, token: secret, expires_at }))
 }
 
 /// Revoke a token. Its open watches end too, and the tokens and webhooks that were made with it are removed.

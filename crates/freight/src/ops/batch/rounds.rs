@@ -59,7 +59,7 @@ pub async fn in_parallel<T: Send + 'static>(jobs: Vec<BoxFuture<'static, T>>, at
         (JoinSet::new(), BTreeMap::new(), jobs.into_iter().enumerate());
     loop {
         for (nth, job) in jobs.by_ref().take(at_once - running.len()) {
-            running.spawn(job.map(move |result| (nth, result)));
+            running.spawn(client::on_behalf(job).map(move |result| (nth, result)));
         }
         let Some(ended) = running.join_next().await else { return results.into_values().collect() };
         results.extend([ended.unwrap_or_else(|why| std::panic::resume_unwind(why.into_panic()))]);

@@ -39,6 +39,9 @@ const COPIES_MAX: usize = 3;
 const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
+/// A copy yields to bookings while so many fellows have not been seen to fail. That leaves several if a third lie and some
+/// are only filling. A copy that starves makes its fellows seem silent, and so ends by hurrying.
+const FELLOWS_TO_SPARE: usize = 8;
 const SILENT_FELLOWS_MAX: usize = 64;
 const OVERDUE_MAX: usize = 32;
 /// Once so many chunks running have failed with this keeper's own rows in them, those may be at fault, and the next is asked for whole.
@@ -56,6 +59,8 @@ pub struct Search {
     chunks: usize,
     /// Since the last good answer.
     misses: usize,
+    /// The fellows whose last answer in this search was a refusal, a lie or nothing.
+    unhelpful: BTreeSet<PeerKey>,
     misfits: usize,
     quiet_until: Tick,
     /// How many copies have been begun since the last rest, and how many rests there have been.
@@ -288,7 +293,10 @@ impl Holding {
             }
             return;
         }
-        let id = context.ask(fellow, query);
+        let has_failed = |key| context.silent.contains(key) || self.search.unhelpful.contains(key);
+        let live = self.fellows.iter().filter(|fellow| !has_failed(&fellow.key)).count();
+        let can_wait = query.is_for_chunk() && self.search.misses == 0 && live >= FELLOWS_TO_SPARE;
+        let id = if can_wait { context.ask_unhurried(fellow, query) } else { context.ask(fellow, query) };
         if is_large {
             context.downloads.asked(at, fellow.key, id, until);
         }
@@ -298,6 +306,9 @@ impl Holding {
 
     fn missed(&mut self, context: &Context) {
         let rounds = self.failed_rounds();
+        let asked = self.search.fellow.checked_rem(self.fellows.len()).map(|nth| self.fellows[nth].key);
+        self.search.unhelpful.retain(|key| self.fellows.iter().any(|fellow| fellow.key == *key));
+        self.search.unhelpful.extend(asked);
         self.search.fellow += 1;
         self.search.misses += 1;
         if self.failed_rounds() > rounds {
@@ -353,6 +364,7 @@ impl Holding {
         }
         (self.search.misses, self.search.asked, self.search.overdue) = Default::default();
         context.silent.retain(|fellow| *fellow != of);
+        self.search.unhelpful.remove(&of);
         context.downloads.helped(of, bytes, context.now.since(at));
     }
 
