@@ -632,7 +632,8 @@ impl Tx {
         let is_held = |key: &&Key| self.is_held(key);
         let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
         let deeds = offer.claims.iter().flat_map(|claims| &claims.deeds).flat_map(Name::deed_keys);
-        let held = Vec::from_iter(BTreeSet::from_iter(written.filter(is_held).cloned().chain(deeds)));
+        let named = deeds.chain(offer.claims.as_ref().and_then(|claims| claims.origin_key()));
+        let held = Vec::from_iter(BTreeSet::from_iter(written.filter(is_held).cloned().chain(named)));
         // One that is too old already is aborted before the seats look for proofs.
         if !held.is_empty() && core.height().since(read_height) <= WINDOW_BLOCKS {
             let prove = async |(shard, places): (_, Vec<usize>)| {

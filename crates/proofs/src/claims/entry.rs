@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::keys::{COPIES, LABEL_END, Party, Position, Reading, Spelling};
 use super::{Area, Copies, Edit, Hold, Kind, Name, Note, Page, Resource, RowName, Section, Tag, Target};
-use crate::codec::invalid;
+use crate::codec::{List, invalid};
 use crate::row::Row;
 use crate::version::extended;
 use crate::{BrokerId, Key, Protocol, Rule, Time};
@@ -79,6 +79,26 @@ pub enum Fact {
         edit: Edit,
     },
     Eviction,
+    /// A claim that the owner has made for the holder, who has signed a row in the page `origin`.
+    Given {
+        tag: Tag,
+        hold: Option<Hold>,
+        area: Area,
+        origin: Page,
+        note: List<u8, 16>,
+    },
+}
+
+impl Fact {
+    /// The claim that it makes, whichever party has signed it.
+    pub fn claim(&self) -> Option<(Tag, Option<Hold>, &Area)> {
+        match self {
+            Self::Claim { tag, hold, area } | Self::Given { tag, hold, area, .. } => {
+                Some((*tag, *hold, area))
+            }
+            Self::Amendment { .. } | Self::Eviction => None,
+        }
+    }
 }
 
 impl Entry {
@@ -106,7 +126,7 @@ impl Entry {
         match self.fact {
             Fact::Claim { .. } => Party::Holder,
             Fact::Amendment { by, .. } => by,
-            Fact::Eviction => Party::Owner,
+            Fact::Eviction | Fact::Given { .. } => Party::Owner,
         }
     }
 
@@ -123,7 +143,9 @@ impl Entry {
     }
 
     pub(super) fn copy_spelled(&self, resource: &Resource) -> Spelling {
-        Copies(self.holder).group(resource, self.page, self.party()).row(self.section(), self.position)
+        // A holder finds all of its claims by their day, whoever has made them.
+        let under = if self.fact.claim().is_some() { Party::Holder } else { self.party() };
+        Copies(self.holder).group(resource, self.page, under).row(self.section(), self.position)
     }
 
     pub fn key(&self, resource: &Resource) -> Key {

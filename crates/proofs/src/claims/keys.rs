@@ -442,7 +442,8 @@ impl Copies {
         start.text(resource.name.kind.initial()).text(resource.name.label.as_str()).text(LABEL_END)
     }
 
-    /// The claims and amendments that the holder signed in some pages: by page, and then by resource.
+    /// The holder's claims, and the amendments that it signed, in some pages: by page, and then by resource. In each of those,
+    /// the claims that the owner has given come last.
     pub fn own(self, pages: RangeInclusive<Page>) -> KeyRange {
         self.page(None, *pages.start()).through(self.page(None, *pages.end()))
     }

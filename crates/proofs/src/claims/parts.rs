@@ -37,7 +37,7 @@ pub(super) fn deal(parts: &[&Area], rows: &[&Entry]) -> Vec<Vec<Entry>> {
                 released.cover(&[area]);
                 0
             }
-            Edit::Release(None) | Edit::Confirm => 0,
+            Edit::Release(None) | Edit::Confirm | Edit::Vacate(_) => 0,
         };
         dealt[..reach].iter_mut().for_each(|its| its.push(row.clone()));
     }

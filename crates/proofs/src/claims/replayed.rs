@@ -13,7 +13,7 @@ pub struct Replayed {
 }
 
 fn is_hold(entry: &Entry) -> bool {
-    matches!(entry.fact, Fact::Claim { hold: Some(_), .. })
+    matches!(entry.fact.claim(), Some((_, Some(_), _)))
 }
 
 impl Replayed {

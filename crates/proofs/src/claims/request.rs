@@ -4,10 +4,10 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::keys::{Party, Position};
+use super::keys::{Party, Position, Section};
 use super::{Area, Label, Lane, Lanes, Name, Page, Resource, Span};
 use crate::codec::{List, invalid};
-use crate::{BrokerId, Protocol, Rule, Time, Value};
+use crate::{BrokerId, Key, Protocol, Rule, Time, Value};
 
 pub const TAKES_MAX: usize = 10;
 pub const WISHES_MAX: usize = 64;
@@ -77,6 +77,15 @@ pub enum Change {
     /// been expelled.
     Evict,
     Of(Target, Edit),
+    /// Makes the transaction's takes at this facility the holder's, each with `note` beside it. Only the owner may sign it, and
+    /// only a transaction's first counts. It has no row of its own.
+    ///
+    /// The offer's `holders` must prove that the holder has signed the row at `origin` in this page. So no stranger can add to the
+    /// copies that a broker lists.
+    Give {
+        origin: Position,
+        note: List<u8, 16>,
+    },
 }
 
 /// Names a claim among one holder's in one page. Version 1's come before all others.
@@ -93,6 +102,8 @@ pub enum Edit {
     Release(Option<Area>),
     Confirm,
     Note(Note),
+    /// Frees this much of the claim, which stays live even if it has no time left. Only a facility's owner may sign it.
+    Vacate(Area),
 }
 
 /// Seats do not look into a note, so it can be sealed.
@@ -161,7 +172,31 @@ impl Claims {
 
     /// The oldest protocol version whose blocks may carry it.
     pub fn protocol(&self) -> Protocol {
+        if self.amendments.iter().any(|it| it.change.is_for_visits()) {
+            return Rule::VisitsInMotion.since();
+        }
         if self.pauses().next().is_some() { Rule::Pauses } else { Rule::Claims }.since()
+    }
+
+    /// Its first [`Change::Give`].
+    pub fn gift(&self) -> Option<&Amendment> {
+        self.amendments.iter().find(|it| matches!(it.change, Change::Give { .. }))
+    }
+
+    /// The key of the row that its [gift](Self::gift) must prove.
+    pub fn origin_key(&self) -> Option<Key> {
+        let Amendment { resource, page, holder, change: Change::Give { origin, .. }, .. } = self.gift()?
+        else {
+            return None;
+        };
+        Some(resource.group(*page, *holder).row(Section::Signed(Party::Holder), *origin).key())
+    }
+}
+
+impl Change {
+    /// Whether only a facility's owner may sign it, under [`Rule::VisitsInMotion`].
+    pub fn is_for_visits(&self) -> bool {
+        matches!(self, Self::Give { .. } | Self::Of(_, Edit::Vacate(_)))
     }
 }
 

@@ -26,21 +26,32 @@ impl<'a> Commit<'a> {
 
     /// The claims, and then the amendments, as a reader of their pages will find them.
     pub fn entries(self) -> impl Iterator<Item = (&'a Resource, Entry)> {
+        let gift = self.claims.gift();
         let claims = self.claims.granted(self.grants).flat_map(move |Granted { take, area, .. }| {
             area.span.pages().map(move |(page, span)| {
                 let area = Area { span, lanes: area.lanes.clone() };
-                (&take.resource, page, self.signer, Fact::Claim { tag: take.tag, hold: take.hold, area })
+                let (resource, tag, hold) = (&take.resource, take.tag, take.hold);
+                match gift.filter(|gift| gift.resource == *resource) {
+                    Some(Amendment { page: origin, holder, change: Change::Give { note, .. }, .. }) => (
+                        resource,
+                        page,
+                        *holder,
+                        Fact::Given { tag, hold, area, origin: *origin, note: note.clone() },
+                    ),
+                    _ => (resource, page, self.signer, Fact::Claim { tag, hold, area }),
+                }
             })
         });
-        let amendments = self.claims.amendments.iter().map(move |amendment| {
+        let amendments = self.claims.amendments.iter().filter_map(move |amendment| {
             let Amendment { resource, page, holder, change, .. } = amendment;
             let fact = match change.clone() {
                 Change::Evict => Fact::Eviction,
+                Change::Give { .. } => return None,
                 Change::Of(target, edit) => {
                     Fact::Amendment { by: amendment.party(self.signer), target, edit }
                 }
             };
-            (resource, *page, *holder, fact)
+            Some((resource, *page, *holder, fact))
         });
         claims.chain(amendments).zip(0..).map(move |((resource, page, holder, fact), row)| {
             let Stamp { time, protocol, .. } = self.stamp;

@@ -79,10 +79,7 @@ impl Sheet {
 
     /// Every known moment at which a claim may have changed, in order.
     fn moments(&self, now: Time, shown: Shown) -> Vec<Moment> {
-        let lapse = |entry: &Entry| match entry.fact {
-            Fact::Claim { hold, .. } => Some(Moment { time: hold?.lapse, position: None }),
-            _ => None,
-        };
+        let lapse = |entry: &Entry| Some(Moment { time: entry.fact.claim()?.1?.lapse, position: None });
         let is_floor = |entry: &&Entry| entry.fact == Fact::Eviction && shown == Shown::SinceEvictions;
         let floor = self.counted.iter().rfind(is_floor).map(Entry::moment).unwrap_or_default();
         let all = self.counted.iter().map(Entry::moment).chain(self.counted.iter().filter_map(lapse));

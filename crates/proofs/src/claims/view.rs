@@ -8,7 +8,7 @@ use super::grid::Grid;
 use super::keys::Party;
 use super::lanes::LaneSet;
 use super::parts::deal;
-use super::{Area, Edit, Entry, Fact, Hold, Lane, Old, Page, Sheet, Span, Tag, Target};
+use super::{Area, Edit, Entry, Fact, Hold, Lane, Note, Old, Page, Sheet, Span, Tag, Target};
 use crate::{BrokerId, Protocol, Rule, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,13 +37,15 @@ pub struct Claim {
     pub time: Option<Time>,
     /// What was granted.
     pub area: Area,
-    /// What is left, in order of time. It is empty once the claim has ended.
+    /// What is left, in order of time. It is empty once the claim has ended, or has all been vacated.
     pub live: Vec<Area>,
     /// Present until the hold is confirmed.
     pub hold: Option<Hold>,
     pub state: State,
     /// See [`Old::is_inherited`].
     pub is_inherited: bool,
+    /// Present if the owner has made it for the holder. See [`Fact::Given`].
+    pub origin: Option<Page>,
     /// Its notes, and the amendments that took effect, by position. That includes a bulk eviction that ended it.
     /// Of a booking of version 1 that has several parts, only the first part has more than each party's last note.
     pub amendments: Vec<Entry>,
@@ -61,6 +63,10 @@ pub struct View {
 struct Remainder(Vec<(Span, LaneSet)>);
 
 impl Remainder {
+    fn of(area: &Area) -> Self {
+        Self(vec![(area.span, LaneSet::of(&area.lanes))])
+    }
+
     fn release(&mut self, Area { span, lanes }: &Area) {
         for edge in [span.start(), span.end()] {
             let at = self.0.partition_point(|(each, _)| each.end() <= edge);
@@ -95,15 +101,23 @@ impl Claim {
             hold: None,
             state: State::Standing,
             is_inherited,
+            origin: None,
             amendments,
         }
     }
 
     /// The claim that `entry` makes in `page`, before any amendment.
     fn made_by(entry: &Entry, page: Page) -> Option<Self> {
-        let Fact::Claim { tag, hold, area } = &entry.fact else { return None };
-        let claim = Self::new(entry.holder, Target::Claim(entry.position), *tag, page.clip(area)?);
-        Some(Self { time: Some(entry.time), hold: *hold, ..claim })
+        let ((tag, hold, area), target) = (entry.fact.claim()?, Target::Claim(entry.position));
+        let mut claim = Self::new(entry.holder, target, tag, page.clip(area)?);
+        if let Fact::Given { origin, note, .. } = &entry.fact {
+            let edit = Edit::Note(Note::first_of(note.iter().copied()));
+            claim
+                .amendments
+                .push(Entry { fact: Fact::Amendment { by: Party::Owner, target, edit }, ..*entry });
+            claim.origin = Some(*origin);
+        }
+        Some(Self { time: Some(entry.time), hold, ..claim })
     }
 
     pub fn is_live(&self) -> bool {
@@ -135,9 +149,12 @@ impl Claim {
                         continue;
                     }
                 }
+                Fact::Amendment { edit: Edit::Vacate(_), .. } if self.time.is_none() => continue,
+                Fact::Amendment { edit: Edit::Vacate(area), .. } => {
+                    remainder.get_or_insert_with(|| Remainder::of(&self.area)).release(area)
+                }
                 Fact::Amendment { by, edit: Edit::Release(area), .. } => {
-                    let whole = || Remainder(vec![(self.area.span, LaneSet::of(&self.area.lanes))]);
-                    let left = remainder.get_or_insert_with(whole);
+                    let left = remainder.get_or_insert_with(|| Remainder::of(&self.area));
                     area.iter().for_each(|area| left.release(area));
                     if area.is_none() || left.0.is_empty() {
                         self.state = if *by == Party::Holder { State::Released } else { State::Evicted };
@@ -145,7 +162,7 @@ impl Claim {
                 }
                 Fact::Eviction if self.is_inherited => continue,
                 Fact::Eviction => self.state = State::Evicted,
-                Fact::Claim { .. } => continue,
+                Fact::Claim { .. } | Fact::Given { .. } => continue,
             }
             self.amendments.push((*entry).clone());
         }
@@ -176,7 +193,7 @@ impl Sheet {
         let mut beside = HashMap::<_, Vec<&Entry>>::default();
         for entry in rows {
             match &entry.fact {
-                Fact::Claim { .. } => claims.extend(Claim::made_by(entry, self.page)),
+                Fact::Claim { .. } | Fact::Given { .. } => claims.extend(Claim::made_by(entry, self.page)),
                 Fact::Amendment { target, .. } => {
                     beside.entry((entry.holder, Some(*target))).or_default().push(entry)
                 }

@@ -57,7 +57,8 @@ impl Admissible {
         let shown: usize = transaction.holders().map(|each| each.key_count).sum();
         // A deed is weighed for the keys that it must prove.
         let deeds = transaction.claims().map_or(0, |claims| claims.deeds.len());
-        let shown = shown.saturating_sub(deeds * Name::DEED_KEYS_MAX);
+        let gifts = usize::from(transaction.claims().is_some_and(|claims| claims.gift().is_some()));
+        let shown = shown.saturating_sub(deeds * Name::DEED_KEYS_MAX + gifts);
         if transaction.claims().is_some()
             && (transaction.action().is_some() || transaction.parts().count() > 1)
         {

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
 use proofs::claims::{
-    Against, Amendment, Area, Cause, Change, Claims, Commit, Edit, Entry, Fact, Grant, Grants, Guard, Lane,
-    Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
+    Against, Amendment, Area, Cause, Change, Claims, Commit, Edit, Entry, Fact, Grant, Grants, Guard, Kind,
+    Lane, Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
 };
 use proofs::outcome::Verdict;
 use proofs::registry::Registry;
@@ -132,12 +132,16 @@ pub fn refusal(
         let Some((owner, account)) = registry.account(resource.owner).zip(registry.account(*holder)) else {
             return Some(Refusal::NotParty);
         };
+        if change.is_for_visits() && (signer != resource.owner || resource.name.kind != Kind::Facility) {
+            return Some(Refusal::NotParty);
+        }
         let may_sign = if *change == Change::Evict { account.is_removed } else { signer == *holder };
         match may_sign || signer == resource.owner {
             true => owner.bars(signer).then_some(Refusal::Barred),
             false => Some(Refusal::NotParty),
         }
     };
+    let gives_to_stranger = claims.origin_key().is_some_and(|key| holder(&key).flatten().is_none());
     let of_deed = |name: &Name| {
         let is_clear = |(nth, key)| holder(key).is_some_and(|it| it.is_none_or(|it| nth > 0 && it == signer));
         (!name.deed_keys().iter().enumerate().all(is_clear)).then_some(Refusal::NameTaken)
@@ -145,6 +149,7 @@ pub fn refusal(
     let mut deadlines = claims.takes.iter().filter_map(|take| Some(take.hold?.lapse)).chain(claims.deadline);
     (claims.takes.iter().find_map(of_take))
         .or_else(|| claims.amendments.iter().find_map(of_amendment))
+        .or_else(|| gives_to_stranger.then_some(Refusal::NotParty))
         .or_else(|| claims.pauses().any(|(paused, _)| paused.owner != signer).then_some(Refusal::NotParty))
         .or_else(|| claims.deeds.iter().find_map(of_deed))
         .or_else(|| deadlines.any(|deadline| deadline <= stamp.time).then_some(Refusal::Lapsed))
@@ -224,7 +229,7 @@ impl<'a> Draft<'a> {
                     Change::Of(target, _) => {
                         Some(target_fingerprint(&each.resource, each.page, each.holder, target))
                     }
-                    Change::Evict => None,
+                    Change::Evict | Change::Give { .. } => None,
                 });
                 self.fingerprints.extend(amended.chain(published(commit).map(|(_, mark)| mark)));
                 for (resource, until) in commit.claims.pauses() {
@@ -400,8 +405,12 @@ impl<'a> Draft<'a> {
             count = before.saturating_add(1);
         }
         let freeing = match entry.fact {
-            Fact::Claim { hold, .. } => hold.map(|hold| Event::held_until(hold.lapse)),
-            Fact::Amendment { edit: Edit::Release(_), .. } | Fact::Eviction => Some(Event::Freed),
+            Fact::Claim { hold, .. } | Fact::Given { hold, .. } => {
+                hold.map(|hold| Event::held_until(hold.lapse))
+            }
+            Fact::Amendment { edit: Edit::Release(_) | Edit::Vacate(_), .. } | Fact::Eviction => {
+                Some(Event::Freed)
+            }
             Fact::Amendment { .. } => None,
         };
         self.note(page, freeing.into_iter().chain([rows(holder, section, count)]));

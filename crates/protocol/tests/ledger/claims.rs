@@ -601,3 +601,41 @@ fn version_1s_freight_is_frozen_from_the_first_height_that_a_take_may_read_at() 
         .for_each(|key| assert_eq!(put(&mut log, 0, key), Some(Verdict::Denied(Denial::Key { name: 0 }))));
     assert_eq!(put(&mut log, 0, "@b0/.freight/loads/1"), COMMITTED);
 }
+
+/// The owner's take of the dock's second door for broker 1, which is said to have signed the row `origin`.
+fn gift(origin: Target) -> Claims {
+    let Target::Claim(origin) = origin else { panic!("version 1 has no rows") };
+    let change = proofs::claims::Change::Give { origin, note: List::first_of([7]) };
+    Claims { takes: door(1).takes, ..amending([Amendment { change, ..eviction(1) }]) }
+}
+
+#[test]
+fn an_owner_gives_time_only_to_a_broker_that_is_proved_to_have_booked_with_it() {
+    let mut log = Log::default();
+    let (own, rivals) = (book(&mut log, 1, door(0)), book(&mut log, 2, door(2)));
+    let mut give = |signer, origin| {
+        let key = gift(origin).origin_key().unwrap();
+        log.submit(log.claim(signer, gift(origin)).showing(key.as_str(), log.prove(key.as_str())).sign())
+    };
+    for (signer, origin) in [(1, own), (2, own), (0, rivals)] {
+        assert_eq!(give(signer, origin), denied(Refusal::NotParty));
+    }
+    assert!(is_claimed(&give(0, own)));
+    assert_eq!(send(&mut log, 0, gift(own)), denied(Refusal::NotParty), "it has no proof");
+    for board in [log.board(0), log.own_board(1, 0)] {
+        let given = board.claims().last().unwrap();
+        assert_eq!((given.holder, given.origin, given.state), (BrokerId(1), Some(page(0)), State::Standing));
+    }
+    assert_eq!(gift(own).protocol(), proofs::Rule::VisitsInMotion.since());
+}
+
+#[test]
+fn only_an_owner_vacates_a_claim_which_then_stays_live_and_holds_no_one_up() {
+    let mut log = Log::default();
+    let target = book(&mut log, 1, door(0));
+    let vacating = || amending([amendment(1, target, Edit::Vacate(area(480..540, [0])))]);
+    assert_eq!(send(&mut log, 1, vacating()), denied(Refusal::NotParty));
+    commit(&mut log, 0, vacating());
+    commit(&mut log, 2, door(0));
+    assert_eq!((states(&log), log.board(0).claims()[0].live.len()), (vec![State::Standing; 2], 0));
+}
