@@ -86,6 +86,9 @@ class Facility(FacilityEntry, Dated):
     requires_approval: bool = False
     door_types: Mapping[str, Sequence[str]] = field(default_factory=dict)
     load_types: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
+    address: str | None = None
+    contact: str | None = None
+    instructions: str | None = None
 
 
 @dataclass(frozen=True)
@@ -125,6 +128,13 @@ class Appointment(Dated):
     """What only its own firm can read."""
     stop: str | None = None
     """The stop of its load that it is kept in step with."""
+    arrival_marked_at: datetime | None = None
+    """When the log saved the mark, if `arrived_at` is a stated time."""
+    completion_marked_at: datetime | None = None
+    freed_from: datetime | None = None
+    """From when its door is free for others, since it is completed or a no-show."""
+    moved_by_owner: bool = False
+    """Whether the facility's owner made its last move."""
     repeat: bool = field(default=False, compare=False, repr=False)
     """Whether an earlier request had done what this answers."""
     current: "Appointment | None" = field(default=None, compare=False)
@@ -663,6 +673,10 @@ class Freight:
         """Every state that the appointment has been in, oldest first."""
         return _all(Revision, self._core.history(id), "revisions")
 
+    def visits_csv(self, first: Day, last: Day, *, free_minutes: int | None = None) -> str:
+        """A line for each appointment on those days, with its lateness, and its detention beyond 120 or `free_minutes`."""
+        return self._core.visits_csv(None, _days(first, last, free_minutes))
+
     def receipt(self, id: str, *, height: int | None = None) -> bytes:
         """A file for `harborline verify`, which proves the newest revision or the one at `height`."""
         return self._core.receipt(id, height)
@@ -737,6 +751,7 @@ class Dock:
         id: str,
         state: Literal["booked", "arrived", "completed", "no_show", "evicted"],
         *,
+        at: Time | None = None,
         reason: str | None = None,
         holder: str | None = None,
         replaces: int | None = None,
@@ -744,10 +759,35 @@ class Dock:
     ) -> None:
         """Approves, marks or evicts an appointment. Its holder is told, and can read the reason.
 
+        `at` says when a truck arrived or was completed, if that is not now.
         `replaces` is the `version` that was read. If the appointment has changed since, the ruling is refused.
         """
-        ruling = _json(state=state, reason=reason, holder=holder, replaces=replaces)
+        ruling = _json(state=state, at=at, reason=reason, holder=holder, replaces=replaces)
         self._core.rule(self._facility, id, ruling, request_key)
+
+    def move(
+        self,
+        id: str,
+        start: Time | None = None,
+        *,
+        door: str | None = None,
+        minutes: int | None = None,
+        reason: str | None = None,
+        holder: str | None = None,
+        replaces: int | None = None,
+        request_key: str | None = None,
+    ) -> Appointment:
+        """Gives a visitor another start, door or length. If this raises `Taken`, the appointment stands where it was."""
+        to = _json(start=start, door=door, minutes=minutes, reason=reason, holder=holder, replaces=replaces)
+        return _one(Appointment, self._core.move_visit(self._facility, id, to, request_key))
+
+    def waiting(self) -> int:
+        """How many requests wait for approval."""
+        return int(json.loads(self._core.waiting(self._facility))["waiting"])
+
+    def visits_csv(self, first: Day, last: Day, *, free_minutes: int | None = None) -> str:
+        """A line for each visit here, as `Freight.visits_csv` gives its holder."""
+        return self._core.visits_csv(self._facility, _days(first, last, free_minutes))
 
     def evict_all(self, broker: str, *, reason: str | None = None, request_key: str | None = None) -> Evicted:
         """Evicts each of `broker`'s appointments that has not ended or been marked. Bar the broker first."""
@@ -763,6 +803,13 @@ class Dock:
 
     def report_csv(self, first: Day, last: Day) -> str:
         return str(json.loads(self._core.report(self._facility, str(first), str(last)))["csv"])
+
+
+_TIMES = {"start", "lapses_at", "arrived_at", "completed_at", "arrival_marked_at", "completion_marked_at", "freed_from"}
+
+
+def _days(first: Day, last: Day, free_minutes: int | None) -> str:
+    return _json(**{"from": str(first)}, to=str(last), free_minutes=free_minutes)
 
 
 def _search(day: Day | None, first: Day | None, last: Day | None, **rest: object) -> str:
@@ -801,7 +848,7 @@ def _json(**request: object) -> str:
 
 def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
-    for name in made.keys() & {"start", "lapses_at", "arrived_at", "completed_at"}:
+    for name in made.keys() & _TIMES:
         made[name] = datetime.fromisoformat(made[name])
     if made.get("by"):
         made["peer"] = made["by"]["peer"]

@@ -251,6 +251,32 @@ impl Freight {
         self.write(py, self.dock(py, facility, request_key)?.rule(id, &parse(ruling)?, request_key))
     }
 
+    fn move_visit(
+        &self,
+        py: Python,
+        facility: &str,
+        id: &str,
+        to: &str,
+        request_key: Option<&str>,
+    ) -> PyResult<String> {
+        self.write(py, self.dock(py, facility, request_key)?.move_visit(id, &parse(to)?, request_key))
+    }
+
+    fn waiting(&self, py: Python, facility: &str) -> PyResult<String> {
+        self.read(py, self.dock(py, facility, None)?.waiting())
+    }
+
+    fn visits_csv(&self, py: Python, facility: Option<&str>, which: &str) -> PyResult<String> {
+        let (freight, which): (_, freight::Detention) = (&self.open(py, None)?, parse(which)?);
+        let list = |search| async move {
+            match facility {
+                Some(id) => freight.dock(id)?.visits(&search).await,
+                None => freight.search(&search).await,
+            }
+        };
+        self.waiter.wait(py, which.csv(freight.broker_name(), list))?.map_err(raise_freight)
+    }
+
     fn evict_all(
         &self,
         py: Python,

@@ -62,7 +62,7 @@ pub enum State {
     Cancelled,
     /// The facility's owner has taken its door back.
     Evicted,
-    /// The facility's owner has marked the truck as arrived. With this mark and the next two, it keeps its door.
+    /// The facility's owner has marked the truck as arrived. The next two marks free the time that is still to come.
     Arrived,
     Completed,
     NoShow,
@@ -122,6 +122,10 @@ impl State {
     /// A marked visit can no longer be moved, so no plan strands it.
     pub(crate) fn is_mark(self) -> bool {
         matches!(self, Self::Arrived | Self::Completed | Self::NoShow)
+    }
+
+    pub(crate) fn frees_time(self) -> bool {
+        matches!(self, Self::Completed | Self::NoShow)
     }
 
     pub fn holds_door(self) -> bool {

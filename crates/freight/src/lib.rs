@@ -49,7 +49,7 @@ pub use model::keyring::{Keyring, parse_recipient};
 pub use model::keys::{NAMESPACES, is_stop, lists_pages};
 pub use model::number::whole_or_none;
 pub use model::old_keys::is_record as is_old_record;
-pub use model::plan::{Closure, LoadType, Plan, Rules};
+pub use model::plan::{Closure, Directions, LoadType, Plan, Rules};
 pub use model::sealing::SealingKey;
 pub use model::version::Replaces;
 pub use model::week::Hours;
@@ -61,8 +61,10 @@ pub use ops::bars::Barred;
 pub use ops::batch::{Batch, BatchRequest, BatchRow, RowResult};
 pub use ops::board::{DoorSlot, FacilityDay, FreeDoors};
 pub use ops::changes::{AppointmentChange, AppointmentChanges, ChangeFeed};
+pub use ops::detention::Detention;
 pub use ops::dock::{
-    BrokerReport, Dock, Evicted, EvictionRequest, Feed, Progress, Report, Ruling, VisitFeed, Whereabouts,
+    BrokerReport, Dock, Evicted, EvictionRequest, Feed, Progress, Report, Ruling, VisitFeed, VisitMove,
+    Waiting, Whereabouts,
 };
 pub use ops::facility::PlanChanges;
 pub use ops::follow::facility::FacilityWatch;
@@ -77,6 +79,7 @@ pub use ops::whole_plan::WholePlan;
 pub use ops::write::is_written_under;
 pub use receipt::{ClaimReceipt, DoorHeld, Receipt, Subject};
 pub use replay::appointment::Appointment;
+pub use replay::marks::Mark;
 pub use replay::run::Space;
 pub use replay::story::ChangeKind;
 pub use rules::moving::{LoadChanges, MoveRequest};

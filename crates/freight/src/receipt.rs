@@ -27,6 +27,7 @@ use crate::model::site::Site;
 use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::replay::frozen::{self, Era, Unmeasured};
+use crate::replay::marks::{Mark, marks};
 use crate::replay::survey::{Survey, counted};
 use crate::replay::timeline::made;
 use crate::{Error, Freight, State};
@@ -76,6 +77,10 @@ pub struct DoorHeld {
     pub until: Option<Moment>,
     /// Present if the claim had not been confirmed or approved by then, and so was no firm booking.
     pub hold: Option<Hold>,
+    /// Whether the facility's owner gave it some of that door and time. The holder has then not signed for all of it.
+    pub is_given: bool,
+    /// Every mark beside its claims of those days, up to the receipt's own height.
+    pub marks: Vec<Mark>,
 }
 
 /// The rows that have been proved, by range.
@@ -196,6 +201,7 @@ impl Evidence {
         let shown = if subject.skips_evicted { Shown::SinceEvictions } else { Shown::All };
 
         let (mut tenures, mut are_cells, mut holds) = (Vec::<Tenure>::new(), true, Vec::new());
+        let mut is_given = false;
         for sheet in &survey.sheets {
             let earlier = end.map_or_else(|| sheet.clone(), |end| sheet.before(end));
             let mut later = sheet.counted()[earlier.counted().len()..].iter();
@@ -208,6 +214,7 @@ impl Evidence {
             let view = earlier.at(now);
             let live = view.live().filter(|claim| (claim.holder, claim.tag) == (holder, tag));
             holds.extend(live.clone().filter_map(|claim| claim.hold));
+            is_given |= live.clone().any(|claim| claim.origin.is_some());
             for target in std::collections::BTreeSet::from_iter(live.map(|claim| claim.target))
                 .into_iter()
                 .take(CLAIMS_MAX)
@@ -234,6 +241,8 @@ impl Evidence {
             from,
             until: end,
             hold: holds.into_iter().min_by_key(|hold| hold.lapse),
+            is_given,
+            marks: marks(own, survey.site.resource().owner),
         })
     }
 }
@@ -316,8 +325,8 @@ impl Freight {
             return Ok(Receipt::Transaction(Box::new(receipt.ok_or_else(none)?)));
         };
         let has_ended = matches!(placed.state, State::Cancelled | State::Evicted);
-        let (before, [first, last]) =
-            (if has_ended { Some(placed.moment) } else { story.moved_after(index) }, placed.span.pages());
+        let changed = if has_ended { Some(placed.moment) } else { story.moved_after(index) };
+        let (before, [first, last]) = (story.freed_at(index).or(changed), placed.span.pages());
         // A verifier would take the hold for lapsed.
         let stopped = |lapse| story.survey.time < lapse && lapse <= story.survey.header.time;
         if before.is_none() && newest.hold.is_some_and(|hold| stopped(hold.lapse)) {

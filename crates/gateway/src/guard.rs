@@ -219,6 +219,7 @@ impl Scope {
             calendar::PATH if method.is_safe() => Self::Calendar,
             _ if path.starts_with("/v1/tokens") || path.starts_with("/v1/webhooks") => Self::Admin,
             _ => match Vec::from_iter(path.split('/').skip(2))[..] {
+                ["facilities", _, "appointments", _, "move"] => Self::Book,
                 ["facilities", _, "appointments", ..] => Self::Gate,
                 ["facilities"] if method.is_safe() => Self::Gate,
                 _ if is_read(method, path) => Self::Read,

@@ -72,6 +72,9 @@ pub fn add_to(document: &mut Value) {
         ("TripSpace/properties/day", schema::day()),
         ("TripSpace/properties/load", words.clone()),
         ("Ruling/properties/day", schema::day()),
+        ("VisitMove/properties/day", schema::day()),
+        ("VisitMove/properties/door", NAME.clone()),
+        ("VisitMove/properties/start", schema::time()),
         ("MoveRequest/properties/door", NAME.clone()),
         ("MoveRequest/properties/start", schema::time()),
         ("SpaceRequest/properties/load", words.clone()),
@@ -142,7 +145,11 @@ fn add_to_freights_parameters(document: &mut Value) {
         for parameter in operations.filter_map(|each| each.get_mut("parameters")?.as_array_mut()).flatten() {
             match parameter["name"].as_str() {
                 Some("day") => extend(&mut parameter["schema"], &schema::day()),
-                Some("from" | "to") if path.contains("/report") || path.ends_with("/appointments") => {
+                Some("from" | "to")
+                    if path.contains("/report")
+                        || path.ends_with("/visits.csv")
+                        || path.ends_with("/appointments") =>
+                {
                     extend(&mut parameter["schema"], &schema::day())
                 }
                 Some("facility") if path.ends_with("/appointments") => {

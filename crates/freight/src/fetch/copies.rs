@@ -75,7 +75,7 @@ pub async fn rows_ever(
         entries.extend(copies(snapshot, periods).await?);
     }
     if owner_has_more {
-        let claims = entries.iter().filter(|entry| matches!(entry.fact, Fact::Claim { .. }));
+        let claims = entries.iter().filter(|entry| entry.fact.claim().is_some());
         let starts =
             claims.map(|claim| evictions.range(..claim.position).next_back().copied().unwrap_or_default());
         let periods =

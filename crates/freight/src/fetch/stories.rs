@@ -16,8 +16,9 @@ use crate::model::booked::{Booked, MovedTo};
 use crate::model::name::{Id, Name};
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
-use crate::replay::filing::{self, Filed};
+use crate::replay::filing::{self, Filed, Whose};
 use crate::replay::frozen::{Era, Recorded};
+use crate::replay::moves::LINKS_MAX;
 use crate::replay::story::{Placed, Story};
 use crate::replay::timeline::lapse;
 use crate::{Error, Freight};
@@ -220,12 +221,31 @@ impl Freight {
         Ok(filed)
     }
 
-    /// The stories of the appointments that are `filed` so.
+    /// The stories of the appointments that are `filed` so, wherever their owners have moved them.
     async fn replay(
         &self,
         snapshot: &Snapshot,
-        filed: Vec<((BrokerId, Id), Filed)>,
-    ) -> Result<BTreeMap<(BrokerId, Id), Story>, Error> {
+        mut filed: Vec<(Whose, Filed)>,
+    ) -> Result<BTreeMap<Whose, Story>, Error> {
+        let mut stories = BTreeMap::new();
+        // One round may go back from a gift to the holder's own claim, and each other follows a link.
+        for _ in 0..LINKS_MAX + 2 {
+            let some;
+            (some, filed) = self.replay_pages(snapshot, filed).await?;
+            stories.extend(some);
+            if filed.is_empty() {
+                break;
+            }
+        }
+        Ok(stories)
+    }
+
+    /// The same by the pages that are `filed`. Also all that is filed at each facility where links lead further, with those pages.
+    async fn replay_pages(
+        &self,
+        snapshot: &Snapshot,
+        filed: Vec<(Whose, Filed)>,
+    ) -> Result<(BTreeMap<Whose, Story>, Vec<(Whose, Filed)>), Error> {
         let mut facilities = BTreeMap::<_, Vec<_>>::new();
         for (id, filed) in filed {
             facilities.entry(filed.facility.label()).or_default().push((id, filed));
@@ -247,11 +267,11 @@ impl Freight {
             wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), pages));
         }
 
-        let mut stories = BTreeMap::new();
+        let (mut stories, mut further) = (BTreeMap::new(), Vec::new());
         for (survey, all) in
             self.surveys(snapshot, &wanted, Doors::All).await?.into_iter().zip(facilities.into_values())
         {
-            let (survey, filed) = (&Arc::new(survey), BTreeMap::from_iter(all));
+            let (survey, mut filed) = (&Arc::new(survey), BTreeMap::from_iter(all));
             let (mut old, mut retold) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
             for ((holder, _), filed) in &filed {
                 old.entry(*holder).or_default().extend(filed.old_claim(*holder, survey));
@@ -265,6 +285,14 @@ impl Freight {
                 }
             }
             let mut claims = filing::claims_of(survey, &filed, &retold);
+            let mut has_more = false;
+            for (whose, Filed { pages, .. }) in &mut filed {
+                let Some(links) = claims.get(whose).map(|it| &it.links) else { continue };
+                // A rival's record need not name its pages.
+                let origins = links.origins.iter().filter(|_| whose.0 != self.broker_id());
+                links.pages.iter().chain(origins).for_each(|page| has_more |= pages.insert(*page));
+            }
+            further.extend(filed.iter().filter(|_| has_more).map(|(whose, it)| (*whose, it.clone())));
             let amendments = Vec::from_iter(
                 claims.values_mut().flat_map(|it| &mut it.claims).flat_map(|it| &mut it.amendments),
             );
@@ -276,6 +304,6 @@ impl Freight {
                 filing::stories(survey, filed, claims, generation).map(|story| (story.whose(), story)),
             );
         }
-        Ok(stories)
+        Ok((stories, further))
     }
 }

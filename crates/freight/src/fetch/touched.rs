@@ -67,6 +67,8 @@ impl Touched {
             Fact::Amendment { target: Target::Claim(position), .. } => {
                 self.amended.entry((resource, entry.page)).or_default().insert(Some(position));
             }
+            // A gift that counts has a link beside an earlier claim.
+            Fact::Given { .. } => {}
             Fact::Eviction => _ = self.amended.entry((resource, entry.page)).or_default().insert(None),
         }
     }
@@ -89,7 +91,7 @@ impl Freight {
         {
             let (wants_all, facility) = (targets.contains(&None), &resource.name.label);
             for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
-                if let Fact::Claim { tag, .. } = entry.fact
+                if let Some((tag, ..)) = entry.fact.claim()
                     && (wants_all || targets.contains(&Some(entry.position)))
                 {
                     ids.add(*page, facility, tag);

@@ -19,6 +19,7 @@ use crate::model::zone::{self, ZoneRules};
 pub const DOORS_MAX: usize = 256;
 const CLOSURES_MAX: usize = 100;
 const TITLE_BYTES_MAX: usize = 200;
+const DIRECTIONS_BYTES_MAX: usize = 1000;
 /// No zone puts its clocks back by more.
 const SETBACK_MINUTES_MAX: u32 = 120;
 
@@ -63,6 +64,29 @@ pub struct Plan {
     /// What a booking may give as its `load_type`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub load_types: BTreeMap<String, LoadType>,
+    /// Where trucks are to go. Every broker can read this, as it can the next two.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// Whom to call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
+    /// What a driver should know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub instructions: Option<String>,
+}
+
+/// What a plan tells a driver.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Directions {
+    /// Where trucks are to go. Every broker can read this, as it can the next two.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// Whom to call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
+    /// What a driver should know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub instructions: Option<String>,
 }
 
 /// How long one type of load takes, and where.
@@ -96,6 +120,14 @@ pub struct Rules {
 }
 
 impl Plan {
+    pub(crate) fn directions(&self) -> Directions {
+        Directions {
+            address: self.address.clone(),
+            contact: self.contact.clone(),
+            instructions: self.instructions.clone(),
+        }
+    }
+
     pub(crate) fn rules(&self) -> Rules {
         let Self { limit_per_day, min_notice_minutes, max_days_ahead, requires_approval, .. } = *self;
         let (mut door_types, load_types) = (self.door_types.clone(), self.load_types.clone());
@@ -173,6 +205,12 @@ impl Schedule {
             is_title(&plan.name),
             "a facility's name has 1 to {TITLE_BYTES_MAX} bytes, and no control characters"
         );
+        for text in [&plan.address, &plan.contact, &plan.instructions].into_iter().flatten() {
+            require!(
+                text.len() <= DIRECTIONS_BYTES_MAX && !text.chars().any(|it| it.is_control() && it != '\n'),
+                "an address, a contact and instructions each have up to {DIRECTIONS_BYTES_MAX} bytes, and no control characters"
+            );
+        }
         let zone = zone::named(&plan.time_zone)?;
         require!(
             (5..=DAY_MINUTES).contains(&plan.slot_minutes) && plan.slot_minutes.is_multiple_of(5),

@@ -121,6 +121,7 @@ impl Freight {
         stretches.extend(survey.late_cancellations().into_iter().filter(is_shown));
         stretches
             .retain(|it| it.span.overlaps(whole) && (it.id.is_some() || schedule.doors.contains(&it.door)));
+        Box::pin(self.disown_strays(snapshot, &survey, &mut stretches)).await?;
         let place =
             |it: &Stretch| self.may_open(owner, it.holder, it.id).filter(|_| it.state != State::Queued);
         let (places, [mut holdings, mut queued, mut late_cancellations]) =
@@ -180,6 +181,35 @@ impl Freight {
         })
     }
 
+    /// Shows as the owner's own those of `stretches` that it has given to no appointment. Only a modified client makes one.
+    async fn disown_strays(
+        &self,
+        snapshot: &Snapshot,
+        survey: &Survey,
+        stretches: &mut [Stretch],
+    ) -> Result<(), Error> {
+        let mut sighted = Sighted::new();
+        for gift in stretches.iter().flat_map(|it| &it.claims).filter(|claim| claim.origin.is_some()) {
+            sighted.entry((gift.holder, Id::of_tag(gift.tag))).or_default().insert(page_of(gift));
+        }
+        if sighted.is_empty() {
+            return Ok(());
+        }
+        let stories = self.stories_at(snapshot, survey.site.id(), sighted).await?;
+        let stories = BTreeMap::from_iter(stories.iter().map(|story| (story.whose(), story)));
+        for stretch in stretches {
+            let story = stretch.id.and_then(|id| stories.get(&(stretch.holder, id)));
+            if stretch
+                .claims
+                .iter()
+                .any(|it| it.origin.is_some() && !story.is_some_and(|story| story.has_claim(it.target)))
+            {
+                (stretch.holder, stretch.id) = (survey.site.resource().owner, None);
+            }
+        }
+        Ok(())
+    }
+
     /// The present loads of those of the surveyed `appointments` that have been edited. One that has been moved to another
     /// page may have been edited outside the survey, so this reads more of the survey's `snapshot`.
     async fn edited_loads(
@@ -200,7 +230,10 @@ impl Freight {
             let whose = (claim.holder, Id::of_tag(claim.tag));
             let has_edit =
                 || claim.amendments.iter().any(|it| matches!(Remark::in_entry(it), Some(Remark::Load(_))));
-            if was_moved.get(&whose).is_some_and(|was_moved| *was_moved || has_edit()) {
+            if was_moved
+                .get(&whose)
+                .is_some_and(|was_moved| *was_moved || claim.origin.is_some() || has_edit())
+            {
                 sighted.entry(whose).or_default().insert(page_of(claim));
             }
         }

@@ -63,6 +63,19 @@ pub struct PlanChanges {
     /// All of the load types.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub load_types: Option<BTreeMap<String, LoadType>>,
+    /// As in a plan. Null or a blank removes it.
+    #[serde(deserialize_with = "text_or_blank", skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// As in a plan. Null or a blank removes it.
+    #[serde(deserialize_with = "text_or_blank", skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
+    /// As in a plan. Null or a blank removes it.
+    #[serde(deserialize_with = "text_or_blank", skip_serializing_if = "Option::is_none")]
+    pub instructions: Option<String>,
+}
+
+fn text_or_blank<'de, D: serde::Deserializer<'de>>(given: D) -> Result<Option<String>, D::Error> {
+    Ok(Some(Option::deserialize(given)?.unwrap_or_default()))
 }
 
 impl PlanChanges {
@@ -88,6 +101,9 @@ impl PlanChanges {
             requires_approval: self.requires_approval.unwrap_or(old.requires_approval),
             door_types: self.door_types.clone().unwrap_or_default(),
             load_types: self.load_types.clone().unwrap_or(old.load_types),
+            address: self.address.clone().or(old.address),
+            contact: self.contact.clone().or(old.contact),
+            instructions: self.instructions.clone().or(old.instructions),
         })
     }
 

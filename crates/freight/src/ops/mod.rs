@@ -9,6 +9,7 @@ pub mod batch;
 pub mod board;
 pub mod booking;
 pub mod changes;
+pub mod detention;
 pub mod dock;
 pub mod facility;
 pub mod follow;

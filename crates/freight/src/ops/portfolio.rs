@@ -250,8 +250,10 @@ impl Portfolio {
     /// Adds the claims among `copies`.
     pub fn add(&self, copies: &[Row]) {
         for row in copies {
-            if let Some((resource, entry @ Entry { page, fact: Fact::Claim { .. }, .. })) =
-                Entry::parse_copy(row)
+            if let Some((
+                resource,
+                entry @ Entry { page, fact: Fact::Claim { .. } | Fact::Given { .. }, .. },
+            )) = Entry::parse_copy(row)
             {
                 self.lapses.extend(Lapse::of(&resource, &entry));
                 match resource.name.kind {

@@ -168,8 +168,11 @@ impl Freight {
             let (resource, entry) =
                 Entry::parse_copy(&row).filter(|(resource, _)| resource.name.kind == Kind::Facility)?;
             match (&entry.fact, Remark::in_entry(&entry)) {
-                (Fact::Claim { tag, .. }, _) => {
-                    Some((Target::Claim(entry.position), Some((*tag, resource.name.label))))
+                (Fact::Claim { tag, .. } | Fact::Given { tag, .. }, _) => {
+                    // One that the owner has brought here may have been edited in another page.
+                    let may_be_edited = matches!(entry.fact, Fact::Given { .. });
+                    let candidate = Candidate { facility: resource.name.label, may_be_edited };
+                    Some((Target::Claim(entry.position), Some((*tag, candidate))))
                 }
                 (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, None)),
                 _ => None,
@@ -179,18 +182,19 @@ impl Freight {
             self.client().sift(&own.folder, Some((&own.after, &own.before)), at, keep).await?;
         let keep = |old: Recorded| {
             let is_within = first <= old.span.pages()[1] && old.span.pages()[0] <= last;
-            is_within.then(|| (Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label()))))
+            let candidate = Candidate { facility: old.facility.label(), may_be_edited: false };
+            is_within.then(|| (Target::Old(old.id.tag()), Some((old.id.tag(), candidate))))
         };
         rows.extend(self.old_records(height, keep).await?);
         let edits =
             BTreeSet::from_iter(rows.iter().filter(|(_, claim)| claim.is_none()).map(|(target, _)| *target));
         let mut ids = BTreeMap::new();
         for (target, claim) in rows {
-            if let Some((tag, facility)) = claim
+            if let Some((tag, Candidate { facility, may_be_edited })) = claim
                 && let Some(id) = Id::in_tag(tag)
             {
-                let it = ids.entry(id).or_insert(Candidate { facility, may_be_edited: false });
-                it.may_be_edited |= edits.contains(&target);
+                let it = ids.entry(id).or_insert(Candidate { facility, may_be_edited });
+                it.may_be_edited |= may_be_edited || edits.contains(&target);
             }
         }
         Ok(ids)

@@ -34,6 +34,8 @@ pub struct Facility {
     pub closures: Vec<Closure>,
     #[serde(flatten)]
     pub rules: crate::Rules,
+    #[serde(flatten)]
+    pub directions: crate::Directions,
     /// What an edit of this plan `replaces`.
     pub version: u64,
     /// In the answer to an edit that was allowed to strand appointments, those that the plan does not allow.
@@ -73,6 +75,7 @@ impl Facility {
             hours,
             closures,
             rules: schedule.plan.rules(),
+            directions: schedule.plan.directions(),
             version,
             stranded,
         }

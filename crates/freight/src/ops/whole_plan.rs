@@ -8,7 +8,7 @@ use crate::model::plan::Schedule;
 use crate::typed::{Reading, doors};
 use crate::{Error, Freight, Plan};
 
-/// A plan as JSON gives it. It keeps each limit or type that it leaves out, and removes one that is null, false or `{}`.
+/// A plan as JSON gives it. It keeps each limit, type or direction that it leaves out, and removes one that is null, false or empty.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "Value")]
 pub struct WholePlan {
@@ -27,7 +27,7 @@ impl TryFrom<Value> for WholePlan {
     type Error = serde_json::Error;
 
     fn try_from(given: Value) -> Result<Self, Self::Error> {
-        let (plan, empty) = (Plan::deserialize(&given)?, [json!(null), json!(false), json!({})]);
+        let (plan, empty) = (Plan::deserialize(&given)?, [json!(null), json!(false), json!({}), json!("")]);
         let removed = given.as_object().into_iter().flatten().filter(|(_, value)| empty.contains(value));
         let mut removes = Vec::from_iter(removed.map(|(name, _)| name.clone()));
         removes.sort();
@@ -38,6 +38,7 @@ impl TryFrom<Value> for WholePlan {
 impl WholePlan {
     /// The plan to save in place of `old`.
     pub(crate) fn over(&self, old: Option<&Plan>) -> Plan {
+        let directions = old.map(Plan::directions).unwrap_or_default();
         let (mut new, mut old) = (self.plan.clone(), old.map(Plan::rules).unwrap_or_default());
         old.door_types.values_mut().for_each(|doors| doors.retain(|door| new.has_door(door)));
         self.keep("limit_per_day", &mut new.limit_per_day, old.limit_per_day);
@@ -46,6 +47,9 @@ impl WholePlan {
         self.keep("requires_approval", &mut new.requires_approval, old.requires_approval);
         self.keep("door_types", &mut new.door_types, old.door_types);
         self.keep("load_types", &mut new.load_types, old.load_types);
+        self.keep("address", &mut new.address, directions.address);
+        self.keep("contact", &mut new.contact, directions.contact);
+        self.keep("instructions", &mut new.instructions, directions.instructions);
         new
     }
 

@@ -14,7 +14,7 @@ use crate::model::site::Published;
 use crate::model::time::Minute;
 use crate::model::version;
 use crate::replay::frozen::Record;
-use crate::replay::story::{ChangeKind, Placed};
+use crate::replay::story::{ChangeKind, Placed, Remarks};
 use crate::{DetailsText, Error};
 
 /// One of this broker's appointments, or a visitor's at one of its facilities.
@@ -60,12 +60,24 @@ pub struct Appointment {
     /// When it lapses or has lapsed, unless it is confirmed or approved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lapses_at: Option<String>,
-    /// When it was marked as arrived.
+    /// When the truck arrived: the time that its mark states, or else when it was marked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrived_at: Option<String>,
-    /// When it was marked as completed.
+    /// When it was completed, likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub completed_at: Option<String>,
+    /// When the log saved the mark, if `arrived_at` is a stated time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub arrival_marked_at: Option<String>,
+    /// When the log saved the mark, if `completed_at` is a stated time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub completion_marked_at: Option<String>,
+    /// From when its door is free for others, since it is completed or a no-show. `minutes` stays as it was booked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub freed_from: Option<String>,
+    /// Present, as true, if the facility's owner made its last move.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub moved_by_owner: bool,
 }
 
 /// RFC 3339, to the second. A modified client can give a hold a time that has no date.
@@ -84,6 +96,22 @@ impl Appointment {
     /// As its facility shows it. A gate's token reads that, so not even the owner's own visit has its private fields there.
     pub(crate) fn into_visit_of(self, holder: String) -> Self {
         Self { holder: Some(holder), private: None, stop: None, ..self }
+    }
+
+    /// The same, with what its `remarks` say of its marks and its last move.
+    pub(crate) fn remarked(self, remarks: &Remarks, zone: &TimeZone) -> Self {
+        let Remarks { arrived, completed, is_moved_by_owner, .. } = *remarks;
+        let [arrived_at, completed_at] = [arrived, completed].map(|it| in_zone(it?.at, zone));
+        let [arrival_marked_at, completion_marked_at] =
+            [arrived, completed].map(|it| in_zone(it?.saved?, zone));
+        Self {
+            arrived_at,
+            completed_at,
+            arrival_marked_at,
+            completion_marked_at,
+            moved_by_owner: is_moved_by_owner,
+            ..self
+        }
     }
 
     /// One that has only what `load` says.
@@ -119,7 +147,7 @@ impl Record {
 
 impl Placed {
     /// The facility's present clocks, or else those of version 1's record, or else UTC.
-    fn zone(&self) -> TimeZone {
+    pub fn zone(&self) -> TimeZone {
         let recorded = || {
             let start = jiff::fmt::temporal::Pieces::parse(&self.old.as_ref()?.record.start).ok()?;
             Some(start.to_numeric_offset()?.to_time_zone())
@@ -160,9 +188,8 @@ impl Placed {
             },
             reason: self.reason.clone(),
             lapses_at: self.hold.and_then(|hold| in_zone(hold.lapse, &zone)),
-            arrived_at: self.remarks.arrived.and_then(|time| in_zone(time, &zone)),
-            completed_at: self.remarks.completed.and_then(|time| in_zone(time, &zone)),
-            ..Appointment::carrying(load)
+            freed_from: self.freed.filter(|_| self.state.frees_time()).map(|from| from.in_zone(&zone)),
+            ..Appointment::carrying(load).remarked(&self.remarks, &zone)
         }
     }
 

@@ -58,16 +58,18 @@ impl Lineage {
             let ((log, height), this_log) = (self.in_force_since(plan, rule), self.first_generation);
             at.generation >= log && at.height.0 > height || log < this_log && this_log <= at.generation
         };
-        // An appointment takes its turn in the day's limit when it first comes to that day.
+        // An appointment takes its turn in the day's limit when it first comes to that day, unless the owner has brought it.
         let (mut first, mut turns) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for claim in
             survey.views.iter().flat_map(View::claims).filter(|it| Span::of_claim(it.area.span).overlaps(day))
         {
-            let earliest = first.entry((claim.holder, claim.tag)).or_insert(claim.target);
-            *earliest = claim.target.min(*earliest);
+            let its = (claim.target, claim.origin.is_some());
+            let earliest = first.entry((claim.holder, claim.tag)).or_insert(its);
+            *earliest = its.min(*earliest);
         }
         let turn = |it: &Stretch| {
-            first.get(&(it.holder, it.claims[0].tag)).copied().filter(|_| it.span.start >= day.start)
+            let (turn, is_given) = *first.get(&(it.holder, it.claims[0].tag))?;
+            (!is_given && it.span.start >= day.start).then_some(turn)
         };
         for stretch in stretches.iter().filter(|it| it.state.holds_door()) {
             turns
@@ -94,7 +96,8 @@ impl Lineage {
                 return Some(format!("it is beyond the limit of {limit} a day"));
             }
             let was_requested = |claim: &Claim| {
-                claim.hold.is_some_and(|hold| hold.confirmer == Party::Owner)
+                claim.origin.is_some()
+                    || claim.hold.is_some_and(|hold| hold.confirmer == Party::Owner)
                     || claim
                         .amendments
                         .iter()
@@ -106,14 +109,24 @@ impl Lineage {
                 return Some("it was booked without approval".into());
             }
             let newest = stretch.claims.iter().max_by_key(|claim| claim.target);
-            let newest = newest.filter(|claim| is_bound(Rule::Notice, claim.target))?;
+            let newest =
+                newest.filter(|claim| is_bound(Rule::Notice, claim.target) && claim.origin.is_none())?;
             let refusal = |start, time| match [0, CLOCK_LAG_MINUTES]
                 .map(|lag| schedule.check_notice(start, Minute::of_block(time).minus(lag)))
             {
                 [Err(Error::Invalid(why)), Err(_)] => Some(format!("when it was booked, {why}")),
                 _ => None,
             };
+            // An extension needs notice only for the time that it adds.
+            let is_extension = stretch
+                .claims
+                .iter()
+                .any(|it| it.time < newest.time && it.area.span.start() < newest.area.span.start());
+            let added = claimed_from.get(&(newest.holder, newest.tag, newest.time)).filter(|_| is_extension);
             let (start, made) = (stretch.span.start, newest.time?);
+            if added.is_some_and(|added| refusal(*added, made).is_none()) {
+                return None;
+            }
             // A move that only gives up the first of its time makes no claim.
             let was_shortened = || {
                 claimed_from

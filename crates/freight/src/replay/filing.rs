@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{Area, Claim, Entry, Fact, Lane, Old, Page, Position, Sheet, Tag, Target, View};
+use proofs::claims::{Area, Claim, Entry, Lane, Old, Page, Position, Sheet, Tag, Target, View};
 use proofs::{BrokerId, Time};
 
 use crate::State;
@@ -13,12 +13,14 @@ use crate::model::remark::Remark;
 use crate::replay::by_tag::ByTag;
 use crate::replay::frozen::Recorded;
 use crate::replay::generation::Generation;
+use crate::replay::moves;
 use crate::replay::story::{Claimed, Story};
 use crate::replay::stretch::page_of;
 use crate::replay::survey::Survey;
 use crate::replay::swept::settle;
 
 /// What a broker's own rows say of one of its appointments.
+#[derive(Clone)]
 pub struct Filed {
     pub facility: Name,
     pub pages: BTreeSet<Page>,
@@ -111,16 +113,18 @@ pub fn claims_of(
                 claim.amendments.insert(index, ruling.clone());
             }
             if let Ok(made) = entries.binary_search_by_key(&claim.target, |it| Target::Claim(it.position))
-                && let Entry { fact: Fact::Claim { hold, .. }, protocol, .. } = entries[made]
+                && let Some((_, hold, _)) = entries[made].fact.claim()
             {
                 claimed.holds.extend(hold.map(|hold| (claim.target, hold)));
-                claimed.protocols.insert(claim.target, protocol);
+                claimed.protocols.insert(claim.target, entries[made].protocol);
             }
             claimed.claims.push(claim);
         }
     }
-    for ((holder, _), claimed) in &mut all {
-        settle(&mut claimed.claims, survey.site.resource().owner, survey.expelled.contains(holder));
+    let owner = survey.site.resource().owner;
+    for (whose, claimed) in &mut all {
+        claimed.links = moves::follow(&mut claimed.claims, &filed[whose].pages, owner);
+        settle(&mut claimed.claims, owner, survey.expelled.contains(&whose.0));
     }
     all
 }
@@ -133,8 +137,9 @@ pub fn stories(
     generation: &Generation,
 ) -> impl Iterator<Item = Story> {
     let waits = Arc::default();
-    filed.into_iter().filter_map(move |(whose, Filed { pages, booked, old, .. })| {
+    filed.into_iter().filter_map(move |(whose, Filed { mut pages, booked, old, .. })| {
         let mut claimed = claims.remove(&whose).unwrap_or_default();
+        pages.extend(&claimed.links.pages);
         claimed.claims.retain(|claim| pages.contains(&page_of(claim)));
         Story::new(whose, (survey.clone(), Arc::clone(&waits)), (booked, old), claimed, generation.clone())
     })

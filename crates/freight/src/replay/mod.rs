@@ -9,6 +9,8 @@ pub mod by_tag;
 pub mod filing;
 pub mod frozen;
 pub mod generation;
+pub mod marks;
+pub mod moves;
 pub mod pallets;
 pub mod parts;
 pub mod run;

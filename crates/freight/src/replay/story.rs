@@ -20,10 +20,11 @@ use crate::model::name::{Id, Name};
 use crate::model::notice::Notice;
 use crate::model::remark::Remark;
 use crate::model::site::Site;
-use crate::model::time::Span;
+use crate::model::time::{Minute, Span};
 use crate::model::version;
 use crate::replay::frozen::Recorded;
 use crate::replay::generation::Generation;
+use crate::replay::moves::{Links, vacated};
 use crate::replay::stretch::{is_confirmation, is_holders, page_of};
 use crate::replay::survey::Survey;
 use crate::replay::timeline::{self, Waits, ended, lapse, made};
@@ -55,6 +56,8 @@ pub struct Story {
     /// Oldest first, and never empty.
     steps: Vec<Step>,
     generation: Generation,
+    /// See [`Links::count`].
+    pub links: usize,
 }
 
 /// Every claim that an appointment has had.
@@ -65,6 +68,7 @@ pub struct Claimed {
     pub holds: BTreeMap<Target, Hold>,
     /// The protocol version that wrote each.
     pub protocols: BTreeMap<Target, Protocol>,
+    pub links: Links,
 }
 
 /// What one transaction did, or a lapse.
@@ -79,11 +83,21 @@ struct Step {
     lapsed: Option<Hold>,
     /// Whether it took or released any time.
     has_moved: bool,
+    /// Whether the owner placed it: by a move, or by taking anew the time that a mark had freed.
+    is_placed: bool,
+    /// Whether that was a move.
+    is_owners_move: bool,
+    /// Whether the owner vacated any time.
+    vacates: bool,
+    /// The start of the time that has been vacated, and not taken anew.
+    freed: Option<Minute>,
+    /// The time that its mark states.
+    stated: Option<Time>,
     /// The owner's last notice since the holder's last change.
     notice: Option<Notice>,
     /// Whether the owner has released any time, or let any lapse, since the holder's last change.
     is_cut: bool,
-    /// The time of the holder's last change.
+    /// The time of the holder's last change, or of the owner's last move.
     changed: Time,
     /// Which party confirmed a hold.
     confirmed: Option<Party>,
@@ -96,15 +110,26 @@ struct Step {
     remarks: Remarks,
 }
 
+/// When a truck arrived, or was completed.
+#[derive(Clone, Copy)]
+pub struct Marked {
+    /// By the owner's word, or else by the log's clock.
+    pub at: Time,
+    /// When the log saved the mark, if that states a time.
+    pub saved: Option<Time>,
+}
+
 /// What the [remarks](Remark) up to some revision add up to.
 #[derive(Clone, Default)]
 pub struct Remarks {
     /// Arrived, completed or a no-show.
     pub mark: Option<State>,
-    pub arrived: Option<Time>,
-    pub completed: Option<Time>,
+    pub arrived: Option<Marked>,
+    pub completed: Option<Marked>,
     /// The two times that a no-show has hidden. The next mark brings them back.
-    pub hidden: (Option<Time>, Option<Time>),
+    pub hidden: (Option<Marked>, Option<Marked>),
+    /// Whether the owner made the last move.
+    pub is_moved_by_owner: bool,
     /// The sealed reason of the owner's last ruling.
     pub reason: Option<Value>,
     /// The sealed load, if that has been edited.
@@ -121,6 +146,7 @@ pub struct Remarks {
 pub enum ChangeKind {
     #[default]
     Booked,
+    /// Its holder or the facility's owner gave it another door, start or length.
     Moved,
     Cancelled,
     /// The facility's owner saved a plan that does not allow it, or took back some of its time.
@@ -160,7 +186,8 @@ impl Step {
 
     /// The remarks after this step, whose own have only its reason so far.
     fn remarks_after(&self, mut remarks: Remarks) -> Remarks {
-        let now = Some(self.moment.time);
+        let now = Some(Marked { at: self.moment.time, saved: None });
+        let stated = self.stated.map(|at| Marked { at, saved: Some(self.moment.time) });
         let hidden = if self.ruled.is_some() { std::mem::take(&mut remarks.hidden) } else { (None, None) };
         let arrived = remarks.arrived.or(hidden.0);
         if self.ruled == Some(State::NoShow) && self.keeps_times {
@@ -168,14 +195,16 @@ impl Step {
         }
         (remarks.mark, remarks.arrived, remarks.completed) = match self.ruled {
             Some(State::Booked) => (None, None, None),
-            Some(State::Arrived) => (self.ruled, arrived.or(now), None),
-            Some(State::Completed) => (self.ruled, arrived, hidden.1.or(now)),
+            Some(State::Arrived) => (self.ruled, stated.or(arrived).or(now), None),
+            Some(State::Completed) => (self.ruled, arrived, stated.or(hidden.1).or(now)),
             Some(State::NoShow) => (self.ruled, None, None),
             _ => (remarks.mark, remarks.arrived, remarks.completed),
         };
         if self.ruled.is_some() || self.by_holder {
             remarks.reason = self.remarks.reason.clone();
         }
+        remarks.is_moved_by_owner =
+            self.is_owners_move || remarks.is_moved_by_owner && !(self.by_holder && self.has_moved);
         remarks.is_load_in_version |= self.remarks.is_load_in_version;
         Remarks { load: sealed(&self.edit).or(remarks.load), ..remarks }
     }
@@ -208,10 +237,12 @@ pub struct Placed {
     pub version: u64,
     /// It has no position if version 1 made this revision, or if that [is a lapse](Self::is_lapse).
     pub moment: Moment,
-    /// The time of the holder's last change.
+    /// The time of the holder's last change, or of the owner's last move.
     pub changed: Time,
     /// Why it lacks some of the time that its holder booked.
     pub loss: Option<String>,
+    /// The start of the time that its mark has freed. That time is still part of `span`.
+    pub freed: Option<Minute>,
     /// Why the owner last said that the plan does not allow it.
     pub notice: Option<String>,
     /// Its live claims, in the newest revision only. Version 1's may be live and have no time left.
@@ -257,14 +288,18 @@ impl Story {
         (holder, id): (BrokerId, Id),
         (survey, waits): (Arc<Survey>, Arc<OnceLock<Waits>>),
         (booked, old): (Option<Booked>, Option<Recorded>),
-        Claimed { claims, holds, protocols }: Claimed,
+        Claimed { claims, holds, protocols, links }: Claimed,
         generation: Generation,
     ) -> Option<Self> {
         let mut steps = BTreeMap::<Moment, Step>::new();
-        for moment in claims.iter().map(made).chain(old.as_ref().map(|_| Moment::default())) {
-            steps.insert(moment, Step { by_holder: true, has_moved: true, ..Step::default() });
+        let takes = claims.iter().map(|claim| (made(claim), claim.origin.is_none()));
+        for (moment, by_holder) in takes.chain(old.as_ref().map(|_| (Moment::default(), true))) {
+            steps.insert(moment, Step { by_holder, has_moved: true, ..Step::default() });
         }
-        for claim in &claims {
+        // A page shows the mark beside a gift, so that one counts here too, whatever else its transaction rules.
+        let mut in_order = Vec::from_iter(&claims);
+        in_order.sort_by_key(|claim| claim.origin.map(|_| claim.target));
+        for claim in in_order {
             if let Some((moment, hold)) = lapse(claim) {
                 steps.entry(moment).or_default().lapsed = Some(hold);
             }
@@ -279,12 +314,21 @@ impl Story {
                     let step = steps.entry(entry.moment()).or_default();
                     match remark {
                         Some(Remark::Ruling(state, why)) => {
-                            (step.ruled, step.remarks.reason) = (Some(state), sealed(why));
+                            let is_beside_gift = claim.target == Target::Claim(entry.position);
+                            let given = step.remarks.reason.take().filter(|_| is_beside_gift);
+                            (step.ruled, step.remarks.reason) = (Some(state), sealed(why).or(given));
                             step.keeps_times = entry.protocol.has(Rule::NoShowsKeepTimes);
                         }
                         Some(Remark::IN_VERSION) => step.remarks.is_load_in_version = true,
                         Some(Remark::Load(piece)) => step.edit.extend(piece),
-                        None => {}
+                        Some(Remark::Stated(time)) => step.stated = Some(time),
+                        Some(Remark::Link(_) | Remark::Replaced) | None => {}
+                    }
+                    if let Some(span) =
+                        vacated(entry).and_then(|area| area.span.intersection(claim.area.span))
+                    {
+                        step.vacates = true;
+                        step.freed = step.freed.into_iter().chain([Minute::of_claim(span.start())]).min();
                     }
                     step.confirmed = step.confirmed.or(is_confirmation(entry).then(|| entry.party()));
                     step.by_holder |= is_holders(entry);
@@ -310,23 +354,34 @@ impl Story {
             states: OnceLock::new(),
             steps: Vec::new(),
             generation,
+            links: links.count,
         };
         let says_stranded = |step: &Step| matches!(step.notice, Some(Notice::Stranded(_)));
         for (moment, mut step) in steps {
             // The owner and the holder may both note one edit.
             let is_known = story.steps.last().is_some_and(|last| says_stranded(last) == says_stranded(&step));
-            let is_note = !step.by_holder && !step.has_moved && !step.has_act() && step.lapsed.is_none();
+            let freed = story.steps.last().and_then(|last| last.freed);
+            if let Some(has_new_place) = links.moves.get(&moment) {
+                (step.is_placed, step.is_owners_move) = (true, *has_new_place || freed.is_none());
+            }
+            let has_time = step.has_moved || step.is_placed || step.vacates;
+            let is_note = !step.by_holder && !has_time && !step.has_act() && step.lapsed.is_none();
             if is_note && (is_known || step.notice.is_none()) {
                 continue;
             }
-            // An owner evicts its own appointment by rows that it signs as the holder.
-            step.by_holder &= step.ruled.is_none();
+            // An owner evicts or moves its own appointment by rows that it signs as the holder.
+            step.by_holder &= step.ruled.is_none() && !step.is_placed;
+            if !(step.is_placed || step.by_holder && step.has_moved) {
+                step.freed = step.freed.into_iter().chain(freed).min();
+            }
             (step.moment, step.sequence) = (moment, story.sequence_in(story.generation.at(moment)));
-            match story.steps.last().filter(|_| !step.by_holder) {
+            match story.steps.last().filter(|_| !step.by_holder && !step.is_owners_move) {
                 Some(last) => {
                     step.notice = step.notice.or_else(|| last.notice.clone());
-                    (step.is_cut, step.changed) =
-                        (last.is_cut || step.has_moved || step.lapsed.is_some(), last.changed);
+                    (step.is_cut, step.changed) = (
+                        last.is_cut || step.has_moved && !step.is_placed || step.lapsed.is_some(),
+                        last.changed,
+                    );
                 }
                 None => (step.notice, step.changed) = (None, moment.time),
             }
@@ -395,7 +450,30 @@ impl Story {
 
     /// The first moment after revision `index` at which the appointment's time changed.
     pub fn moved_after(&self, index: usize) -> Option<Moment> {
-        self.steps[index + 1..].iter().find(|step| step.has_moved).map(|step| step.moment)
+        self.steps[index + 1..].iter().find(|step| step.has_moved || step.vacates).map(|step| step.moment)
+    }
+
+    /// When a mark freed the time that revision `index` lacks, if it lacks any.
+    pub fn freed_at(&self, index: usize) -> Option<Moment> {
+        self.steps[..=index]
+            .iter()
+            .rev()
+            .take_while(|step| step.freed.is_some())
+            .last()
+            .map(|step| step.moment)
+    }
+
+    pub fn has_claim(&self, target: Target) -> bool {
+        self.claims.iter().any(|claim| claim.target == target)
+    }
+
+    /// Where its holder first signed a claim of it. Version 1 has left no such row.
+    pub fn origin(&self) -> Option<(claims::Page, Position)> {
+        let own = |claim: &Claim| match claim.target {
+            Target::Claim(position) if claim.origin.is_none() => Some((page_of(claim), position)),
+            _ => None,
+        };
+        self.claims.iter().filter_map(own).min_by_key(|(_, position)| *position)
     }
 
     pub fn revisions(&self) -> Vec<Placed> {
@@ -412,15 +490,20 @@ impl Story {
         self.revision(self.last())
     }
 
-    /// The appointment as its holder last booked, moved or cancelled it, whatever the facility's owner has done since.
+    /// The appointment as its holder last booked, moved or cancelled it, whatever the facility's owner has done since. To extend a
+    /// running visit is none of those.
     pub fn as_holder_left(&self) -> Placed {
-        self.revision(self.steps.iter().rposition(|step| step.by_holder).unwrap_or(0))
+        let own = (1..self.steps.len()).rev().filter(|index| self.steps[*index].by_holder);
+        let is_extension = |it: &Placed| {
+            it.state.is_mark() || it.state.holds_door() && it.span.start.time() <= it.moment.time
+        };
+        own.map(|index| self.revision(index)).find(|it| !is_extension(it)).unwrap_or_else(|| self.revision(0))
     }
 
     /// Where the appointment was after revision `index`, or where it last was if it had ended.
     fn stretch_after(&self, index: usize) -> Option<(claims::Lane, Span)> {
-        let live =
-            self.claims.iter().take_while(|_| index + 1 == self.steps.len()).flat_map(|claim| &claim.live);
+        let is_all_live = index + 1 == self.steps.len() && self.steps[index].freed.is_none();
+        let live = self.claims.iter().take_while(|_| is_all_live).flat_map(|claim| &claim.live);
         first_stretch(live.cloned().collect()).or_else(|| {
             self.stretches.get_or_init(|| timeline::stretches(&self.claims, self.moments()))[index]
         })
@@ -494,15 +577,16 @@ impl Story {
         let mut claims = Vec::from_iter(
             self.claims.iter().take_while(|_| is_newest).filter(|claim| claim.is_live()).cloned(),
         );
-        let cut = step.is_cut.then(|| "the facility's owner has taken back some of its time".to_owned());
+        let is_cut = step.is_cut || step.freed.is_some() && !state.frees_time();
+        let cut = is_cut.then(|| "the facility's owner has taken back some of its time".to_owned());
         let notice = if let Some(Notice::Stranded(why)) = &step.notice { Some(why.clone()) } else { None };
         let change = match state {
             State::Cancelled => ChangeKind::Cancelled,
             State::Evicted => ChangeKind::Evicted,
             State::Lapsed => ChangeKind::Lapsed,
             _ if step.sequence == 0 => ChangeKind::Booked,
-            _ if step.by_holder => ChangeKind::Moved,
-            _ if step.has_act() && !step.has_moved && self.tells_nothing_new(index) => {
+            _ if step.by_holder || step.is_owners_move => ChangeKind::Moved,
+            _ if step.has_act() && (!step.has_moved || step.is_placed) && self.tells_nothing_new(index) => {
                 match (step.confirmed, step.ruled) {
                     (Some(Party::Holder), None) => ChangeKind::Confirmed,
                     (Some(_), _) => ChangeKind::Approved,
@@ -544,6 +628,7 @@ impl Story {
             version,
             moment: step.moment,
             changed: step.changed,
+            freed: step.freed,
             notice,
             claims,
             sealed: self.sealed.clone(),

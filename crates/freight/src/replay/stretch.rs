@@ -46,7 +46,7 @@ pub fn is_eviction_ruling(entry: &Entry, owner: BrokerId) -> bool {
     matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Evicted, _)))
 }
 
-/// Whether `entry` is part of its holder's own booking, move or cancellation. Only those accept the plan in force.
+/// Whether `entry` is part of its holder's own booking, move or cancellation.
 pub fn is_holders(entry: &Entry) -> bool {
     entry.party() == Party::Holder
         && Notice::in_entry(entry).is_none()
@@ -54,9 +54,15 @@ pub fn is_holders(entry: &Entry) -> bool {
         && !is_confirmation(entry)
 }
 
-/// When the holder last changed any of `claims`. That is time 0 if it has not since version 1.
+/// Whether `entry` is part of either party's move, or of the holder's booking or cancellation.
+fn accepts_plan(entry: &Entry) -> bool {
+    is_holders(entry)
+        || entry.party() == Party::Owner && matches!(Remark::in_entry(entry), Some(Remark::Link(_)))
+}
+
+/// When either party last placed any of `claims`. That is time 0 if it has not since version 1.
 pub fn last_changed(claims: &[Arc<Claim>]) -> Time {
-    let amended = claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| is_holders(entry));
+    let amended = claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| accepts_plan(entry));
     amended
         .map(|entry| entry.time)
         .chain(claims.iter().filter_map(|claim| claim.time))
@@ -149,7 +155,7 @@ fn abridged(claim: &Claim, owner: BrokerId) -> Claim {
     let word = word_on_clocks(std::slice::from_ref(claim), owner).map(|(entry, _)| entry.position);
     let kinds: [&dyn Fn(&Entry) -> bool; 6] = [
         &is_confirmation,
-        &is_holders,
+        &accepts_plan,
         &|entry| Notice::in_entry(entry).is_some(),
         &|entry| Some(entry.position) == mark,
         &|entry| Some(entry.position) == word,
@@ -198,7 +204,7 @@ impl Stretch {
     /// What the holder was last told about it, unless the holder has changed it since.
     pub fn notice(&self) -> Option<Notice> {
         let entries = self.claims.iter().flat_map(|claim| &claim.amendments);
-        let telling = entries.filter(|entry| is_holders(entry) || Notice::in_entry(entry).is_some());
+        let telling = entries.filter(|entry| accepts_plan(entry) || Notice::in_entry(entry).is_some());
         telling.max_by_key(|entry| entry.position).and_then(Notice::in_entry)
     }
 }
@@ -236,12 +242,10 @@ impl Survey {
     /// The time that holders gave up only once it had begun, in order of start.
     pub fn late_cancellations(&self) -> Vec<Stretch> {
         let all = self.views.iter().flat_map(|view| view.claims());
-        // An owner evicts its own appointment by releases that it signs as the holder.
-        let rulings = self
-            .sheets
-            .iter()
-            .flat_map(Sheet::counted)
-            .filter(|it| is_eviction_ruling(it, self.site.resource().owner));
+        // An owner evicts or moves its own appointment by releases that it signs as the holder.
+        let rulings = self.sheets.iter().flat_map(Sheet::counted).filter(|it| {
+            matches!(Remark::valid_in(it, self.site.resource().owner), Some(Remark::Ruling(..)))
+        });
         let evictions = BTreeSet::from_iter(rulings.map(Entry::moment));
         let areas = all
             .flat_map(|claim| released(claim).into_iter().map(move |(entry, area)| (entry, claim, area)))

@@ -39,13 +39,19 @@ pub fn made(claim: &Claim) -> Moment {
     Moment { time: claim.time.unwrap_or_default(), position: Some(Position { row: 0, ..position }) }
 }
 
-/// The partial releases of `claim` at `lane`, oldest first.
-fn cuts(claim: &Claim, lane: Lane) -> impl DoubleEndedIterator<Item = (Moment, claims::Span)> {
-    claim.amendments.iter().filter_map(move |entry| match &entry.fact {
-        Fact::Amendment { edit: Edit::Release(Some(Area { span, lanes })), .. } if lanes.contains(lane) => {
-            Some((entry.moment(), span.intersection(claim.area.span)?))
-        }
-        _ => None,
+/// The partial releases of `claim` at `lane`, oldest first. Vacated time is free for others, and is still part of the appointment.
+fn cuts(
+    claim: &Claim,
+    lane: Lane,
+    with_vacated: bool,
+) -> impl DoubleEndedIterator<Item = (Moment, claims::Span)> {
+    claim.amendments.iter().filter_map(move |entry| {
+        let Area { span, lanes } = match &entry.fact {
+            Fact::Amendment { edit: Edit::Release(Some(area)), .. } => area,
+            Fact::Amendment { edit: Edit::Vacate(area), .. } if with_vacated => area,
+            _ => return None,
+        };
+        Some((entry.moment(), span.intersection(claim.area.span).filter(|_| lanes.contains(lane))?))
     })
 }
 
@@ -73,7 +79,7 @@ pub fn waits(view: &View) -> Waits {
         taken_until.fill(Moment::default());
         for claim in claims {
             own_until[minutes(claim.area.span)].fill(ended(claim).unwrap_or(NEVER));
-            cuts(claim, lane).rev().for_each(|(moment, span)| own_until[minutes(span)].fill(moment));
+            cuts(claim, lane, true).rev().for_each(|(moment, span)| own_until[minutes(span)].fill(moment));
             let mut until = waits.get(&claim.target).copied().unwrap_or_default();
             for minute in minutes(claim.area.span) {
                 until = until.max(taken_until[minute].min(own_until[minute]));
@@ -91,7 +97,7 @@ pub fn stretches(claims: &[Claim], moments: impl Iterator<Item = Moment>) -> Vec
     let mut events = Vec::new();
     for (nth, claim) in claims.iter().enumerate() {
         let Some(lane) = claim.area.lanes.iter().next() else { continue };
-        let cuts = cuts(claim, lane).chain(ended(claim).map(|moment| (moment, claim.area.span)));
+        let cuts = cuts(claim, lane, false).chain(ended(claim).map(|moment| (moment, claim.area.span)));
         events.push((made(claim), nth, lane, None));
         events.extend(cuts.map(|(moment, cut)| (moment, nth, lane, Some(cut))));
     }

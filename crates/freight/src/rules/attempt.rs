@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use proofs::claims::{self, Claim, Claims, GUARDS_MAX, Guard, Label, PUBLICATIONS_MAX, Page, Resource, View};
 use proofs::codec::List;
 use proofs::row::Row;
-use proofs::{BrokerId, Folder, Height, Key, Protocol, Time, Value};
+use proofs::{BrokerId, Folder, Height, Key, Protocol, Rule, Time, Value};
 
 use crate::model::ask::Ask;
 use crate::model::keyring::Keyring;
@@ -221,6 +221,27 @@ impl Attempt<'_> {
     pub fn require_fresh(&self) -> Result<(), Stop> {
         self.draft.borrow_mut().needs_fresh_reads = true;
         or_need(self.is_fresh.then_some(()), || Need::Fresh)
+    }
+
+    /// Refuses `what` unless the log has that `rule` of protocol version 4.
+    pub fn require_rule(&self, rule: Rule, what: &str) -> Result<(), Stop> {
+        if self.protocol.has(rule) {
+            return Ok(());
+        }
+        self.require_fresh()?;
+        Err(Error::Conflict(format!(
+            "{what} cannot be saved until the federation runs protocol version 4, since gateways of release 0.2.0 would lose or \
+             misread that. Finish the upgrade by running `harborline upgrade ready` for each peer"
+        ))
+        .into())
+    }
+
+    /// Refuses a `load` of which release 0.2.0 would drop a part if it edited that.
+    pub fn check_storable(&self, load: &Load) -> Result<(), Stop> {
+        match load.private.is_some() || load.stop.is_some() {
+            true => self.require_rule(Rule::NewFreightFields, "a stop or a private field"),
+            false => Ok(()),
+        }
     }
 
     pub fn secret(&self) -> Result<&SealingKey, Stop> {

@@ -134,6 +134,7 @@ impl Attempt<'_> {
         (planned, ended): (&[Spot], &[Claim]),
         guards: Vec<Guard>,
     ) -> Result<Placing, Stop> {
+        self.check_storable(&order.load)?;
         let (survey, candidates) = self.candidates_for(survey, (id, &order.wanted), planned)?;
         require!(
             order.hold_seconds.is_none() || !candidates.needs_approval(),

@@ -43,6 +43,16 @@ pub struct Wanted {
     load_type: Option<Name>,
     /// The door that a move leaves.
     present: Option<Name>,
+    waiver: Option<Waiver>,
+}
+
+/// Why a move may have a start that has passed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Waiver {
+    /// The holder adds time from this minute on, and only that time needs notice.
+    Extension(Minute),
+    /// The owner makes it, and is bound by neither notice nor limit.
+    Owner,
 }
 
 /// The starts and the doors that the plan allows, best first. There is at least one start.
@@ -54,6 +64,7 @@ pub struct Candidates {
     /// What keeps the broker's other bookings from taking it past the facility's limit meanwhile.
     guards: Vec<Guard>,
     needs_approval: bool,
+    may_have_begun: bool,
 }
 
 /// A booking or a move that has been decided, but for the start and the door that the seats will give it.
@@ -88,12 +99,20 @@ impl Wanted {
     ) -> Result<Self, Error> {
         let start = parsing.or(Minute::parse(start), || Minute::stored(start))?;
         let door = door.map(|door| Name::new("door", door)).transpose()?;
-        Ok(Self { start, latest: start, minutes, door, load_type: None, present: None })
+        Ok(Self { start, latest: start, minutes, door, load_type: None, present: None, waiver: None })
     }
 
     /// For a search, which has no one start.
     pub fn at_any_time(minutes: Option<u32>, load_type: Option<Name>) -> Self {
-        Self { start: Minute::NEVER, latest: Minute::NEVER, minutes, door: None, load_type, present: None }
+        Self {
+            start: Minute::NEVER,
+            latest: Minute::NEVER,
+            minutes,
+            door: None,
+            load_type,
+            present: None,
+            waiver: None,
+        }
     }
 
     /// The same for `load`, at any start up to `latest`.
@@ -117,6 +136,18 @@ impl Wanted {
         let load_type = load.and_then(Load::type_name).filter(is_known);
         let minutes = self.minutes.or(load_type.is_none().then_some(minutes));
         Self { minutes, load_type, present: Some(door.clone()), ..self.clone() }
+    }
+
+    /// For a move of a visit at `present` to just that time, at `door` or else at any that can replace the present one.
+    pub fn waiving(waiver: Waiver, present: &Name, span: Span, door: Option<Name>) -> Self {
+        let (start, minutes, present) = (span.start, Some(span.minutes()), Some(present.clone()));
+        Self { start, latest: start, minutes, door, load_type: None, present, waiver: Some(waiver) }
+    }
+
+    /// The longer time that it asks for, if it keeps that `door` and the start of `span`.
+    pub fn extension_of(&self, door: &Name, span: Span) -> Option<Span> {
+        let longer = Span::new(span.start, self.minutes.filter(|minutes| *minutes > span.minutes())?);
+        (!self.is_window() && self.is_met_by(door, longer)).then_some(longer)
     }
 
     /// The same for every spelling of the start, the length and the door.
@@ -224,7 +255,11 @@ impl Candidates {
         let schedule = &published.schedule;
         let (site, (minutes, doors)) = (survey.site.clone(), wanted.fitted(schedule)?);
         let at = |span: Span| {
-            schedule.check_notice(span.start, now)?;
+            match wanted.waiver {
+                None => schedule.check_notice(span.start, now)?,
+                Some(Waiver::Extension(added)) => schedule.check_notice(added, now)?,
+                Some(Waiver::Owner) => {}
+            }
             let open =
                 doors.iter().filter(|door| schedule.check_no_closure(&schedule.doors[**door], span).is_ok());
             let mut lanes = Vec::with_capacity(doors.len());
@@ -241,7 +276,9 @@ impl Candidates {
         let cell = schedule.cell_minutes();
         let later = Span { start: wanted.start.floor(cell).plus(cell), end: wanted.latest.plus(1) };
         let later = schedule.spans(later, minutes.unwrap_or_default(), now);
-        let first = schedule.span(wanted.start, minutes.unwrap_or_default(), now);
+        let may_have_begun = wanted.waiver.is_some();
+        let after = if may_have_begun { wanted.start.minus(1) } else { now };
+        let first = schedule.span(wanted.start, minutes.unwrap_or_default(), after);
         let mut starts = Vec::from_iter(later.iter().filter_map(|span| at(*span).ok()));
         match first.clone().and_then(at) {
             Ok(first) => starts.insert(0, first),
@@ -252,7 +289,14 @@ impl Candidates {
             }
             Err(_) => {}
         }
-        Ok(Self { site, schedule: schedule.clone(), starts, guards: Vec::new(), needs_approval: false })
+        Ok(Self {
+            site,
+            schedule: schedule.clone(),
+            starts,
+            guards: Vec::new(),
+            needs_approval: false,
+            may_have_begun,
+        })
     }
 
     /// The earliest start, and the best door then.
@@ -338,6 +382,7 @@ impl Placing {
         }
         // It may be held up on its way, and nothing is booked in the past.
         let starts = taking.takes.iter().flat_map(|take| take.wishes.iter().map(|wish| wish.span().start()));
+        let starts = starts.filter(|_| !candidates.may_have_begun);
         taking.deadline = starts.map(|start| Minute::of_claim(start).time()).chain(taking.deadline).min();
         candidates.starts.truncate(1);
         Ok(Self {
@@ -417,7 +462,9 @@ impl Placing {
     fn show(&self, (span, lane): (claims::Span, Lane), load: Option<Load>) -> Appointment {
         let Self { id, candidates: Candidates { schedule, .. }, hold, sequence, .. } = self;
         let door = self.door_of(lane);
-        let (span, state) = (Span::of_claim(span), State::awaiting(hold.map(|hold| hold.confirmer)));
+        let mark = self.remarks.mark.filter(|_| hold.is_none());
+        let (span, state) =
+            (Span::of_claim(span), mark.unwrap_or(State::awaiting(hold.map(|hold| hold.confirmer))));
         Appointment {
             id: id.digits(),
             facility: schedule.id.to_string(),
@@ -429,7 +476,7 @@ impl Placing {
             sequence: *sequence,
             version: self.remarks.in_version(story::version(*id, door, span, state, *sequence)),
             lapses_at: hold.and_then(|hold| in_zone(hold.lapse, &schedule.zone)),
-            ..Appointment::carrying(load)
+            ..Appointment::carrying(load).remarked(&self.remarks, &schedule.zone)
         }
     }
 }
@@ -460,7 +507,7 @@ impl Attempt<'_> {
                 candidates.starts.iter_mut().filter(|(span, _)| span.intersection(spot.span).is_some());
             overlapping.for_each(|(_, lanes)| lanes.retain(|each| *each != spot.lane));
         }
-        let Some(limit) = schedule.plan.limit_per_day else {
+        let Some(limit) = schedule.plan.limit_per_day.filter(|_| wanted.waiver != Some(Waiver::Owner)) else {
             return Ok((self.widened(survey, candidates.reach())?, candidates));
         };
 

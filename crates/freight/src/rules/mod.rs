@@ -9,6 +9,7 @@
 //! | a holder's change | `move_to`, `cancel`, `confirm`, `edit_load` | [`moving`] |
 //! | a stop that is to match a firm's own record | `sync` | [`stop`] |
 //! | an owner's approval, mark or eviction | `rule` | [`ruling`] |
+//! | an owner's move | `move_visit` | [`visit`] |
 //! | an edit of a plan | `save_plan` | [`plan`] |
 //! | a holder's note of a stranding | `note_untold` | [`notes`] |
 //! | a run's size, and its pallets | `resize`, `book_space`, `release_space`, `evict_space` | [`space`] |
@@ -35,6 +36,7 @@ pub mod taking;
 pub mod trip;
 pub mod turns;
 pub mod twin;
+pub mod visit;
 
 #[cfg(test)]
 mod tests;

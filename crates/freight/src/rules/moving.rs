@@ -1,6 +1,7 @@
 //! Deciding a holder's changes to an appointment. A move or a cancellation amends every live claim of the appointment, and so
 //! conflicts with any other change to it.
 
+use proofs::Rule;
 use proofs::claims::{
     self, Against, Amendment, Area, Claim, Claims, Edit, Guard, Hold, Lane, Note, Party, Refusal, Wish,
 };
@@ -8,6 +9,7 @@ use proofs::codec::List;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::error::require;
 use crate::model::ask::Decision;
 use crate::model::booked::MovedTo;
 use crate::model::load::Load;
@@ -20,11 +22,14 @@ use crate::model::{keys, time};
 use crate::replay::story::{self, LEAP, Placed, Remarks, Story};
 use crate::replay::stretch::{outside, page_of};
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
-use crate::rules::doors::{Placing, Wanted};
+use crate::rules::doors::{Placing, Waiver, Wanted};
 use crate::rules::room::list;
 use crate::rules::taking::{FreeSpace, amend};
 use crate::rules::twin;
 use crate::{ChangeKind, Details, Error, State};
+
+/// Either party may move an appointment until so long after its end, for a truck that is late or overruns.
+pub const LATE_MINUTES_MAX: u32 = 12 * 60;
 
 /// Where an appointment is to go, at the same facility.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -35,7 +40,7 @@ pub struct MoveRequest {
     pub start: String,
     /// Without it, the present door if that is free, and else the first that is.
     pub door: Option<String>,
-    /// Without it, as long as before.
+    /// Without it, as long as before. The present start with more minutes extends a visit that is running.
     #[schema(minimum = 1, maximum = 1440)]
     #[serde(default, deserialize_with = "crate::model::number::whole_or_none")]
     pub minutes: Option<u32>,
@@ -139,6 +144,32 @@ impl Placed {
         if self.claims.is_empty() { Err(self.why_gone()) } else { Ok(()) }
     }
 
+    /// See [`Remark::Replaced`].
+    pub fn is_replaced(&self) -> bool {
+        let mut notes = self.claims.iter().flat_map(|claim| &claim.amendments);
+        notes.any(|note| Remark::valid_in(note, self.site.resource().owner) == Some(Remark::Replaced))
+    }
+
+    /// Fails if it is too late `now` for either party to move it.
+    pub fn check_not_too_late(&self, now: time::Minute) -> Result<(), Error> {
+        let why = match self.is_replaced() {
+            true => "has ended, and its stop has been given another or has been cancelled".into(),
+            false if now < self.span.end.plus(LATE_MINUTES_MAX) => return Ok(()),
+            false => format!("has ended over {} hours ago", LATE_MINUTES_MAX / 60),
+        };
+        Err(Error::Conflict(format!("appointment {} {why}, so it can no longer be moved", self.id)))
+    }
+
+    /// What an answer of "taken" to a move rests on, besides the new time: the appointment's door and length.
+    pub fn grounds(&self) -> impl Iterator<Item = Guard> {
+        let (resource, against) = (self.site.resource(), Against::RowsOf(self.holder));
+        self.claims.iter().map(move |claim| Guard {
+            resource: resource.clone(),
+            page: page_of(claim),
+            against,
+        })
+    }
+
     /// The same `edit` of each live claim.
     pub fn amend_all(&self, edit: Edit) -> impl Iterator<Item = Amendment> {
         self.claims.iter().map(move |claim| amend(self.site.resource(), claim, edit.clone()))
@@ -150,7 +181,7 @@ impl Placed {
     }
 
     /// The amendments that give up all of the appointment's time but `kept`.
-    fn giving_up(&self, kept: Option<claims::Span>) -> impl Iterator<Item = Amendment> {
+    pub fn giving_up(&self, kept: Option<claims::Span>) -> impl Iterator<Item = Amendment> {
         let edits = self
             .claims
             .iter()
@@ -160,8 +191,8 @@ impl Placed {
 
     /// What the appointment must take to have `span` at its own door, if it has some of that and the rest is free. To
     /// release the overlap and take it again would put the appointment behind any claim that has queued for it.
-    fn lacks(&self, space: &FreeSpace, lane: Lane, span: claims::Span) -> Option<Vec<Wish>> {
-        let is_whole = self.state.holds_door() && self.loss.is_none();
+    pub fn lacks(&self, space: &FreeSpace, lane: Lane, span: claims::Span) -> Option<Vec<Wish>> {
+        let is_whole = self.state.holds_door() && self.loss.is_none() && self.freed.is_none();
         let has = self.span.in_claim().filter(|has| is_whole && has.intersection(span).is_some())?;
         outside(span, has)
             .map(|part| Wish::new(part, lane.into(), 1).filter(|_| space.is_free(part, lane)))
@@ -170,6 +201,14 @@ impl Placed {
 }
 
 impl Placed {
+    fn check_unmarked(&self) -> Result<(), Error> {
+        let Some(mark) = self.remarks.mark else { return Ok(()) };
+        Err(Error::Conflict(format!(
+            "the facility has marked appointment {} as {mark}, so it can no longer be moved or cancelled",
+            self.id
+        )))
+    }
+
     /// Seats deny a booking with an owner that has left, but not an amendment, which could seal a load to that owner.
     pub fn check_owner_is_member(&self) -> Result<(), Error> {
         if self.is_owner_gone {
@@ -191,12 +230,30 @@ impl Attempt<'_> {
         let story = self.story(id)?;
         let (old, revision) = (story.newest(), story.moments().count());
         old.check_live()?;
-        self.check_changeable(&old, to.replaces)?;
+        if !self.protocol.has(Rule::VisitsInMotion) {
+            self.check_changeable(&old, to.replaces)?;
+        } else {
+            old.check_not_too_late(self.now)?;
+            if self.extension(&old, wanted)?.is_none() {
+                old.check_unmarked()?;
+            }
+            self.check_revision(&old, to.replaces)?;
+        }
 
         // The load is read now, so that nothing can fail once the move is saved.
         let (_, load) = self.opened(&[(story, story.last())])?[0];
         let placing = self.relocate(story, (wanted, to.give_up_approval), Revising::default())?;
         Ok(Decision::storing((placing, load.clone()), &revision))
+    }
+
+    /// All the time that `old` would have, if `wanted` extends it once it has begun or its truck has arrived.
+    fn extension(&self, old: &Placed, wanted: &Wanted) -> Result<Option<time::Span>, Stop> {
+        let longer =
+            wanted.extension_of(&old.door, old.span).filter(|_| self.protocol.has(Rule::VisitsInMotion));
+        let Some(longer) = longer else { return Ok(None) };
+        self.require_fresh()?;
+        let is_running = old.state == State::Arrived || !old.state.is_mark() && old.span.start <= self.now;
+        Ok(is_running.then_some(longer))
     }
 
     /// Refuses to trade `old`, if that is firm, for a request at `site`, or to give up the approval that it has.
@@ -223,9 +280,23 @@ impl Attempt<'_> {
     ) -> Result<Placing, Stop> {
         let (old, load) = self.opened(&[(story, story.last())])?[0];
         let (id, load) = (old.id, revising.load.or(load.as_ref()));
-        let moving = &wanted.moving((&old.door, old.span.minutes()), load, old.site.published.as_ref());
+        let extension = self.extension(old, wanted)?;
+        let moving = &match extension {
+            Some(longer) => {
+                require!(longer.end > self.now, "{} is in the past", longer.end.in_zone(&old.zone()));
+                Wanted::waiving(Waiver::Extension(old.span.end), &old.door, longer, Some(old.door.clone()))
+            }
+            None => wanted.moving((&old.door, old.span.minutes()), load, old.site.published.as_ref()),
+        };
         let survey = self.survey(old.site.id(), moving.span())?;
         let (survey, candidates) = self.candidates_for(survey, (id, moving), &[])?;
+        if extension.is_some() && candidates.needs_approval() {
+            let why = format!(
+                "{} approves each change, so ask its owner to extend appointment {id}",
+                survey.site.id()
+            );
+            return Err(Error::Conflict(why).into());
+        }
         if !give_up_approval {
             self.check_keeps_approval(old, &survey.site)?;
         }
@@ -246,13 +317,7 @@ impl Attempt<'_> {
         let keeps_claims =
             survey.lane(&old.door) == Some(lane) && hold == old.hold && !candidates.needs_approval();
 
-        // An answer of "taken" rests on the appointment's door and length, too.
-        let (resource, against) = (old.site.resource(), Against::RowsOf(self.broker));
-        space.rest_on(old.claims.iter().map(|claim| Guard {
-            resource: resource.clone(),
-            page: page_of(claim),
-            against,
-        }));
+        space.rest_on(old.grounds());
         let (taking, kept) = match old.lacks(&space, lane, span).filter(|_| keeps_claims) {
             Some(parts) => (space.take_each(id, parts)?, Some(span)),
             None => (self.take_door(survey, space, &candidates, id)?, None),
@@ -260,15 +325,12 @@ impl Attempt<'_> {
         // A claim that has been released takes no more notes.
         let (notes, remarks) = self.noting_load(old, revising.load)?;
         let amendments = list(taking.amendments.iter().cloned().chain(notes).chain(old.giving_up(kept)))?;
-        let deadline = old
-            .hold
-            .map(|hold| hold.lapse)
-            .into_iter()
-            .chain([old.span.end.min(wanted.span().start).time()])
-            .min();
+        let late = if self.protocol.has(Rule::VisitsInMotion) { LATE_MINUTES_MAX } else { 0 };
+        let last = old.span.end.plus(late).min(extension.map_or(wanted.span().start, |longer| longer.end));
+        let deadline = old.hold.map(|hold| hold.lapse).into_iter().chain([last.time()]).min();
         let claims = story.survey.admit(self.broker, Claims { amendments, deadline, ..taking })?;
         let mut placing = Placing::new(id, candidates, claims, hold, old.next_sequence)?;
-        placing.remarks = remarks;
+        placing.remarks = Remarks { is_moved_by_owner: false, ..remarks };
         self.claim(placing.claims.clone());
         self.file_pages(old, span)?;
         Ok(placing)
@@ -341,13 +403,7 @@ impl Attempt<'_> {
         if placed.span.end <= self.now {
             return Err(ended(placed.id).into());
         }
-        if let Some(mark) = placed.remarks.mark {
-            return Err(Error::Conflict(format!(
-                "the facility has marked appointment {} as {mark}, so it can no longer be moved or cancelled",
-                placed.id
-            ))
-            .into());
-        }
+        placed.check_unmarked()?;
         self.check_revision(placed, replaces)
     }
 }
@@ -407,6 +463,7 @@ impl Attempt<'_> {
         let mut remarks = placed.remarks.clone();
         let Some(new) = new else { return Ok((Vec::new(), remarks)) };
         placed.check_owner_is_member()?;
+        self.check_storable(new)?;
         let place = keys::edited_load(self.name, placed.id);
         let sealing = || Need::SealedLoad(new.clone(), place, placed.site.title.clone());
         let sealed = or_need(self.facts.sealed.as_ref(), sealing)?;

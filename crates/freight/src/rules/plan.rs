@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofs::claims::{Claims, Kind, Publication, Resource};
 use proofs::row::Row;
-use proofs::{BrokerId, Time};
+use proofs::{BrokerId, Rule, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::error::require;
@@ -19,7 +19,7 @@ use crate::replay::stretch::Stretch;
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
 use crate::rules::notes::{first_notes, guards_on};
 use crate::rules::room::{list, to_value};
-use crate::{Closure, Error, Plan, Replaces};
+use crate::{Closure, Directions, Error, Plan, Replaces};
 
 /// A plan must fit in a value, so it keeps the spelling of only so many doors that it has dropped.
 const FORMER_DOORS_MAX: usize = 64;
@@ -74,6 +74,9 @@ impl Attempt<'_> {
             |row: &Row| self.lineage.version_of(row.position.height, &old.map(|old| &old.schedule.plan));
         edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;
         let (mut stored, new) = edit.next_plan((self.broker, self.lineage), old, Time(dated.time))?;
+        if stored.plan.directions() != Directions::default() {
+            self.require_rule(Rule::NewFreightFields, "an address, a contact or instructions")?;
+        }
 
         let (mut claims, mut has_told_all) = (Claims::default(), true);
         if site.is_some() {

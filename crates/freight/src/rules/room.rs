@@ -47,7 +47,8 @@ impl PagesRead<'_> {
         let (mut added, mut swept) = (BTreeMap::<_, Added>::new(), BTreeSet::new());
         for (page, _) in claims.takes.iter().flat_map(|it| it.wishes.iter()).flat_map(|it| it.span().pages())
         {
-            added.entry((page, signer)).or_default().others = claims.takes.len();
+            let holder = claims.gift().map_or(signer, |gift| gift.holder);
+            added.entry((page, holder)).or_default().others = claims.takes.len();
         }
         for Amendment { page, holder, change, .. } in claims.amendments.iter() {
             let rows = added.entry((*page, *holder)).or_default();
@@ -56,7 +57,8 @@ impl PagesRead<'_> {
                 Change::Of(_, Edit::Release(None)) => rows.endings += 1,
                 Change::Of(_, Edit::Confirm) => rows.settlements += 1,
                 _ if explains_eviction(change) => rows.settlements += 1,
-                Change::Of(_, Edit::Release(Some(_)) | Edit::Note(_)) => rows.others += 1,
+                Change::Of(_, Edit::Release(Some(_)) | Edit::Note(_) | Edit::Vacate(_)) => rows.others += 1,
+                Change::Give { .. } => {}
             }
         }
         // A bulk eviction always counts. So does its ruling, unless an inherited booking keeps the count from starting anew.

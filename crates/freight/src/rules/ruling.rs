@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 
 use jiff::civil::Date;
 use proofs::claims::{Claims, Edit, Target};
+use proofs::{Rule, Time, Value};
 
+use crate::error::require;
 use crate::model::load::Load;
 use crate::model::name::Name;
 use crate::model::notice::Notice;
-use crate::model::remark::Remark;
+use crate::model::remark::{Remark, STATED_AHEAD_MS_MAX};
+use crate::model::time::DAY_MINUTES;
 use crate::replay::parts;
 use crate::replay::story::{Placed, Story};
 use crate::replay::stretch::{are_scattered, page_of};
@@ -16,18 +19,24 @@ use crate::rules::attempt::{Attempt, Need, Stop, or_need};
 use crate::rules::room::list;
 use crate::{Error, State};
 
+/// A stated time is at most so long before its appointment's start, or before its mark. An earlier one is a slip.
+const STATED_DAYS_EARLY_MAX: u32 = 7;
+
 impl Attempt<'_> {
     /// Gives `state` to the visit of `story` at this broker's `facility` that has the version which it `replaces`, or is on `day`.
+    /// A mark may have a `stated` time.
     pub fn rule(
         &self,
         (facility, story): (&Name, &Story),
-        (state, reason): (State, Option<&Load>),
+        (state, stated, reason): (State, Option<Time>, Option<&Load>),
         (replaces, day): (Option<u64>, Option<Date>),
     ) -> Result<(), Stop> {
         let placed = self.subject(story, state, replaces, day)?;
         let refuse = |why: &str| Err(Error::Conflict(format!("appointment {} {why}", placed.id)).into());
+        let marked = if state == State::Arrived { placed.remarks.arrived } else { placed.remarks.completed };
+        let corrects_time = stated.is_some_and(|stated| marked.is_none_or(|it| it.at != stated));
         let edit = match (placed.state, state) {
-            (old, new) if old == new => return self.require_fresh(),
+            (old, new) if old == new && !corrects_time => return self.require_fresh(),
             (old, _) if placed.claims.is_empty() => return refuse(&format!("is {old}, and has no door")),
             (old, State::Evicted) if old == State::Completed || placed.span.end <= self.now => {
                 return refuse("is over, so it can no longer be evicted");
@@ -48,27 +57,18 @@ impl Attempt<'_> {
             (old @ (State::Held | State::Queued | State::Lapsed), _) => {
                 return refuse(&format!("is {old}, so it can only be evicted"));
             }
+            (_, State::NoShow) if self.now < placed.span.start => {
+                self.require_fresh()?;
+                return refuse(&format!(
+                    "starts at {}, so it is no no-show yet",
+                    placed.span.start.in_zone(&placed.zone())
+                ));
+            }
             _ => None,
         };
-        let was_swept = story.survey.sheets.iter().any(|sheet| {
-            let evicted = sheet.evicted(placed.holder).map(Target::Claim);
-            placed.claims.iter().any(|claim| {
-                page_of(claim) == sheet.page() && Some(claim.target) < evicted && !claim.is_inherited
-            })
-        });
-        if (was_swept || edit == Some(Edit::Confirm)) && story.survey.expelled.contains(&placed.holder) {
-            return refuse("has no door, since its holder is no longer in the federation");
-        } else if was_swept {
-            return refuse(
-                "is only a record, since all of its holder's claims of that day have been evicted",
-            );
-        }
-        let seal = |reason: &Load| {
-            or_need(self.facts.sealed.as_ref(), || {
-                Need::SealedReason(reason.clone(), placed.holder, facility.clone())
-            })
-        };
-        let reason = reason.map(seal).transpose()?;
+        stated.into_iter().try_for_each(|stated| self.check_stated(&placed, state, stated))?;
+        self.check_standing(story, &placed, edit == Some(Edit::Confirm))?;
+        let reason = self.sealed_reason(&placed, reason)?;
         let ruling = placed.note(Remark::ruling(state, reason));
         // No plan strands a marked visit, so a mark may end a stranding, and taking it back may begin one.
         let mut notice = None;
@@ -82,15 +82,59 @@ impl Attempt<'_> {
             };
             notice = due.map(|it| placed.note(it));
         }
-        let amendments = list(
-            [ruling]
-                .into_iter()
-                .chain(notice)
-                .chain(edit.into_iter().flat_map(|edit| placed.amend_all(edit))),
-        )?;
-        let claims = Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..Claims::default() };
+        let notes =
+            [ruling].into_iter().chain(stated.map(|time| placed.note(Remark::stated(time)))).chain(notice);
+        let time = self.time_of_mark(story, &placed, state)?;
+        let edits = edit.into_iter().flat_map(|edit| placed.amend_all(edit));
+        let amendments = list(notes.chain(edits).chain(time.amendments.iter().cloned()))?;
+        let claims = Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..time };
         self.claim(story.survey.admit(self.broker, claims)?);
         Ok(())
+    }
+
+    fn check_stated(&self, placed: &Placed, state: State, stated: Time) -> Result<(), Stop> {
+        self.require_rule(Rule::VisitsInMotion, "a mark's own time")?;
+        self.require_fresh()?;
+        require!(
+            stated.0 <= self.now.time().0 + STATED_AHEAD_MS_MAX,
+            "`at` is in the future: a mark tells what has happened"
+        );
+        require!(
+            placed.span.start.min(self.now).minus(STATED_DAYS_EARLY_MAX * DAY_MINUTES).time() <= stated,
+            "`at` is over {STATED_DAYS_EARLY_MAX} days before the appointment: check its date"
+        );
+        let arrived =
+            placed.remarks.arrived.or(placed.remarks.hidden.0).filter(|_| state == State::Completed);
+        require!(
+            arrived.is_none_or(|it| it.at.0 / 1000 <= stated.0 / 1000),
+            "`at` is before the truck's arrival: correct that first, by marking it as arrived with its own time"
+        );
+        Ok(())
+    }
+
+    /// Refuses to change a visit that a bulk eviction has left as only a record, or one that `needs_member` and has none.
+    pub fn check_standing(&self, story: &Story, placed: &Placed, needs_member: bool) -> Result<(), Error> {
+        let was_swept = story.survey.sheets.iter().any(|sheet| {
+            let evicted = sheet.evicted(placed.holder).map(Target::Claim);
+            placed.claims.iter().any(|claim| {
+                page_of(claim) == sheet.page() && Some(claim.target) < evicted && !claim.is_inherited
+            })
+        });
+        let why = match was_swept {
+            _ if (was_swept || needs_member) && story.survey.expelled.contains(&placed.holder) => {
+                "has no door, since its holder is no longer in the federation"
+            }
+            true => "is only a record, since all of its holder's claims of that day have been evicted",
+            false => return Ok(()),
+        };
+        Err(Error::Conflict(format!("appointment {} {why}", placed.id)))
+    }
+
+    /// `reason`, sealed to the holder of `placed`.
+    pub fn sealed_reason(&self, placed: &Placed, reason: Option<&Load>) -> Result<Option<&Value>, Stop> {
+        let need =
+            |reason: &Load| Need::SealedReason(reason.clone(), placed.holder, placed.site.id().clone());
+        reason.map(|reason| or_need(self.facts.sealed.as_ref(), || need(reason))).transpose()
     }
 
     /// What a ruling that gives `state` acts on. An eviction ends all that an id holds. Any other ruling touches only claims

@@ -3,15 +3,18 @@
 //! A stop never has two doors. Each request reads the stop's row, and one that gives the stop another appointment writes that row
 //! and ends the old one. Any other change amends the appointment's claims. So of two that race, the later conflicts and looks again.
 //!
+//! An appointment that has ended can still be moved for some hours, so a stop that leaves one behind notes that it is replaced.
+//!
 //! What the facility's owner has done stays done for as long as the record asks for what it did before.
 
 use proofs::Time;
-use proofs::claims::Claim;
+use proofs::claims::{Claim, Claims};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::model::load::Load;
 use crate::model::name::Id;
+use crate::model::remark::Remark;
 use crate::model::stop::StopRow;
 use crate::model::time::{Minute, Span};
 use crate::replay::story::Placed;
@@ -19,8 +22,9 @@ use crate::rules::adoption::Found;
 use crate::rules::attempt::{Attempt, Stop};
 use crate::rules::doors::{Placing, Spot};
 use crate::rules::lock::Lock;
-use crate::rules::moving::Revising;
+use crate::rules::moving::{LATE_MINUTES_MAX, Revising};
 use crate::rules::order::{Doubt, Forecast, Order};
+use crate::rules::room::list;
 use crate::rules::stop_order::StopOrder;
 use crate::rules::taking::joined;
 use crate::{Appointment, Error, State};
@@ -48,6 +52,8 @@ pub struct Intent {
     pub before: Option<Found>,
     /// An appointment that is to be cancelled.
     pub ending: Option<Placed>,
+    /// An appointment that is over, and must not be moved once its stop has left it.
+    replaced: Option<Id>,
     pub is_adopting: bool,
 }
 
@@ -116,7 +122,7 @@ impl Intent {
 
     /// Whether it only books, and so can share a transaction with others that do.
     pub fn only_books(&self) -> bool {
-        matches!(self.act, Act::Book(_)) && self.ending.is_none()
+        matches!(self.act, Act::Book(_)) && self.ending.is_none() && self.replaced.is_none()
     }
 
     /// The appointment that the stop keeps, or else any that it cancels.
@@ -157,7 +163,8 @@ impl Attempt<'_> {
         }
         let row = self.stop_row(&stop.name)?;
         let had = self.appointment_of(stop, row)?;
-        let intent = match &stop.order {
+        let left = had.as_ref().map(|it| &it.placed).filter(|it| self.may_come_back(it)).map(|it| it.id);
+        let mut intent = match &stop.order {
             Some(order) if !stop.is_cancelled => self.intend_door(stop, order, row, had)?,
             order => {
                 let has_none = had.as_ref().is_none_or(|it| it.placed.claims.is_empty());
@@ -167,9 +174,15 @@ impl Attempt<'_> {
                 };
                 let ending = before.as_ref().map(|it| it.placed.clone());
                 let ending = ending.filter(|it| !it.claims.is_empty() && !self.is_over(it));
-                Intent { act: Act::Drop, row, before, ending, is_adopting: false }
+                Intent { act: Act::Drop, row, before, ending, replaced: None, is_adopting: false }
             }
         };
+        intent.replaced = left.filter(|id| intent.subject().is_none_or(|kept| kept.id != *id));
+        intent
+            .load()
+            .filter(|_| intent.writes())
+            .into_iter()
+            .try_for_each(|load| self.check_storable(load))?;
         let commits = intent.takes_time()
             || intent.ending.is_some()
             || matches!(&intent.act, Act::Keep(it) if it.confirms);
@@ -180,10 +193,22 @@ impl Attempt<'_> {
         Ok(intent)
     }
 
-    /// By the block that was read, after which the seats let no move of it commit.
-    fn is_over(&self, placed: &Placed) -> bool {
+    /// Whether the block that was read is dated so many `minutes` after the end of `placed`, or later.
+    fn is_past(&self, placed: &Placed, minutes: u32) -> bool {
         let story = self.facts.stories.get(&placed.id).and_then(Option::as_ref);
-        story.is_some_and(|story| placed.span.end <= Minute::of_block(story.survey.header.time))
+        story.is_some_and(|story| placed.span.end.plus(minutes) <= Minute::of_block(story.survey.header.time))
+    }
+
+    fn is_over(&self, placed: &Placed) -> bool {
+        self.is_past(placed, 0)
+    }
+
+    /// Whether it is over, and seats would still let a move of it commit.
+    fn may_come_back(&self, placed: &Placed) -> bool {
+        !placed.claims.is_empty()
+            && !placed.is_replaced()
+            && self.is_over(placed)
+            && !self.is_past(placed, LATE_MINUTES_MAX)
     }
 
     fn intend_door(
@@ -203,6 +228,7 @@ impl Attempt<'_> {
                     row,
                     before: had,
                     ending,
+                    replaced: None,
                     is_adopting: false,
                 });
             }
@@ -229,6 +255,7 @@ impl Attempt<'_> {
                 row,
                 before: had.or(other),
                 ending,
+                replaced: None,
                 is_adopting: true,
             });
         }
@@ -238,7 +265,7 @@ impl Attempt<'_> {
             stop.load_after(&Load { details, load_type, ..it.load.clone() }, &order.load)
         };
         let load = had.as_ref().map_or_else(|| Ok(order.load.clone()), kept)?;
-        Ok(Intent { act: Act::Book(load), row, before: had, ending, is_adopting: false })
+        Ok(Intent { act: Act::Book(load), row, before: had, ending, replaced: None, is_adopting: false })
     }
 
     /// Whether `placed` has lost its door, and a dispatcher has booked the load another, just as `order` asks.
@@ -313,6 +340,11 @@ impl Attempt<'_> {
         if let Some(old) = &intent.ending {
             self.cancel(old.id, None)?;
             claims.extend(self.draft.borrow_mut().claims.take());
+        }
+        if let Some(id) = intent.replaced {
+            let story = self.story(id)?;
+            let amendments = list([story.newest().note(Remark::replaced())])?;
+            claims.push(story.survey.admit(self.broker, Claims { amendments, ..Claims::default() })?.into());
         }
         let (id, after) = match (&intent.act, &stop.order) {
             (Act::Book(_), Some(order)) => {

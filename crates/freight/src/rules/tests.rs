@@ -348,7 +348,7 @@ impl World {
                     .choose(random)
                     .unwrap();
                 self.submit(proved, OWNER, &|it| {
-                    it.rule((story.survey.site.id(), story), (state, None), (None, None))
+                    it.rule((story.survey.site.id(), story), (state, None, None), (None, None))
                 })
             }
             _ => self.save_plan(

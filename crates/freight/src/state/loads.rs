@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use proofs::claims::{Entry, Fact, Page, Position, Target};
+use proofs::claims::{Entry, Fact, Page, Party, Position, Target};
 use proofs::row::Row;
 use proofs::{Height, Key};
 
@@ -24,7 +24,7 @@ pub struct LoadIndex {
 
 #[derive(Default)]
 struct Filed {
-    /// The last copy that has been taken in.
+    /// The last of the broker's own rows that has been taken in. The owner's gifts sort after all of those, so they come again.
     last: Option<Key>,
     ids: BTreeMap<Position, Id>,
     /// Each with the height at which it must be opened.
@@ -47,14 +47,23 @@ impl LoadIndex {
         self.pages.get(&page)?.last.as_ref()
     }
 
-    /// Takes in all the copies that the broker signed in `page`, in order, after the [last](Self::last).
+    /// Takes in all the copies that the broker has signed or been given in `page`, in order, after the [last](Self::last).
     pub fn extend(&mut self, page: Page, copies: &[Row]) {
-        let Some(last) = copies.last() else { return };
+        let mut entries =
+            Vec::from_iter(copies.iter().filter_map(|row| Some((row, Entry::parse_copy(row)?.1))));
+        if entries.is_empty() {
+            return;
+        }
+        entries.sort_by_key(|(_, entry)| entry.position);
         let filed = self.pages.entry(page).or_default();
-        for row in copies {
-            let Some((_, entry)) = Entry::parse_copy(row) else { continue };
+        for (row, entry) in entries {
+            if entry.party() == Party::Holder {
+                filed.last = Some(row.key.clone());
+            } else if filed.ids.contains_key(&entry.position) {
+                continue;
+            }
             let id = match (&entry.fact, Remark::in_entry(&entry)) {
-                (Fact::Claim { tag, .. }, _) => {
+                (Fact::Claim { tag, .. } | Fact::Given { tag, .. }, _) => {
                     Id::in_tag(*tag).inspect(|id| _ = filed.ids.insert(entry.position, *id))
                 }
                 (Fact::Amendment { target: Target::Claim(at), .. }, Some(Remark::Load(_))) => {
@@ -65,7 +74,6 @@ impl LoadIndex {
             };
             filed.unread.extend(id.map(|id| (id, row.position.height)));
         }
-        filed.last = Some(last.key.clone());
     }
 
     /// Adds an appointment that has no copy.

@@ -143,6 +143,15 @@ impl Minute {
     }
 }
 
+/// Reads a time of which the seconds count, such as a mark's. It needs an offset.
+pub(crate) fn parse_second(text: &str) -> Result<proofs::Time, Error> {
+    let exact = text.trim().parse::<Timestamp>().ok().filter(|_| text.trim().get(16..17) == Some(":"));
+    match exact.and_then(|instant| u64::try_from(instant.as_second()).ok()) {
+        Some(second) => Ok(proofs::Time(1000 * second)),
+        None => Ok(Minute::parse(text)?.time()),
+    }
+}
+
 /// `end` on the day of `start`, if `end` is a time of day alone. A `start` with an offset lends no day, since `end` could
 /// then be meant by that offset or by the facility's clocks.
 pub fn on_day_of(start: &str, end: &str) -> String {

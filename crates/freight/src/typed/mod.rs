@@ -19,6 +19,7 @@ mod two_meanings;
 
 pub use doors::{join_names, split_names};
 pub use hours::WEEK;
+pub(crate) use instant::parse_second;
 pub use instant::{TypedTime, check_ends, looks_like_a_time, on_day_of};
 pub use table::{RowTest, Table};
 

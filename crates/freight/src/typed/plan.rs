@@ -33,9 +33,17 @@ impl Plan {
             door_types,
             hours: self.hours.tidied()?,
             closures: self.closures.iter().map(|closure| closure.tidied(&zone)).collect::<Result<_, _>>()?,
+            address: tidy_text(&self.address),
+            contact: tidy_text(&self.contact),
+            instructions: tidy_text(&self.instructions),
             ..self.clone()
         })
     }
+}
+
+/// Pasted text may have tabs, and Windows's ends of lines. One that is blank is none.
+fn tidy_text(typed: &Option<String>) -> Option<String> {
+    Some(typed.as_ref()?.trim().replace("\r\n", "\n").replace('\t', " ")).filter(|text| !text.is_empty())
 }
 
 /// Each door that is `typed`, with ranges spelled out. A name among `known` is no range.

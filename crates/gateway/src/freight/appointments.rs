@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use freight::{
     Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, Batch,
-    BatchRequest, LoadChanges, MoveRequest, Search, Trip, TripRequest,
+    BatchRequest, Detention, LoadChanges, MoveRequest, Search, Trip, TripRequest,
 };
 use futures::{Stream, StreamExt, stream};
 use proofs::Height;
@@ -50,7 +50,7 @@ pub fn in_words(
     format!("{id}: door {door} at {facility}, {start} for {minutes} minutes{condition}")
 }
 
-fn placed(verb: &str, appointment: Appointment) -> FreightAnswer {
+pub fn placed(verb: &str, appointment: Appointment) -> FreightAnswer {
     let message = format!("{verb} {}", in_words(&appointment));
     FreightAnswer { appointment: Some(appointment), ..FreightAnswer::new(Ending::Booked, message) }
 }
@@ -143,7 +143,7 @@ pub async fn edit_appointment(
     FreightAnswer::done(freight.edit_load(&id, &changes, once.key.as_deref()).await, format!("Edited {id}"))
 }
 
-/// Move an appointment. Unless the result is `booked` or `unknown`, it stands as it was.
+/// Move an appointment, or extend one that is running. Unless the result is `booked` or `unknown`, it stands as it was.
 #[utoipa::path(post, path = "/v1/appointments/{id}/move", params(Once), request_body = MoveRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
 pub async fn move_appointment(
     State(gateway): Shared,
@@ -192,6 +192,18 @@ pub async fn list_appointments(
 ) -> Reply<Appointments> {
     let freight = gateway.freight_since(since).await?;
     Ok(Json(gateway.freight.index.search(&freight, &search).await?))
+}
+
+/// A line for each of this broker's appointments on some days, with its lateness and its detention.
+#[utoipa::path(get, path = "/v1/visits.csv", params(Detention, Since), responses((status = 200, description = "Earliest first", content_type = "text/csv", body = String)))]
+pub async fn appointments_csv(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Query(which): Query<Detention>,
+) -> Result<impl IntoResponse, Refusal> {
+    let (freight, index) = (&gateway.freight_since(since).await?, &gateway.freight.index);
+    let csv = which.csv(freight.broker_name(), |search| async move { index.search(freight, &search).await });
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Box::pin(csv).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

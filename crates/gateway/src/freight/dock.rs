@@ -8,13 +8,14 @@ use axum::response::IntoResponse;
 use client::Kind;
 use freight::State::{Arrived, Completed, NoShow};
 use freight::{
-    Appointment, Appointments, Barred, Evicted, EvictionRequest, Report, Ruling, Search, Whereabouts,
+    Appointment, Appointments, Barred, Detention, Evicted, EvictionRequest, Report, Ruling, Search,
+    VisitMove, Waiting, Whereabouts,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::FreightAnswer;
-use super::appointments::{Telling, follow};
+use super::appointments::{Telling, follow, placed};
 use crate::body::{Body, Room};
 use crate::cursor::Start;
 use crate::grant::{Grant, Scope};
@@ -82,6 +83,45 @@ pub async fn set_state(
         Box::pin(freight.dock(&id)?.rule(&appointment, &ruling, key.as_deref())).await
     };
     FreightAnswer::done(ruled, format!("Appointment {appointment} was set to {}", ruling.state))
+}
+
+/// Give an appointment at this broker's facility another start, door or length. It keeps its id and its holder, who is told.
+///
+/// Unless the result is `booked` or `unknown`, it stands as it was.
+#[utoipa::path(post, path = "/v1/facilities/{id}/appointments/{appointment}/move", params(Once), request_body = VisitMove, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn move_visit(
+    State(gateway): Shared,
+    Path((id, appointment)): Path<(String, String)>,
+    headers: HeaderMap,
+    Body(to): Body<VisitMove>,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    let moved = freight.dock(&id)?.move_visit(&appointment, &to, once.key.as_deref()).await;
+    FreightAnswer::of(moved, |appointment| placed("Moved", appointment))
+}
+
+/// How many requests wait for approval at this broker's facility.
+#[utoipa::path(get, path = "/v1/facilities/{id}/waiting", params(Since), responses((status = 200, description = "The count", body = Waiting)))]
+pub async fn count_waiting(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Path(id): Path<String>,
+) -> Reply<Waiting> {
+    Ok(Json(gateway.freight_since(since).await?.dock(&id)?.waiting().await?))
+}
+
+/// A line for each visit to this broker's facility on some days, with its lateness and its detention.
+#[utoipa::path(get, path = "/v1/facilities/{id}/visits.csv", params(Detention, Since), responses((status = 200, description = "Earliest first", content_type = "text/csv", body = String)))]
+pub async fn visits_csv(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Path(id): Path<String>,
+    Query(which): Query<Detention>,
+) -> Result<impl IntoResponse, Refusal> {
+    let freight = gateway.freight_since(since).await?;
+    let dock = &freight.dock(&id)?;
+    let csv = which.csv(freight.broker_name(), |search| async move { dock.visits(&search).await });
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Box::pin(csv).await?))
 }
 
 /// Evict each of one broker's appointments here that has not ended or been marked.

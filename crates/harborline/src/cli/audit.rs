@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use freight::{Appointment, ClaimReceipt, DoorHeld};
+use freight::{Appointment, ClaimReceipt, DoorHeld, Mark, State};
 use gateway::shapes::Content;
 use home::date;
 use operator::audit::{self, PROOF_TIME_MAX};
@@ -112,7 +112,7 @@ fn broker_in_words(genesis: &Genesis, broker: BrokerId) -> String {
 
 fn read_appointment(file: &[u8], genesis: &Genesis) -> Result<(Vouched, String)> {
     let (under, held) = ClaimReceipt::verify(file, genesis, Witnesses::Believed)?;
-    let DoorHeld { holder, id, facility, door, start, minutes, from, until, hold } = held;
+    let DoorHeld { holder, id, facility, door, start, minutes, from, until, hold, is_given, marks } = held;
     let when = |Moment { time, position }| match position {
         Some(at) => format!("height {} of generation {}, on {}", at.height, at.generation, date(time)),
         None => "the switch to protocol version 2".into(),
@@ -134,7 +134,7 @@ fn read_appointment(file: &[u8], genesis: &Genesis) -> Result<(Vouched, String)>
         };
         format!("\nThat was NOT A FIRM BOOKING, but {what}, and was good only until {}.", date(lapse))
     });
-    let words = format!(
+    let mut words = format!(
         "The claim of appointment {id} stood from {}, {end}.\nSo {} held door {door:?} at {facility:?} from {start} for \
          {minutes} minutes{}.{}",
         when(from),
@@ -142,6 +142,19 @@ fn read_appointment(file: &[u8], genesis: &Genesis) -> Result<(Vouched, String)>
         until.map_or("", |_| ", but only until that change"),
         proviso.unwrap_or_default()
     );
+    if is_given {
+        words += "\nThe facility's owner gave it that door and time, or some of that time. The holder did not sign for that.";
+    }
+    for Mark { state, saved, stated } in marks {
+        let deed = if state == State::Booked {
+            "took its mark back".into()
+        } else {
+            format!("marked it as {state}")
+        };
+        let stated =
+            stated.map(|time| format!(", and stated {} as the time", date(time))).unwrap_or_default();
+        words += &format!("\nThe facility's owner {deed} at {}{stated}.", when(saved));
+    }
     Ok((under, words))
 }
 

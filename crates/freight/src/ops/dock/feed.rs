@@ -107,7 +107,7 @@ impl Dock {
             BTreeSet::from_iter(entries.iter().map(Entry::moment).chain(lapses.iter().map(Lapse::moment)));
         let mut touched = BTreeSet::from_iter(entries.iter().map(|entry| {
             let target = match entry.fact {
-                Fact::Claim { .. } => Some(Target::Claim(entry.position)),
+                Fact::Claim { .. } | Fact::Given { .. } => Some(Target::Claim(entry.position)),
                 Fact::Amendment { target, .. } => Some(target),
                 Fact::Eviction => None,
             };

@@ -2,6 +2,7 @@
 
 mod eviction;
 mod feed;
+mod moving;
 mod report;
 mod ruling;
 mod unnoted;
@@ -9,6 +10,7 @@ mod visits;
 
 pub use eviction::{Evicted, EvictionRequest};
 pub use feed::{Feed, Progress, VisitFeed};
+pub use moving::VisitMove;
 pub use report::{BrokerReport, Report};
 pub use ruling::Ruling;
-pub use visits::{Dock, Whereabouts};
+pub use visits::{Dock, Waiting, Whereabouts};

@@ -82,7 +82,10 @@ impl Dock {
             line.cancellations += u32::from(placed.state == State::Cancelled);
             line.evictions += u32::from(placed.state == State::Evicted);
             dwells.extend(
-                remarks.arrived.zip(remarks.completed).map(|(came, left)| left.0.saturating_sub(came.0)),
+                remarks
+                    .arrived
+                    .zip(remarks.completed)
+                    .map(|(came, left)| left.at.0.saturating_sub(came.at.0)),
             );
         }
         let zone = survey.site.published.as_ref().map_or(TimeZone::UTC, |it| it.schedule.zone.clone());

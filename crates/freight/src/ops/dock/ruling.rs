@@ -17,6 +17,7 @@ use crate::ops::repeat::has_ever;
 use crate::ops::write::BY_CLAIMS;
 use crate::replay::story::Placed;
 use crate::rules::attempt::Decide;
+use crate::typed::parse_second;
 use crate::{Error, Replaces, Saved, State};
 
 /// The state that an owner gives an appointment at its facility.
@@ -26,6 +27,10 @@ pub struct Ruling {
     /// `booked` approves a request, or takes a mark back. `evicted` frees the door, and so also declines a request.
     #[schema(value_type = String, pattern = "^(booked|arrived|completed|no_show|evicted)$", example = "arrived")]
     pub state: State,
+    /// With `arrived` or `completed`, when that happened, in RFC 3339. Without it, when the log saves the mark. The same mark
+    /// with another time corrects that time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at: Option<String>,
     /// Up to 200 bytes, which are sealed to the owner and the holder.
     pub reason: Option<String>,
     /// The broker that booked it. That is needed only if a modified client has copied the id.
@@ -69,7 +74,7 @@ impl Dock {
     async fn rule_under(
         &self,
         id: &str,
-        Ruling { state, reason, holder, day, replaces }: &Ruling,
+        Ruling { state, at, reason, holder, day, replaces }: &Ruling,
         [request_key, alias]: [Option<&str>; 2],
     ) -> Result<Saved<()>, Error> {
         require!(
@@ -78,7 +83,13 @@ impl Dock {
         );
         let (id, reason) = (self.parse_id(id)?, &Load::of_reason(reason.as_deref())?);
         let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref());
-        let verb = replaces.map_or(Replaces::Any, Replaces::Version).qualify("rule");
+        let stated = at.as_deref().map(parse_second).transpose()?;
+        require!(
+            stated.is_none() || matches!(state, State::Arrived | State::Completed),
+            "`at` goes only with arrived or completed"
+        );
+        let verb = stated.map_or("rule".into(), |time| format!("rule at {}", time.0));
+        let verb = replaces.map_or(Replaces::Any, Replaces::Version).qualify(&verb);
         let ask_about = |holder: Option<String>| {
             let mut ask =
                 Ask::of(request_key, &(&verb, self.id.folded(), id.to_string(), state, reason, holder))?;
@@ -93,16 +104,12 @@ impl Dock {
         }
         let ask = &if reason.is_some() { ask.sealing() } else { ask };
 
-        // A rival can fill more pages than a transaction has time to search.
-        let snapshot = &self.freight.snapshot().await.map_err(|trouble| trouble.under_key(ask.key()))?;
-        let sighted = &match self.locate(snapshot, id, holder, day).await {
-            Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(ask.key())),
-            located => located,
-        };
+        let sighted = &self.locate_for(ask, id, holder, day).await?;
         let body = |tx: Tx| async move {
             let story = &self.story(&tx.snapshot(), id, sighted.as_ref().map_err(Error::clone)?).await?;
-            let rule: Decide<_> =
-                &|attempt| attempt.rule((&self.id, story), (*state, reason.as_ref()), (*replaces, day));
+            let rule: Decide<_> = &|attempt| {
+                attempt.rule((&self.id, story), (*state, stated, reason.as_ref()), (*replaces, day))
+            };
             self.freight.loader(&tx).decide(ask, rule).await.map(Decision::of)
         };
         let resource = &self.freight.own_resource(&self.id, Kind::Facility);

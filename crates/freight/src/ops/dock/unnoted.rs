@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::At;
-use proofs::claims::{Entry, Fact, Limits, Page, Resource};
+use proofs::claims::{Entry, Limits, Page, Resource};
 use proofs::{BrokerId, Height};
 
 use crate::model::site::{Published, Site};
@@ -59,8 +59,7 @@ impl Dock {
     async fn crowded(&self, resource: &Resource, to: Height) -> Result<Vec<(Page, BrokerId)>, Error> {
         let pages = resource.pages(self.freight.now().page()..=Page::LAST);
         let keep = |row| {
-            Entry::parse(&row)
-                .map(|(_, entry)| ((entry.page, entry.holder), matches!(entry.fact, Fact::Claim { .. })))
+            Entry::parse(&row).map(|(_, entry)| ((entry.page, entry.holder), entry.fact.claim().is_some()))
         };
         let (client, at) = (self.freight.client(), At::AtLeast(to));
         let rows = client.sift(&pages.folder, Some((&pages.after, &pages.before)), at, keep).await?.0;

@@ -10,12 +10,13 @@ use proofs::BrokerId;
 use proofs::claims::{Entry, Fact, Limits, Page, Party, Target, View};
 use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{quoted, require};
 use crate::fetch::copies::rows_ever;
 use crate::fetch::stories::Sighted;
 use crate::fetch::survey::Doors;
+use crate::model::ask::Ask;
 use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
 use crate::model::site::no_facility;
@@ -26,7 +27,7 @@ use crate::replay::parts;
 use crate::replay::story::Story;
 use crate::replay::stretch::page_of;
 use crate::replay::survey::{Survey, counted};
-use crate::{Appointment, Appointments, Error, Freight, Search};
+use crate::{Appointment, Appointments, Error, Freight, Search, State};
 
 /// One facility, as its owner works with it. Every method fails with [`Error::NotOwner`] for any other broker.
 #[derive(Clone)]
@@ -43,6 +44,15 @@ pub struct Whereabouts {
     pub holder: Option<String>,
     /// The day on which it starts. Only that day is then read.
     pub day: Option<String>,
+}
+
+/// The requests that wait for a facility's owner.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Waiting {
+    /// The certified height at which the count is proved.
+    pub height: u64,
+    /// How many there are, on any day.
+    pub waiting: usize,
 }
 
 /// A claim that has ever been made, and the appointment that it was for.
@@ -112,6 +122,16 @@ impl Dock {
         self.freight.choose(snapshot, wanted, found, true).await
     }
 
+    /// Counts the requests that wait for approval. That opens no load.
+    #[boxed]
+    pub async fn waiting(&self) -> Result<Waiting, Error> {
+        let snapshot = &self.freight.snapshot().await?;
+        let wanted = [(self.owned(snapshot).await?, vec![[self.freight.now().page(), Page::LAST]])];
+        let survey = Box::pin(self.freight.surveys(snapshot, &wanted, Doors::Named)).await?.remove(0);
+        let requests = survey.members_stretches().into_iter().filter(|it| it.state == State::Requested);
+        Ok(Waiting { height: survey.header.height.0, waiting: requests.count() })
+    }
+
     /// One appointment here, in any state.
     #[boxed]
     pub async fn visit(&self, id: &str, whereabouts: &Whereabouts) -> Result<Appointment, Error> {
@@ -156,14 +176,14 @@ impl Dock {
         let rows = snapshot.scan(&swept).await?;
         let mut entries =
             Vec::from_iter(rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse).map(|it| it.1));
-        entries.retain(|entry| entry.party() == Party::Holder);
+        entries.retain(|entry| entry.party() == Party::Holder || entry.fact.claim().is_some());
         let groups = entries.chunk_by(|a, b| (a.page, a.holder) == (b.page, b.holder));
         let cut_short = groups.filter(|rows| rows.len() > Limits::PROTOCOL.counted_rows);
         for (page, holder) in Vec::from_iter(cut_short.map(|rows| (rows[0].page, rows[0].holder))) {
             entries.extend(Box::pin(rows_ever(snapshot, (survey.site.resource(), page), holder, 0)).await?);
         }
         for entry in entries {
-            if let Fact::Claim { tag, .. } = entry.fact {
+            if let Some((tag, ..)) = entry.fact.claim() {
                 all.insert((entry.holder, tag, entry.page, Target::Claim(entry.position)));
             }
         }
@@ -218,6 +238,22 @@ impl Dock {
             }
         }
         Err(self.no_visit(&id.to_string()))
+    }
+
+    /// The same before the write `ask`, since a rival can fill more pages than a transaction has time to search. A refusal is left
+    /// for that write to give, and to store.
+    pub(super) async fn locate_for(
+        &self,
+        ask: &Ask<'_>,
+        id: Id,
+        holder: Option<&str>,
+        day: Option<Date>,
+    ) -> Result<Result<Sighted, Error>, Error> {
+        let snapshot = &self.freight.snapshot().await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        match self.locate(snapshot, id, holder, day).await {
+            Err(trouble @ Error::Client(_)) => Err(trouble.under_key(ask.key())),
+            located => Ok(located),
+        }
     }
 
     pub(super) async fn stories(&self, snapshot: &Snapshot, sighted: Sighted) -> Result<Vec<Story>, Error> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_recursion::async_recursion as boxed;
 use client::{Client, Place};
 use parking_lot::Mutex;
-use proofs::claims::{Entry, Fact, Moment, Page, Position, Resource, Tag};
+use proofs::claims::{Entry, Moment, Page, Position, Resource, Tag};
 use proofs::{BrokerId, Height, Time};
 use tokio::time::{Instant, timeout_at};
 
@@ -47,7 +47,7 @@ impl Freight {
 
 impl Lapse {
     pub fn of(resource: &Resource, entry: &Entry) -> Option<Self> {
-        let Fact::Claim { tag, hold: Some(hold), .. } = entry.fact else { return None };
+        let (tag, Some(hold), _) = entry.fact.claim()? else { return None };
         Some(Self {
             time: hold.lapse,
             claim: entry.position,

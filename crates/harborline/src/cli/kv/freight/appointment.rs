@@ -98,7 +98,7 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
-    /// Move an appointment. If the new time is taken, the old one stands
+    /// Move an appointment, or extend one that is running. If the new time is taken, the old one stands
     #[command(after_help = "Example:\n  harborline appointment move \"$ID\" 'tomorrow 10:00'")]
     Move {
         id: String,
@@ -138,6 +138,8 @@ pub enum Command {
         #[command(flatten)]
         how: HowFresh,
     },
+    /// Print each of your firm's appointments with its lateness and detention, as CSV
+    Detention(Days),
     /// Show one appointment
     Show {
         id: String,
@@ -178,6 +180,34 @@ pub struct Start {
     /// Also say when it has caught up, and every 15 s from then on
     #[arg(long)]
     progress: bool,
+}
+
+/// Which visits to print with their lateness and detention.
+#[derive(Debug, clap::Args)]
+pub struct Days {
+    #[arg(default_value = "today")]
+    from: String,
+    /// [default: the same day]
+    to: Option<String>,
+    /// How long a visit may take before it is detained [default: 120]
+    #[arg(long, value_name = "MINUTES")]
+    free_minutes: Option<u32>,
+    #[command(flatten)]
+    how: HowFresh,
+}
+
+impl Days {
+    pub fn print(&self, path: &str) -> ExitCode {
+        self.how.run(|gateway| {
+            let query = [
+                ("from", Some(when::day_here(&self.from)?)),
+                ("to", self.to.as_deref().map(when::day_here).transpose()?),
+                ("free_minutes", self.free_minutes.map(|minutes| minutes.to_string())),
+            ];
+            let csv = String::from_utf8(gateway.download(path, &query)?)?;
+            self.how.show(&serde_json::json!({ "csv": csv }), csv.trim_end().into())
+        })
+    }
 }
 
 /// Which appointments to list.
@@ -344,6 +374,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::List { search, facility, how } => {
             how.run(|gateway| search.list(gateway, "/v1/appointments", facility, &how))
         }
+        Command::Detention(days) => days.print("/v1/visits.csv"),
         Command::Show { id, how } => how.run(|gateway| {
             let appointment = get(gateway, &id)?;
             how.show(&appointment, in_words(&appointment))
@@ -498,6 +529,9 @@ pub fn in_words(appointment: &Appointment) -> String {
         ("private:", appointment.private.as_ref().map(|it| it.as_str().to_owned())),
         ("for", holder.clone()),
         ("until", lapses_at.clone()),
+        ("moved by", appointment.moved_by_owner.then(|| "the facility".into())),
+        ("arrived at", appointment.arrived_at.clone()),
+        ("completed at", appointment.completed_at.clone()),
         ("reason:", reason.as_ref().map(|it| format!("{it:?}"))),
     ];
     let more =

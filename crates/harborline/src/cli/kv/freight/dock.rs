@@ -3,12 +3,12 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use freight::{Appointment, Barred, EvictionRequest, Report, Ruling, State};
+use freight::{Appointment, Barred, EvictionRequest, Report, Ruling, State, VisitMove, Waiting};
 use jiff::Timestamp;
 
-use super::appointment::{Search, Start, watch};
+use super::appointment::{Days, Search, Start, watch};
 use super::{target, when};
-use crate::cli::kv::{How, HowFresh, HowOnce};
+use crate::cli::kv::{How, HowFresh, HowOnce, Remote};
 
 /// As at the console's gate.
 const NEAR_HOURS: i64 = 12;
@@ -33,6 +33,38 @@ pub enum Command {
         #[command(flatten)]
         visit: Visit,
         mark: Mark,
+        /// When the truck arrived or was completed: a day and a time by the facility's clocks, or an RFC 3339 time [default: now]
+        #[arg(long, value_name = "TIME")]
+        at: Option<String>,
+    },
+    /// Give a visitor another start, door or length. Its holder is told
+    #[command(
+        after_help = "Example:\n  harborline facility move ORD-17 \"$ID\" --start 'today 14:00' --door 3"
+    )]
+    Move {
+        #[command(flatten)]
+        visit: Visit,
+        /// A day and a time by the facility's clocks, or an RFC 3339 time [default: the same]
+        #[arg(long, value_name = "TIME", required_unless_present_any = ["door", "minutes"])]
+        start: Option<String>,
+        /// [default: the same if it is free, and else the first that is]
+        #[arg(long)]
+        door: Option<String>,
+        /// [default: as long as before]
+        #[arg(long)]
+        minutes: Option<u32>,
+    },
+    /// Count the requests that wait for your approval
+    Waiting {
+        facility: String,
+        #[command(flatten)]
+        how: HowFresh,
+    },
+    /// Print each visit to your facility with its lateness and detention, as CSV
+    Detention {
+        facility: String,
+        #[command(flatten)]
+        days: Days,
     },
     /// Take one appointment's door back, or decline a request. Its holder is told
     Evict(Visit),
@@ -110,19 +142,59 @@ pub enum Mark {
 }
 
 impl Visit {
-    fn rule(self, state: State) -> ExitCode {
+    /// Has `send` make a request for the time that is `typed`, if there is one.
+    fn at_time(
+        &self,
+        gateway: &Remote,
+        typed: Option<&str>,
+        send: impl Fn(Option<String>) -> Result<ExitCode>,
+    ) -> Result<ExitCode> {
+        match typed {
+            Some(typed) => {
+                self.how.at_time(gateway, typed, || Ok(self.facility.clone()), |time| send(Some(time)))
+            }
+            None => send(None),
+        }
+    }
+
+    fn rule(&self, state: State, at: Option<String>) -> ExitCode {
         let Self { facility, id, reason, holder, replaces, how } = self;
-        let target = target(&["facilities", &facility, "appointments", &id, "state"]);
+        let target = target(&["facilities", facility, "appointments", id, "state"]);
         how.run(|gateway| {
-            let ruling = Ruling { state, reason, holder, day: None, replaces };
-            let code = how.book(gateway, ("POST", &target), &ruling)?;
+            let send = |at| {
+                let ruling = Ruling {
+                    state,
+                    at,
+                    reason: reason.clone(),
+                    holder: holder.clone(),
+                    day: None,
+                    replaces: *replaces,
+                };
+                how.book(gateway, ("POST", &target), &ruling)
+            };
+            // A mark's time may have seconds, which no start has.
+            let code = match at.as_deref() {
+                Some(exact) if exact.parse::<Timestamp>().is_ok() => send(at.clone())?,
+                typed => self.at_time(gateway, typed, send)?,
+            };
             if code == ExitCode::SUCCESS && matches!(state, State::Arrived | State::Completed | State::NoShow)
             {
                 let path = format!("/v1/facilities/{facility}/appointments/{id}");
                 // The mark is saved, whatever becomes of this read.
-                _ = gateway.get(&path, &[("holder", ruling.holder)]).and_then(|visit| warn_if_far(&visit));
+                _ = gateway.get(&path, &[("holder", holder.clone())]).and_then(|visit| warn_if_far(&visit));
             }
             Ok(code)
+        })
+    }
+
+    fn move_to(&self, start: Option<String>, door: Option<String>, minutes: Option<u32>) -> ExitCode {
+        let Self { facility, id, reason, holder, replaces, how } = self;
+        let target = target(&["facilities", facility, "appointments", id, "move"]);
+        let (reason, holder) = (reason.clone(), holder.clone());
+        let to = VisitMove { start: None, door, minutes, reason, holder, day: None, replaces: *replaces };
+        how.run(|gateway| {
+            let send = |start| how.book(gateway, ("POST", &target), &VisitMove { start, ..to.clone() });
+            self.at_time(gateway, start.as_deref(), send)
         })
     }
 }
@@ -151,11 +223,17 @@ pub fn run(command: Command) -> ExitCode {
         Command::Visits { facility, search, how } => how.run(|gateway| {
             search.list(gateway, &format!("/v1/facilities/{facility}/appointments"), None, &how)
         }),
-        Command::Approve(visit) => visit.rule(State::Booked),
-        Command::Mark { visit, mark: Mark::Arrived } => visit.rule(State::Arrived),
-        Command::Mark { visit, mark: Mark::Completed } => visit.rule(State::Completed),
-        Command::Mark { visit, mark: Mark::NoShow } => visit.rule(State::NoShow),
-        Command::Evict(visit) => visit.rule(State::Evicted),
+        Command::Approve(visit) => visit.rule(State::Booked, None),
+        Command::Mark { visit, mark: Mark::Arrived, at } => visit.rule(State::Arrived, at),
+        Command::Mark { visit, mark: Mark::Completed, at } => visit.rule(State::Completed, at),
+        Command::Mark { visit, mark: Mark::NoShow, at } => visit.rule(State::NoShow, at),
+        Command::Move { visit, start, door, minutes } => visit.move_to(start, door, minutes),
+        Command::Waiting { facility, how } => how.run(|gateway| {
+            let count: Waiting = gateway.get(&format!("/v1/facilities/{facility}/waiting"), &[])?;
+            how.show(&count, format!("{} waiting for approval, at height {}.", count.waiting, count.height))
+        }),
+        Command::Detention { facility, days } => days.print(&format!("/v1/facilities/{facility}/visits.csv")),
+        Command::Evict(visit) => visit.rule(State::Evicted, None),
         Command::EvictAll { facility, holder, reason, how } => how.run(|gateway| {
             let target = target(&["facilities", &facility, "evictions"]);
             how.book(gateway, ("POST", &target), &EvictionRequest { broker: holder, reason })

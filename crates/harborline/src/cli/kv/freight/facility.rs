@@ -4,7 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use freight::typed::{WEEK, join_names, split_names, with_date};
-use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges, State};
+use freight::{
+    Closure, Directions, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges, State,
+};
 
 use super::{Over, dock, listing, listing_on, load_in_words, rules, target, when};
 use crate::cli::kv::{HowFresh, HowOnce};
@@ -40,7 +42,7 @@ pub enum Command {
         #[arg(long)]
         reopen: bool,
         #[command(flatten)]
-        rules: rules::Flags,
+        rules: Box<rules::Flags>,
         /// Save the plan even if it does not allow some appointments that are booked, and list those
         #[arg(long)]
         strand: bool,
@@ -125,7 +127,7 @@ pub fn run(command: Command) -> ExitCode {
             let hours = hours.as_deref().map(week);
             let doors = doors.map(|lists| Vec::from_iter(lists.iter().flat_map(|list| split_names(list))));
             let may_differ = rules.were_read_otherwise(doors.as_deref().unwrap_or_default());
-            let changes = rules.try_into().map(|rules| PlanChanges {
+            let changes = (*rules).try_into().map(|rules| PlanChanges {
                 name,
                 time_zone,
                 slot_minutes,
@@ -226,6 +228,10 @@ fn in_words(facility: &Facility) -> String {
         lines.push(format!("{what} from {start} to {end}."));
     }
     lines.extend(rules::in_words(&facility.rules));
+    let Directions { address, contact, instructions } = &facility.directions;
+    for (name, text) in [("Address", address), ("Contact", contact), ("Instructions", instructions)] {
+        lines.extend(text.as_ref().map(|text| format!("{name}: {text:?}")));
+    }
     lines.extend(stranded.iter().map(holding_in_words));
     lines.join("\n")
 }

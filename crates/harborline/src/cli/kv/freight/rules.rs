@@ -1,4 +1,4 @@
-//! The flags of `facility put` that set a plan's limits and types, and those in words.
+//! The flags of `facility put` that set a plan's limits, types and directions, and its limits and types in words.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +26,15 @@ pub struct Flags {
     /// The length of one type of load and any door types that it needs, as in frozen=90@reefer. Give it for each, or give `none`
     #[arg(long, value_name = "TYPE=MINUTES", value_parser = load_type)]
     load_type: Option<Vec<Named<LoadType>>>,
+    /// Where trucks are to go. Every broker can read this, and an empty text removes it
+    #[arg(long)]
+    address: Option<String>,
+    /// Whom to call, likewise
+    #[arg(long)]
+    contact: Option<String>,
+    /// What a driver should know, likewise
+    #[arg(long)]
+    instructions: Option<String>,
 }
 
 /// A value, unless the word `none` was typed.
@@ -109,6 +118,9 @@ impl TryFrom<Flags> for PlanChanges {
                 .load_type
                 .map(|typed| all("--load-type", typed, |one, other| *one == other))
                 .transpose()?,
+            address: flags.address,
+            contact: flags.contact,
+            instructions: flags.instructions,
             ..Self::default()
         })
     }

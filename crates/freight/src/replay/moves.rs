@@ -1,0 +1,97 @@
+//! Which of the claims that an owner has given a holder are an appointment's.
+//!
+//! Seats cannot tell whether a gift replaces anything, so readers follow links forward from the holder's own claims. A gift counts
+//! if its transaction puts a [link](Remark::Link) beside a live claim of that id, and leaves the id one stretch of time at one door.
+//! So no owner can make an appointment, revive one, or give one a second door. Any other gift only blocks its door.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::BrokerId;
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Moment, Page, Target};
+
+use crate::model::remark::Remark;
+use crate::model::time::Span;
+use crate::replay::stretch::{left_after, page_of};
+use crate::replay::timeline::{ended, made};
+
+/// Only so many of one appointment's links are followed, since each may cost its readers another round of reads.
+pub const LINKS_MAX: usize = 32;
+/// An honest appointment has at most one claim for each five minutes of a day.
+const CLAIMS_MAX: usize = 288;
+
+/// Where an appointment's links lead.
+#[derive(Clone, Default)]
+pub struct Links {
+    /// How many there are, whether or not they count.
+    pub count: usize,
+    /// The transactions whose links count, and whether each has changed the door or the time.
+    pub moves: BTreeMap<Moment, bool>,
+    /// The pages that the links name.
+    pub pages: BTreeSet<Page>,
+    /// The pages in which the gifts under its id say that the holder has booked.
+    pub origins: BTreeSet<Page>,
+}
+
+/// The time that `entry` frees while it leaves its claim live.
+pub fn vacated(entry: &Entry) -> Option<&Area> {
+    match &entry.fact {
+        Fact::Amendment { edit: Edit::Vacate(area), .. } => Some(area),
+        _ => None,
+    }
+}
+
+/// The one stretch that `claims` have after the transactions that `are_done`, and whether any of that has been vacated.
+fn stretch(claims: &[&Claim], are_done: impl Fn(Moment) -> bool) -> Option<(claims::Lane, Span, bool)> {
+    let live = claims.iter().filter(|it| are_done(made(it)) && !ended(it).is_some_and(&are_done));
+    let (mut areas, mut is_vacated) = (Vec::new(), false);
+    for (nth, claim) in live.enumerate() {
+        if nth == CLAIMS_MAX {
+            return None;
+        }
+        let rows = || claim.amendments.iter().filter(|it| are_done(it.moment()));
+        let left = left_after(claim, rows());
+        is_vacated |= rows()
+            .filter_map(vacated)
+            .any(|cut| left.iter().any(|it| it.span.intersection(cut.span).is_some()));
+        areas.extend(left);
+    }
+    areas.sort_by_key(|area| area.span.start());
+    let (first, last) = (areas.first()?, areas.last()?);
+    let is_whole = first.lanes.len() == 1
+        && areas.is_sorted_by(|one, next| one.lanes == next.lanes && one.span.end() == next.span.start());
+    let span = Span { end: Span::of_claim(last.span).end, ..Span::of_claim(first.span) };
+    Some((first.lanes.iter().next().filter(|_| is_whole)?, span, is_vacated))
+}
+
+/// Follows the links of one id's `claims` from the pages that its holder has `filed`, and drops the gifts that do not count.
+pub fn follow(claims: &mut Vec<Claim>, filed: &BTreeSet<Page>, owner: BrokerId) -> Links {
+    let mut links = Links { origins: claims.iter().filter_map(|it| it.origin).collect(), ..Links::default() };
+    let (mut gifts, mut last) = (BTreeSet::<Target>::new(), None);
+    while links.count < LINKS_MAX {
+        let counts = |claim: &&Claim| match claim.origin {
+            Some(_) => gifts.contains(&claim.target),
+            None => filed.contains(&page_of(claim)) || links.pages.contains(&page_of(claim)),
+        };
+        let next_link = |claim: &Claim| {
+            let link = |entry: &Entry| match Remark::valid_in(entry, owner)? {
+                Remark::Link(pages) if last.max(Some(made(claim))) < Some(entry.moment()) => {
+                    Some((entry.moment(), pages))
+                }
+                _ => None,
+            };
+            claim.amendments.iter().find_map(link).filter(|(at, _)| ended(claim).is_none_or(|end| *at <= end))
+        };
+        let Some((moment, pages)) = claims.iter().filter(counts).filter_map(next_link).min() else { break };
+        let is_new = |it: &&Claim| it.origin.is_some() && made(it) == moment && pages.contains(&page_of(it));
+        let all = Vec::from_iter(claims.iter().filter(|it| counts(it) || is_new(it)));
+        if let Some((lane, span, false)) = stretch(&all, |at| at <= moment) {
+            let before = stretch(&all, |at| at < moment).map(|(lane, span, _)| (lane, span));
+            links.moves.insert(moment, before != Some((lane, span)));
+            gifts.extend(claims.iter().filter(is_new).map(|it| it.target));
+        }
+        links.pages.extend(pages);
+        (links.count, last) = (links.count + 1, Some(moment));
+    }
+    claims.retain(|claim| claim.origin.is_none() || gifts.contains(&claim.target));
+    links
+}
