@@ -37,7 +37,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
 | [search-index](decisions/search-index.md) | An index that only proposes, and who made a change |
 | [freights-pure-core](decisions/freights-pure-core.md) | Freight's rules as functions that wait for nothing |
-| [an-owners-move](decisions/an-owners-move.md) | The design by which an owner could move a visitor, which is not built |
+| [an-owners-move](decisions/an-owners-move.md) | How an owner moves a visitor, and how a mark frees a door |
 | [dense-forms](decisions/dense-forms.md) | Proofs, folds and batches without what the reader can work out, and fetching only what has changed |
 | [a-leaner-booking](measurements/a-leaner-booking.md) | A fifth less CPU a booking, and why 15,000 a second on 12 cores is still missed |
 | [a-shorter-path](decisions/a-shorter-path.md) | When a leader asks for a read index, and why clients and members prefer near peers |

@@ -141,8 +141,8 @@ def test_a_lost_time_stays_lost_unless_a_dispatcher_has_booked_it_again(here: Do
     again = here.book("08:00", door="2")
     adopted = here.put("08:00")
     assert (adopted["result"], adopted["appointment"]["id"]) == ("booked", again)
-    here.rule(adopted, "no_show")
-    assert ("once that has ended" in here.put("12:00", rebook=True)["error"], here.doors()) == (True, ["08:00"])
+    here.rule(adopted, "arrived")
+    assert ("marked" in here.put("12:00", rebook=True)["error"], here.doors()) == (True, ["08:00"])
 
 
 def test_a_stop_that_changes_facility_stays_firm_and_takes_no_other_visit(here: Dock) -> None:

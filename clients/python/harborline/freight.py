@@ -135,6 +135,8 @@ class Appointment(Dated):
     """From when its door is free for others, since it is completed or a no-show."""
     moved_by_owner: bool = False
     """Whether the facility's owner made its last move."""
+    due_at: str | None = None
+    """The `start` when the truck arrived, if the owner has moved that since."""
     repeat: bool = field(default=False, compare=False, repr=False)
     """Whether an earlier request had done what this answers."""
     current: "Appointment | None" = field(default=None, compare=False)

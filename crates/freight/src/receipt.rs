@@ -202,6 +202,16 @@ impl Evidence {
 
         let (mut tenures, mut are_cells, mut holds) = (Vec::<Tenure>::new(), true, Vec::new());
         let mut is_given = false;
+        // A move ends or amends each claim that it finds live, so a gift that leaves one of the holder's own untouched is no move.
+        let is_stray = |gift: &claims::Claim| {
+            let at = made(gift);
+            let is_untouched = |it: &claims::Claim| {
+                it.origin.is_none()
+                    && (it.is_live() && made(it) < at)
+                    && !it.amendments.iter().any(|entry| entry.moment() == at)
+            };
+            gift.origin.is_some() && own.clone().any(is_untouched)
+        };
         for sheet in &survey.sheets {
             let earlier = end.map_or_else(|| sheet.clone(), |end| sheet.before(end));
             let mut later = sheet.counted()[earlier.counted().len()..].iter();
@@ -213,6 +223,7 @@ impl Evidence {
                 end.map_or(header.time, |end| Time(end.time.0.saturating_sub(end.position.is_none().into())));
             let view = earlier.at(now);
             let live = view.live().filter(|claim| (claim.holder, claim.tag) == (holder, tag));
+            let live = live.filter(|claim| !is_stray(claim));
             holds.extend(live.clone().filter_map(|claim| claim.hold));
             is_given |= live.clone().any(|claim| claim.origin.is_some());
             for target in std::collections::BTreeSet::from_iter(live.map(|claim| claim.target))

@@ -1,7 +1,7 @@
 // One of the firm's appointments as it stands now, and what may be done with it.
 
 import { openBooking, openMove } from "./booking.js";
-import { button, facts, fill, h } from "./dom.js";
+import { button, facts, field, fill, h, input } from "./dom.js";
 import { openEdit } from "./edit.js";
 import { get, url } from "./gateway.js";
 import { follow, onChange } from "./live.js";
@@ -16,7 +16,7 @@ import { capital, condition, holdsDoor, isLive, remedy, stateTag } from "./state
 import { story } from "./story.js";
 import { dayInWords, dayOf, exactClock, length, today, when } from "./time.js";
 
-const SHOWN = ["state", "start", "minutes", "door", "stranded", "load", "details", "private", "stop", "load_type", "reason", "lapses_at", "arrived_at", "completed_at"];
+const SHOWN = ["state", "start", "minutes", "door", "stranded", "load", "details", "private", "stop", "load_type", "reason", "lapses_at", "arrived_at", "completed_at", "freed_from", "moved_by_owner"];
 
 export const looksAlike = (one, other) => SHOWN.every((name) => JSON.stringify(one[name]) === JSON.stringify(other[name]));
 
@@ -64,6 +64,7 @@ function describe(appointment, version, signal) {
     condition(appointment) && h("p.note.wary", condition(appointment)),
     !holdsDoor(appointment) && palletsBox(appointment),
     isLive(appointment) && session.mayWrite && actions(appointment, version),
+    session.mayWrite && isRunning(appointment) && extending(appointment, version),
     !holdsDoor(appointment) && !isLive(appointment) && load && session.mayWrite && h("div.row", button("Rebook…", () => rebook(appointment))),
   ];
 }
@@ -83,12 +84,23 @@ const detailsIn = (appointment) => [
     ...Object.entries(appointment.private ?? {}).map(([name, value]) => [`${name} (private)`, typeof value === "string" ? value : JSON.stringify(value)]),
     ["Arrived", appointment.arrived_at && when(appointment.arrived_at)],
     ["Completed", appointment.completed_at && when(appointment.completed_at)],
+    ["Was due", appointment.due_at && when(appointment.due_at)],
+    ["Door freed", appointment.freed_from && when(appointment.freed_from)],
+    ["Last moved by", appointment.moved_by_owner && "the facility's owner"],
     ["Owner's reason", appointment.reason],
   ].filter(([, value]) => value),
   ...Object.entries(appointment.details ?? {}).map(([name, value]) => [h("i", capital(name)), typeof value === "string" ? value : JSON.stringify(value)]),
 ];
 
 export const detailsOf = (holding) => facts(detailsIn(holding));
+
+const isRunning = ({ state, start }) => state === "arrived" || (state === "booked" && Date.parse(start) <= Date.now());
+
+function extending({ id, load, start, minutes }, version) {
+  const send = (fields, asking) => request("POST", url`/v1/appointments/${id}/move`, { start, minutes: Number(fields.minutes.value), replaces: version() ?? 0 }, { doing: `Extending ${load}`, done: `Extended ${load}` }, asking);
+  const fields = () => field("Minutes in all", input("minutes", minutes, { type: "number", min: minutes + 1, max: 1440, required: "" }));
+  return askingBox((ask) => h("div.row", button("Extend…", () => ask("It keeps its door for longer, if that is free.", { yes: ["Extend it", send], no: "Go back", fields: fields() }))));
+}
 
 function actions(appointment, version) {
   const { id, load, state } = appointment;

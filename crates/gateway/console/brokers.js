@@ -42,21 +42,23 @@ export function showBrokers(signal) {
     const known = {};
     function learn(part) {
       Object.assign(known, part);
-      if (known.brokers && known.barred) draw(id, known, path("report.csv"));
+      if (known.brokers && known.barred) draw(id, known, path("report.csv"), path("visits.csv"));
     }
     follow(signal, { read: (signal) => get(path("report"), signal), draw: learn, refused: drawRefusal, stream: url`/v1/facilities/${id}/changes`, everyMs: 60_000 });
     follow(signal, { read: (signal) => get("/v1/barred", signal), draw: learn, everyMs: POLLED_MS });
   });
 }
 
-function draw(id, { from, to, brokers, barred }, csvPath) {
+function draw(id, { from, to, brokers, barred }, csvPath, visitsPath) {
   const said = h("p.quiet", `Appointments that start from ${from} to ${to}`);
   const download = async () => saveFile(await (await read(csvPath)).blob(), `${id} ${from} to ${to}.csv`);
   const save = button("Save as CSV", () => download().catch((error) => fill(said, explain(error))), "link");
+  const downloadVisits = async () => saveFile(await (await read(visitsPath)).blob(), `${id} visits ${from} to ${to}.csv`);
+  const saveVisits = button("Save each visit", () => downloadVisits().catch((error) => fill(said, explain(error))), "link");
   const name = (broker) => (session.mayManage ? h("button.link", { "data-key": broker, onclick: () => openBroker(id, broker) }, broker) : h("b", broker));
   const row = (line) => [name(line.broker), ...Object.keys(COLUMNS).map((column) => (line[column] === null ? "–" : number(line[column], 1)))];
   drawView(
-    h("div.lead.spread", h("div", h("h2.title", `Brokers at ${id}`), said), h("div.links", save, session.mayManage && button("Bar or evict a broker…", () => askForBroker(id), "link"))),
+    h("div.lead.spread", h("div", h("h2.title", `Brokers at ${id}`), said), h("div.links", save, saveVisits, session.mayManage && button("Bar or evict a broker…", () => askForBroker(id), "link"))),
     brokers.length ? table(["Broker", ...Object.values(COLUMNS)], brokers.map(row)) : h("p.empty", "There are none on those days."),
     barred.length > 0 && h("div.lead.row", "Barred from all of your facilities and trailers:", barred.map(name)),
   );

@@ -37,6 +37,8 @@ const hoursInWords = (times = []) => times.map((time, at) => (at % 2 ? "-" : at 
 /** One end of a closure, which is a day or a time. */
 const plainTime = (end, name) => (end.length > 10 ? `${dayOf(end)} ${name(end)}` : end);
 
+const DIRECTIONS = { address: "Address", contact: "Contact", instructions: "Instructions for drivers" };
+
 function openFacility(id, how) {
   const box = h("div.stack", h("p.quiet", "Reading…"));
   const closure = ({ start, end, door }) => ["Closed", `${start === end ? start : `${plainTime(start, exactClock)} to ${plainTime(end, exactClock)}`}${door ? `, door ${door}` : ""}`];
@@ -45,6 +47,7 @@ function openFacility(id, how) {
       box,
       heading(facility.name, `${facility.id}, owned by ${facility.owner}`),
       facts([
+        ...Object.entries(DIRECTIONS).filter(([name]) => facility[name]).map(([name, words]) => [words, facility[name]]),
         ["Doors", listed(facility.doors)],
         ["Slots", `${length(facility.slot_minutes)}, by ${facility.time_zone} time`],
         ...Object.entries(DAYS).map(([day, name]) => [name, hoursInWords(facility.hours[day]) || "Closed"]),
@@ -116,6 +119,7 @@ function openEditor(old) {
       doors: namesIn(fields.doors, plan.doors),
       hours: Object.fromEntries(Object.keys(DAYS).map((day) => [day, [fields[day].value]])),
       closures: [...closures.children].map(closure),
+      ...Object.fromEntries(Object.keys(DIRECTIONS).filter((name) => fields[name].value.trim()).map((name) => [name, fields[name].value === fields[name].defaultValue.replace(/[\r\n]/g, "") ? plan[name] : fields[name].value])),
       ...rules.entered(),
     };
     const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` }, content);
@@ -137,6 +141,8 @@ function openEditor(old) {
     h("div.hours", Object.entries(DAYS).map(([day, name]) => field(name, input(day, hoursInWords(plan.hours[day]), { required: null, placeholder: "Closed" })))),
     closures,
     h("button.link", { type: "button", onclick: addClosure }, "Add a closure"),
+    h("h3", "For drivers, and shown to every broker"),
+    Object.entries(DIRECTIONS).map(([name, words]) => field(words, input(name, plan[name] ?? "", { required: null }))),
     rules.fields,
     h("div.row", writeButton("Save"), button("Discard", () => (old ? openFacility(old.id) : leavePanel()))),
   );

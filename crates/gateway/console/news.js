@@ -30,11 +30,17 @@ function heard({ height, changes, stranded_spaces: spaces = [], unread = [] }) {
   tellUnread(unread.join(", "));
   for (const { height, appointment } of changes) announce(height, appointment);
   for (const { appointment } of changes) tellNoShow(appointment);
+  for (const { kind, appointment } of changes.slice(-LINES_MAX)) if (kind === "moved" && appointment.moved_by_owner) tellMove(appointment);
   for (const [appointment, what] of changes.map(inWords).slice(-LINES_MAX)) tell(appointment, what, where(appointment));
   for (const { trailer, day, space, evicted } of spaces.slice(-LINES_MAX)) tell(space, evicted ? `had pallets taken back by the trailer's owner, and has ${space.pallets} left` : `is stranded, since ${space.stranded}`, `Trailer ${trailer}, ${dayInWords(day)}`);
 }
 
 const inWords = ({ kind, appointment }) => [appointment, kind === "lapsed" ? "has lapsed, and has no door" : `was ${changeInWords({ ...appointment, change: kind })}`];
+
+function tellMove(appointment) {
+  const { id, load, reason } = appointment;
+  notify("wary", [h("b", `${load ?? id} was moved by the facility`), ` to ${where(appointment)}${reason ? `, saying “${reason}”` : ""}.`], { open: () => openAppointment(appointment) });
+}
 
 /** What ends the notice of each no-show, by its appointment's id. */
 const noShows = new Map();

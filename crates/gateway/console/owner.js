@@ -1,7 +1,7 @@
 // What the views of a facility's owner share: their tabs, and the choice among the firm's own facilities.
 
 import { fill, h } from "./dom.js";
-import { get } from "./gateway.js";
+import { get, url } from "./gateway.js";
 import { drawView, follow } from "./live.js";
 import { address, drawTools, go, place } from "./place.js";
 import { session } from "./session.js";
@@ -11,6 +11,8 @@ const TABS = { visitors: "Visitors", requests: "Requests", gate: "Gate", brokers
 const tabs = h("div.tabs", Object.entries(TABS).map(([view, words]) => h("a", { "data-view": view }, words)));
 const chooser = h("select", { "aria-label": "Facility", onchange: () => go({ facility: chooser.value }) });
 const choices = h("div.choices", tabs, chooser);
+
+const showWaiting = ({ waiting }) => (tabs.querySelector("[data-view=requests]").textContent = waiting ? `${TABS.requests} (${waiting})` : TABS.requests);
 
 /** Runs `show` for the facility that the address names if that is the firm's own, and else for the last that was shown. */
 export function atOwnFacility(signal, tools, show) {
@@ -32,7 +34,10 @@ export function atOwnFacility(signal, tools, show) {
     if (new URLSearchParams(location.hash.slice(1)).get("facility") !== id) return location.replace(address({ facility: id, load: place().load }));
     localStorage.setItem("facility", id);
     fill(chooser, own.map((each) => h("option", { value: each.id, selected: each.id === id && "" }, `${each.id}: ${each.name}`)));
-    show(id, AbortSignal.any([signal, showing.signal]), own.length > 1);
+    const shown = AbortSignal.any([signal, showing.signal]);
+    showWaiting({ waiting: 0 });
+    if (session.scope !== "gate") follow(shown, { read: (signal) => get(url`/v1/facilities/${id}/waiting`, signal), draw: showWaiting, refused() {}, everyMs: 30_000 });
+    show(id, shown, own.length > 1);
   }
   const read = async (signal) => ({ own: (await get("/v1/facilities", signal)).facilities.filter(({ owner }) => owner === session.broker) });
   follow(signal, { read, draw, everyMs: 60_000 });

@@ -31,7 +31,7 @@ async function tell(id) {
     const { change, stranded, reason, load } = appointment;
     const before = revisions[at - 1]?.appointment;
     const lapsed = `: it was not ${before?.state === "requested" ? "approved" : "confirmed"} in time`;
-    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}${before && before.load !== load ? `, which was ${before.load ?? "(sealed)"}` : ""}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
+    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}${appointment.moved_by_owner ? " by the facility's owner" : ""}`, edited: `: ${load}${before && before.load !== load ? `, which was ${before.load ?? "(sealed)"}` : ""}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
     const deed = [h("b", capital(changeInWords(appointment))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
     return h("li", h("div", deed), h("div.quiet", `${atZone(time, zone)}, block ${number(height)}`, by && `, by ${by.token ? `${by.token} at ` : ""}${by.peer}`));
   };

@@ -6,10 +6,10 @@ import { get, send as ask, url, withoutLead } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { askingBox } from "./question.js";
-import { inTurn } from "./request.js";
+import { inTurn, request } from "./request.js";
 import { actButton, session } from "./session.js";
 import { MARKS, condition, holdsDoor, stateTag } from "./states.js";
-import { dayOf, ends, length, when, where, withPlainTimes } from "./time.js";
+import { dayOf, ends, inZone, length, when, where, withPlainTimes } from "./time.js";
 
 const pathOf = ({ facility, id }) => url`/v1/facilities/${facility}/appointments/${id}`;
 const nameOf = ({ load, holder }) => load ?? `${holder}'s appointment`;
@@ -31,14 +31,14 @@ const lastOn = ({ id, version }) => (last?.visit.id === id && last.visit.version
  * Rules on `visit` as it was on screen, and is refused if anyone else has changed it since. `doing` and `done` are the verbs that go
  * before the appointment's name, and `rest` goes after it.
  */
-function rule(visit, state, [doing, done, rest = ""], reason, form) {
+function rule(visit, state, [doing, done, rest = ""], reason, form, at) {
   const words = { doing: `${doing} ${nameOf(visit)}${rest}`, done: `${done} ${nameOf(visit)}${rest}` };
   const before = lastOn(visit);
   async function attempt(send) {
     const earlier = await before?.outcome;
-    if (earlier?.isSaved && before.state === state) return earlier;
+    if (earlier?.isSaved && before.state === state && !at) return earlier;
     const seen = (earlier?.isSaved && (await leftBy(earlier, before.state))) || visit;
-    const body = { state, holder: visit.holder, day: dayOf(visit.start), replaces: seen.version, ...(reason && { reason }) };
+    const body = { state, holder: visit.holder, day: dayOf(visit.start), replaces: seen.version, ...(reason && { reason }), ...(at && { at }) };
     return { ...(await send("POST", `${pathOf(visit)}/state`, body, words)), seen };
   }
   const ruling = (last = { visit, state, outcome: inTurn(words.doing, attempt, form) });
@@ -96,11 +96,35 @@ function markButtons(shown, ask) {
     const control = actButton(words, () => mark(state, ["Marking", "Marked", how], `Mark it${how}`), { "aria-pressed": String(state === visit.state), "data-due": state === "no_show" && visit.start });
     return showIfDue(control);
   }
-  return [Object.entries(MARKS).map(offer), visit.state in MARKS && session.mayManage && button("Take the mark back…", () => mark("booked", ["Unmarking", "Unmarked"], "Take the mark back"))];
+  function stateTime() {
+    const state = h("select", { name: "state" }, ["arrived", "completed"].map((value) => h("option", { value, selected: value === shown().state && "" }, MARKS[value])));
+    const ago = input("ago", "", { type: "number", min: 0, max: 10_080, required: "" });
+    const send = (_, asking) => rule(shown(), state.value, ["Marking", "Marked", ` as ${state.value}`], undefined, asking, new Date(Date.now() - ago.value * 60_000).toISOString());
+    ask("The record shows this time, and also when you entered it.", { yes: ["Save the time", send], no: "Go back", fields: h("div.pair", field("Mark", state), field("Minutes ago", ago)) });
+  }
+  return [Object.entries(MARKS).map(offer), button("Earlier…", stateTime), visit.state in MARKS && session.mayManage && button("Take the mark back…", () => mark("booked", ["Unmarking", "Unmarked"], "Take the mark back"))];
 }
 
 /** What the gate may do with a visit. */
 export const marks = (visit) => mayMark(visit) && askingBox((ask) => h("div.row", markButtons(() => visit, ask)));
+
+function askToMove(ask, shown) {
+  const { start, minutes, door, holder, facility } = shown();
+  async function move(fields, asking) {
+    const [visit, isNew] = [shown(), (name) => fields[name].value !== fields[name].defaultValue];
+    const zone = isNew("start") && (await get(url`/v1/facilities/${facility}`)).time_zone;
+    const to = { ...(zone && { start: inZone(fields.start.value, zone) }), minutes: Number(fields.minutes.value), ...(isNew("door") && fields.door.value && { door: fields.door.value }) };
+    const reason = fields.reason.value.trim();
+    request("POST", `${pathOf(visit)}/move`, { ...to, holder, day: dayOf(visit.start), replaces: visit.version, ...(reason && { reason }) }, { doing: `Moving ${nameOf(visit)}`, done: `Moved ${nameOf(visit)}` }, asking);
+  }
+  const fields = h(
+    "div.stack",
+    field("Start, by the facility's clocks", input("start", start.slice(0, 16), { type: "datetime-local", required: "" })),
+    h("div.pair", field("Minutes", input("minutes", minutes, { type: "number", min: 1, max: 1440, required: "" })), field("Door", input("door", door))),
+    reasonField(),
+  );
+  ask(`${holder} keeps the appointment, and is told of the change.`, { yes: ["Save the change", move], no: "Leave it", fields });
+}
 
 /** `shown` gives the visit that is on screen, whose load may be edited while a reason is typed. */
 function actions(shown) {
@@ -111,6 +135,7 @@ function actions(shown) {
   const evict = ({ reason }, asking) => rule(shown(), "evicted", verbs, reason.value.trim(), asking);
   const rulings = (ask) => [
     state === "requested" && actButton("Approve", () => rule(shown(), "booked", ["Approving", "Approved"])),
+    holdsDoor(visit) && state !== "completed" && button("Reschedule…", () => askToMove(ask, shown)),
     mayEvict && button(`${verb}…`, () => ask(`${holder} loses the door for good, and is told so.`, { yes: [`${verb} it`, evict], no: "Keep it", fields: reasonField() })),
   ];
   return askingBox((ask) => [mayMark(visit) && [dateWarning(visit), h("div.row", markButtons(shown, ask))], session.mayManage && h("div.row", rulings(ask))]);

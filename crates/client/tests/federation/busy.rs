@@ -163,7 +163,8 @@ async fn of_two_racing_names_that_differ_only_in_spacing_one_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn taking_a_mark_back_tells_of_no_closure_that_has_ended_meanwhile() {
-    let (dock, id, _) = Dock::with_an_appointment().await;
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(600).await;
     let ruling = |state| Ruling { state, ..Ruling::default() };
     dock.desks[0].dock("F").unwrap().rule(&id, &ruling(State::NoShow), None).await.unwrap();
     let close = vec![Closure { start: time(600), end: time(660), door: None }];

@@ -527,9 +527,10 @@ async fn a_no_show_cannot_erase_itself() {
     let space = dock.desks[1].book_space("T", DAY, &pallets, None).await.unwrap().value.id.unwrap();
     let shown = dock.shown().await;
 
-    dock.wait_until(120).await;
+    // Until twelve hours after its end, a late truck that has no mark can be moved.
+    dock.wait_until(120 + 12 * 60).await;
     let to =
-        MoveRequest { start: time(600), door: None, minutes: None, replaces: None, give_up_approval: false };
+        MoveRequest { start: time(1200), door: None, minutes: None, replaces: None, give_up_approval: false };
     for [on, off] in [[None; 2], [Some("on"), Some("off")]] {
         let acme = &dock.desks[1];
         for refusal in

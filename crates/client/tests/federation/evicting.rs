@@ -255,8 +255,8 @@ async fn an_eviction_on_a_day_with_no_room_for_the_owners_rows_sweeps_the_day() 
     dock.mark(&visit, State::Completed).await;
     dock.flood((0..5).map(|nth| area(0, 900 + nth, 1))).await;
     let noise = Change::Of(dock.targets(1).await[0], Edit::Note(Note::first_of([9])));
-    // With the mark, that leaves room for four releases.
-    for some in vec![noise; proofs::claims::Limits::PROTOCOL.counted_rows - 5].chunks(1000) {
+    // With the mark's two rows, that leaves room for four releases.
+    for some in vec![noise; proofs::claims::Limits::PROTOCOL.counted_rows - 6].chunks(1000) {
         dock.amend(0, 1, some.to_vec()).await.unwrap();
         dock.pass_the_window().await;
     }

@@ -129,7 +129,7 @@ async fn compare_generated_searches(seed: u64) {
         let state = *[State::Booked, State::Evicted].choose(&mut random).unwrap();
         let edit: LoadChanges = parse(json!({"load": format!("M{step}"), "details": {"po": step}}));
         let zone = *["Etc/GMT-14", "Etc/GMT+12", "UTC"].choose(&mut random).unwrap();
-        match random.random_range(0..if step < 8 { 1 } else { 13 }) {
+        match random.random_range(0..if step < 8 { 1 } else { 15 }) {
             0..4 => ids.extend(desk.book(&parse(booking), None).await.map(|it| it.value.id)),
             4 => _ = desk.move_to(&id, &parse(json!({"start": start})), None).await,
             5 => _ = desk.edit_load(&id, &edit, None).await,
@@ -138,6 +138,10 @@ async fn compare_generated_searches(seed: u64) {
             8 | 9 => {
                 let ruling = Ruling { state, ..Ruling::default() };
                 _ = dock.desks[owner].dock(facility).unwrap().rule(&id, &ruling, None).await;
+            }
+            13 | 14 => {
+                let to = parse(json!({"start": start}));
+                _ = dock.desks[owner].dock(facility).unwrap().move_visit(&id, &to, None).await;
             }
             10 => dock.change_g(json!({"requires_approval": random.random_bool(0.5)})).await,
             11 => dock.change_g(json!({"time_zone": zone})).await,

@@ -39,4 +39,5 @@ mod twins;
 mod unfetched;
 mod untold;
 mod views;
+mod visits;
 mod watches;

@@ -14,7 +14,7 @@ const FREE_MINUTES_DEFAULT: u32 = 120;
 const PAGE: u32 = 5000;
 /// A file is made whole in memory.
 const LINES_MAX: usize = 100_000;
-const COLUMNS: [&str; 16] = [
+const COLUMNS: [&str; 17] = [
     "id",
     "facility",
     "holder",
@@ -24,6 +24,7 @@ const COLUMNS: [&str; 16] = [
     "minutes",
     "state",
     "moved_by_owner",
+    "due_at",
     "arrived_at",
     "completed_at",
     "arrival_marked_at",
@@ -56,8 +57,12 @@ fn text_cell(text: &str) -> String {
 
 /// Whole minutes of lateness, dwell and detention. Free time runs from the start, or from the arrival of a truck that is late.
 fn minutes_of(visit: &Appointment, free_minutes: u32) -> [Option<i64>; 3] {
-    let [start, came, left] = [Some(&visit.start), visit.arrived_at.as_ref(), visit.completed_at.as_ref()]
-        .map(|time| Some(time?.parse::<Timestamp>().ok()?.as_second()));
+    let [start, came, left] = [
+        visit.due_at.as_ref().or(Some(&visit.start)),
+        visit.arrived_at.as_ref(),
+        visit.completed_at.as_ref(),
+    ]
+    .map(|time| Some(time?.parse::<Timestamp>().ok()?.as_second()));
     let between = |from: Option<i64>, to: Option<i64>| Some((to? - from?).max(0) / 60);
     let counted = between(came.and(start.max(came)), left);
     [between(start, came), between(came, left), counted.map(|it| (it - i64::from(free_minutes)).max(0))]
@@ -109,6 +114,7 @@ impl Detention {
             visit.minutes.to_string(),
             visit.state.to_string(),
             visit.moved_by_owner.to_string(),
+            visit.due_at.as_ref().unwrap_or(&visit.start).clone(),
             time(&visit.arrived_at),
             time(&visit.completed_at),
             time(&visit.arrival_marked_at),

@@ -109,8 +109,7 @@ impl Freight {
         let read = |freight: Freight| async move {
             let snapshot = freight.snapshot().await?;
             snapshot.rows(any_key).await?;
-            let mut ids = self.ids_in(pages, header_of(&snapshot).height).await?;
-            ids.retain(|_, it| wanted.admits_facility(&it.facility));
+            let ids = self.ids_in(wanted, pages, header_of(&snapshot).height).await?;
             Ok::<_, Error>((ids, snapshot))
         };
         let (mut ids, mut snapshot) = read(self.clone()).await?;
@@ -146,7 +145,12 @@ impl Freight {
     }
 
     /// Each appointment that had had a claim in those `pages` by `height`.
-    async fn ids_in(&self, pages: [Page; 2], height: Height) -> Result<BTreeMap<Id, Candidate>, Error> {
+    async fn ids_in(
+        &self,
+        wanted: &Wanted,
+        pages: [Page; 2],
+        height: Height,
+    ) -> Result<BTreeMap<Id, Candidate>, Error> {
         let mut ids = self.claimed_in(pages, height).await?;
         if pages != [Page::FIRST, Page::LAST] {
             // One that has been moved may have been edited in another page.
@@ -192,6 +196,8 @@ impl Freight {
         for (target, claim) in rows {
             if let Some((tag, Candidate { facility, may_be_edited })) = claim
                 && let Some(id) = Id::in_tag(tag)
+                // Another facility's owner may have given a claim under the same id.
+                && wanted.admits_facility(&facility)
             {
                 let it = ids.entry(id).or_insert(Candidate { facility, may_be_edited });
                 it.may_be_edited |= may_be_edited || edits.contains(&target);

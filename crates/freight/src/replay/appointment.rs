@@ -78,6 +78,9 @@ pub struct Appointment {
     /// Present, as true, if the facility's owner made its last move.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub moved_by_owner: bool,
+    /// The `start` when the truck arrived, if the owner has moved that since. Lateness and detention count from it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub due_at: Option<String>,
 }
 
 /// RFC 3339, to the second. A modified client can give a hold a time that has no date.
@@ -110,6 +113,7 @@ impl Appointment {
             arrival_marked_at,
             completion_marked_at,
             moved_by_owner: is_moved_by_owner,
+            due_at: remarks.due.map(|due| due.in_zone(zone)),
             ..self
         }
     }

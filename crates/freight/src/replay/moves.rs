@@ -16,6 +16,10 @@ use crate::replay::timeline::{ended, made};
 
 /// Only so many of one appointment's links are followed, since each may cost its readers another round of reads.
 pub const LINKS_MAX: usize = 32;
+/// Either party may move an appointment until so long after its end, for a truck that is late or overruns.
+pub const LATE_MINUTES_MAX: u32 = 12 * 60;
+/// A mark frees no time of a visit whose start is further off than this, since it is then more likely a slip than an early truck.
+pub const EARLY_MINUTES_MAX: u32 = 4 * 60;
 /// An honest appointment has at most one claim for each five minutes of a day.
 const CLAIMS_MAX: usize = 288;
 
@@ -63,6 +67,17 @@ fn stretch(claims: &[&Claim], are_done: impl Fn(Moment) -> bool) -> Option<(clai
     Some((first.lanes.iter().next().filter(|_| is_whole)?, span, is_vacated))
 }
 
+/// Whether a move of `claims` at `moment` to `span` neither revives what is over nor puts it in the past.
+fn is_in_time(claims: &[&Claim], moment: Moment, span: Span, owner: BrokerId) -> bool {
+    let earlier =
+        || claims.iter().filter(|it| made(it) < moment && ended(it).is_none_or(|end| moment <= end));
+    let is_replaced =
+        |it: &Entry| it.moment() < moment && matches!(Remark::valid_in(it, owner), Some(Remark::Replaced));
+    moment.time <= span.end.time()
+        && earlier().any(|it| moment.time <= Span::of_claim(it.area.span).end.plus(LATE_MINUTES_MAX).time())
+        && !earlier().flat_map(|it| &it.amendments).any(is_replaced)
+}
+
 /// Follows the links of one id's `claims` from the pages that its holder has `filed`, and drops the gifts that do not count.
 pub fn follow(claims: &mut Vec<Claim>, filed: &BTreeSet<Page>, owner: BrokerId) -> Links {
     let mut links = Links { origins: claims.iter().filter_map(|it| it.origin).collect(), ..Links::default() };
@@ -86,8 +101,11 @@ pub fn follow(claims: &mut Vec<Claim>, filed: &BTreeSet<Page>, owner: BrokerId) 
         let all = Vec::from_iter(claims.iter().filter(|it| counts(it) || is_new(it)));
         if let Some((lane, span, false)) = stretch(&all, |at| at <= moment) {
             let before = stretch(&all, |at| at < moment).map(|(lane, span, _)| (lane, span));
-            links.moves.insert(moment, before != Some((lane, span)));
-            gifts.extend(claims.iter().filter(is_new).map(|it| it.target));
+            let is_move = before != Some((lane, span));
+            if !is_move || is_in_time(&all, moment, span, owner) {
+                links.moves.insert(moment, is_move);
+                gifts.extend(claims.iter().filter(is_new).map(|it| it.target));
+            }
         }
         links.pages.extend(pages);
         (links.count, last) = (links.count + 1, Some(moment));

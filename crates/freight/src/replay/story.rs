@@ -128,6 +128,8 @@ pub struct Remarks {
     pub completed: Option<Marked>,
     /// The two times that a no-show has hidden. The next mark brings them back.
     pub hidden: (Option<Marked>, Option<Marked>),
+    /// The start when the truck arrived, if that has been moved since.
+    pub due: Option<Minute>,
     /// Whether the owner made the last move.
     pub is_moved_by_owner: bool,
     /// The sealed reason of the owner's last ruling.
@@ -371,6 +373,9 @@ impl Story {
             }
             // An owner evicts or moves its own appointment by rows that it signs as the holder.
             step.by_holder &= step.ruled.is_none() && !step.is_placed;
+            // An hour allows for the owner's clock.
+            let latest = Minute::of_block(moment.time).plus(super::moves::EARLY_MINUTES_MAX + 60);
+            let frees_early = step.freed.is_some_and(|from| freed.is_none() && from > latest);
             if !(step.is_placed || step.by_holder && step.has_moved) {
                 step.freed = step.freed.into_iter().chain(freed).min();
             }
@@ -379,7 +384,10 @@ impl Story {
                 Some(last) => {
                     step.notice = step.notice.or_else(|| last.notice.clone());
                     (step.is_cut, step.changed) = (
-                        last.is_cut || step.has_moved && !step.is_placed || step.lapsed.is_some(),
+                        last.is_cut
+                            || frees_early
+                            || step.has_moved && !step.is_placed
+                            || step.lapsed.is_some(),
                         last.changed,
                     );
                 }
@@ -500,6 +508,16 @@ impl Story {
         own.map(|index| self.revision(index)).find(|it| !is_extension(it)).unwrap_or_else(|| self.revision(0))
     }
 
+    /// The remarks of revision `index`, which starts at `start`.
+    fn remarks_at(&self, index: usize, start: Minute) -> Remarks {
+        let remarks = self.steps[index].remarks.clone();
+        let due = remarks.arrived.filter(|_| self.links > 0).and_then(|arrived| {
+            let then = self.steps[..=index].iter().rposition(|step| step.moment.time <= arrived.at);
+            Some(self.stretch_after(then.unwrap_or(0))?.1.start).filter(|due| *due != start)
+        });
+        Remarks { due, ..remarks }
+    }
+
     /// Where the appointment was after revision `index`, or where it last was if it had ended.
     fn stretch_after(&self, index: usize) -> Option<(claims::Lane, Span)> {
         let is_all_live = index + 1 == self.steps.len() && self.steps[index].freed.is_none();
@@ -608,7 +626,7 @@ impl Story {
         Placed {
             holder: self.holder,
             hold,
-            remarks: step.remarks.clone(),
+            remarks: self.remarks_at(index, span.start),
             reason: None,
             id: self.id,
             site: self.survey.site.clone(),

@@ -604,7 +604,10 @@ impl Survey {
             .as_ref()
             .and_then(|it| Some((it.schedule.plan.limit_per_day?, &it.schedule.zone)));
         let Some((limit, zone)) = limited else { return BTreeSet::new() };
-        let own = self.stretches_in(&self.views, |claim| claim.holder == broker).into_iter();
+        // What an owner has given counts against no one, or it could use up a visitor's limit.
+        let counts =
+            |claim: &proofs::claims::Claim| claim.origin.is_none() || Some(claim.tag) == id.map(Id::tag);
+        let own = self.stretches_in(&self.views, |claim| claim.holder == broker && counts(claim)).into_iter();
         let mut days = BTreeMap::<_, BTreeSet<_>>::new();
         for (id, span) in own.filter_map(|it| Some((it.id?, it.span))).chain(planned) {
             days.entry(span.start.wall_clock(zone).date()).or_default().insert(id);

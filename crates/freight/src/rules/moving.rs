@@ -19,6 +19,7 @@ use crate::model::same::strictest_reading;
 use crate::model::site::Site;
 use crate::model::version::{DIGEST_MIN, Replaces};
 use crate::model::{keys, time};
+use crate::replay::moves::LATE_MINUTES_MAX;
 use crate::replay::story::{self, LEAP, Placed, Remarks, Story};
 use crate::replay::stretch::{outside, page_of};
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
@@ -27,9 +28,6 @@ use crate::rules::room::list;
 use crate::rules::taking::{FreeSpace, amend};
 use crate::rules::twin;
 use crate::{ChangeKind, Details, Error, State};
-
-/// Either party may move an appointment until so long after its end, for a truck that is late or overruns.
-pub const LATE_MINUTES_MAX: u32 = 12 * 60;
 
 /// Where an appointment is to go, at the same facility.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -340,8 +338,10 @@ impl Attempt<'_> {
     fn file_pages(&self, old: &Placed, span: claims::Span) -> Result<(), Stop> {
         let place = keys::pages(self.name, old.id);
         let MovedTo(filed) = self.row(place.clone())?.and_then(MovedTo::parse).unwrap_or_default();
-        let is_new =
-            |page: &_| !filed.contains(page) && old.claims.iter().all(|claim| page_of(claim) != *page);
+        let is_new = |page: &_| {
+            !filed.contains(page)
+                && old.claims.iter().all(|claim| claim.origin.is_some() || page_of(claim) != *page)
+        };
         let new = Vec::from_iter(span.pages().map(|(page, _)| page).filter(is_new));
         if !new.is_empty() {
             let pages = List::new([&filed[..], &new].concat()).map_err(|_| {

@@ -23,6 +23,7 @@ use super::booking::Booking;
 use super::doors::{Placing, Wanted};
 use super::order::Order;
 use super::plan::Edit;
+use super::visit::Destination;
 
 use crate::model::ask::{Ask, Parsing};
 use crate::model::booked::{Booked, MovedTo};
@@ -32,7 +33,7 @@ use crate::model::load::Load;
 use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
 use crate::model::site::Site;
-use crate::model::time::Minute;
+use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
 use crate::replay::filing::{self, Filed, Whose};
 use crate::replay::generation::Generation;
@@ -118,7 +119,11 @@ impl World {
     }
 
     fn new(facilities: usize) -> Self {
-        let mut world = Self { facilities, ..Self::default() };
+        Self::on(Log::default(), facilities)
+    }
+
+    fn on(log: Log, facilities: usize) -> Self {
+        let mut world = Self { log, facilities, ..Self::default() };
         for nth in 0..facilities {
             world.log.submit(world.log.deed(OWNER, &resource(&facility(nth)).name).sign());
         }
@@ -325,7 +330,7 @@ impl World {
             return self.book(proved, random.random_range(0..3), random);
         };
         let (BrokerId(broker), id) = story.whose();
-        match random.random_range(0..12) {
+        match random.random_range(0..14) {
             0..4 => {
                 let (start, minutes) =
                     (utc(start(random)), [None, Some(60)].choose(random).copied().unwrap());
@@ -344,12 +349,23 @@ impl World {
                 self.submit(proved, broker, &|it| it.edit_load(id, changes))
             }
             8..11 => {
-                let state = *[State::Booked, State::Arrived, State::Completed, State::Evicted]
+                let state = *[State::Booked, State::Arrived, State::Completed, State::NoShow, State::Evicted]
                     .choose(random)
                     .unwrap();
                 self.submit(proved, OWNER, &|it| {
                     it.rule((story.survey.site.id(), story), (state, None, None), (None, None))
                 })
+            }
+            11 | 12 => {
+                let to = &Destination {
+                    start: random.random_bool(0.7).then(|| start(random)),
+                    minutes: *[None, Some(30), Some(120)].choose(random).unwrap(),
+                    door: random.random_bool(0.3).then(|| Name::new("door", "B").unwrap()),
+                };
+                let ask = &Ask::of(None, &()).unwrap();
+                let (decision, draft) =
+                    self.decide(proved, (OWNER, ask), &|it| it.move_visit(story, to, (None, None))).ok()?;
+                Some((self.sign(OWNER, draft)?, vec![(broker, decision.value)]))
             }
             _ => self.save_plan(
                 proved,
@@ -386,14 +402,19 @@ impl Proved {
             }
             let (newest, load) = opened(story, story.last());
             let its = stretches.iter().filter(|it| (it.holder, it.id) == (whose.0, Some(whose.1)));
+            let kept = Span { end: newest.freed.unwrap_or(newest.span.end), ..newest.span };
             assert_eq!(
                 Vec::from_iter(its.map(|it| (&it.door, it.span))),
-                Vec::from_iter(newest.state.holds_door().then_some((&newest.door, newest.span))),
+                Vec::from_iter(
+                    (newest.state.holds_door() && kept.start < kept.end).then_some((&newest.door, kept))
+                ),
                 "seed {seed}: the facility's day disagrees with an appointment"
             );
             if newest.state.holds_door() {
                 let place = (whose.0, newest.site.id().label());
-                *days.entry((place.clone(), newest.day())).or_default() += 1;
+                // The limit does not bind an owner, and counts no time that has been freed.
+                let is_owners = all.iter().any(|it| it.remarks.is_moved_by_owner || it.freed.is_some());
+                *days.entry((place.clone(), newest.day())).or_default() += usize::from(!is_owners);
                 let load = load.unwrap();
                 let is_second = forms.iter().any(|(its, other)| *its == place && other.is_same(&load));
                 assert!(!is_second, "seed {seed}: load {} has a second door", load.load);
@@ -406,7 +427,7 @@ impl Proved {
 
 #[test]
 fn requests_that_race_keep_every_rule_and_each_answer_is_a_revision() {
-    let (mut changes, mut conflicts) = (BTreeSet::new(), 0);
+    let (mut changes, mut conflicts, mut owners_moves) = (BTreeSet::new(), 0, 0);
     for seed in 0..24 {
         let (mut world, random) = (World::new(1), &mut StdRng::seed_from_u64(seed));
         let mut proved = world.proved();
@@ -417,9 +438,51 @@ fn requests_that_race_keep_every_rule_and_each_answer_is_a_revision() {
         }
         let rows = world.log.list(&dock().folder());
         assert!(rows.iter().filter_map(Entry::parse).count() > 20, "seed {seed} has saved little");
-        changes.extend(proved.stories.values().flat_map(Story::revisions).map(|it| it.change.to_string()));
+        for revision in proved.stories.values().flat_map(Story::revisions) {
+            owners_moves += usize::from(revision.remarks.is_moved_by_owner);
+            changes.insert(revision.change.to_string());
+        }
     }
+    assert!(owners_moves > 50, "only {owners_moves} revisions follow an owner's move");
     assert!(changes.len() >= 12 && conflicts > 100, "only {changes:?}, and {conflicts} conflicts");
+}
+
+#[test]
+fn marks_and_moves_that_race_while_visits_run_keep_every_rule() {
+    let (mut freed, mut retaken) = (0, 0);
+    for seed in 0..24 {
+        let time = Minute::parse("2027-02-01T22:10:00Z").unwrap().time();
+        let founding = proofs::genesis::Founding { time, ..Log::default().genesis.founding().clone() };
+        let mut world = World::on(Log::new(Arc::new(proofs::Genesis::new(founding).unwrap())), 1);
+        let (mut proved, random) = (world.proved(), &mut StdRng::seed_from_u64(seed));
+        for _ in 0..30 {
+            let sent = (0..8).filter_map(|_| world.request(&proved, random)).collect();
+            world.run(&mut proved, sent, seed);
+        }
+        for all in proved.stories.values().map(Story::revisions) {
+            freed += all.iter().filter(|it| it.freed.is_some()).count();
+            retaken += all.windows(2).filter(|it| it[0].freed.is_some() && it[1].freed.is_none()).count();
+        }
+    }
+    assert!(freed > 20 && retaken > 5, "only {freed} freed, and {retaken} taken anew");
+}
+
+/// A gateway of 0.2.0 that edits a load would drop them.
+#[test]
+fn private_fields_are_refused_until_the_log_runs_version_4() {
+    let log = Log::new(fixtures::found_on(proofs::Protocol::V3, &[(1, 1); 4], fixtures::settings()));
+    let mut world = World { log, facilities: 1, ..World::default() };
+    world.log.submit(world.log.deed(OWNER, &resource(&facility(0)).name).sign());
+    world.log.submit(world.save_plan(&world.proved(), &facility(0), &["A"], false).unwrap().0);
+    let book = |private: Option<serde_json::Value>| {
+        let plain = AppointmentRequest::new("ord", "2027-02-01T21:00:00Z", 60, "L");
+        let request = AppointmentRequest { private: private.and_then(|it| it.as_object().cloned()), ..plain };
+        let order = &Order::parse(&request, &mut Parsing::under(None)).unwrap();
+        world.decide(&world.proved(), (1, &order.ask(None).unwrap()), &|it| it.book(order, &[])).map(drop)
+    };
+    book(None).unwrap();
+    let refusal = book(Some(json!({"rate": 900}))).unwrap_err().to_string();
+    assert!(refusal.contains("version 4"), "{refusal}");
 }
 
 /// Markers keep a digest of this text.

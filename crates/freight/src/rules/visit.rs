@@ -12,12 +12,12 @@ use crate::model::load::Load;
 use crate::model::name::Name;
 use crate::model::remark::Remark;
 use crate::model::time::{Minute, Span};
-use crate::replay::moves::LINKS_MAX;
+use crate::replay::moves::LATE_MINUTES_MAX;
+use crate::replay::moves::{EARLY_MINUTES_MAX, LINKS_MAX};
 use crate::replay::story::{Placed, Remarks, Story};
 use crate::replay::stretch::are_scattered;
 use crate::rules::attempt::{Attempt, Stop};
 use crate::rules::doors::{Placing, Waiver, Wanted};
-use crate::rules::moving::LATE_MINUTES_MAX;
 use crate::rules::room::list;
 use crate::rules::taking::amend;
 use crate::{Error, State};
@@ -120,10 +120,18 @@ impl Attempt<'_> {
         };
 
         let (state, remarks) = match old.state {
-            State::Arrived => (State::Arrived, old.remarks.clone()),
-            _ => {
-                (State::Booked, Remarks { mark: None, arrived: None, completed: None, ..old.remarks.clone() })
+            // A truck that is sent away for longer must arrive again.
+            State::Arrived
+                if Span::of_claim(span).start <= old.span.start.max(self.now.plus(LATE_MINUTES_MAX)) =>
+            {
+                let due = Some(old.remarks.due.unwrap_or(old.span.start))
+                    .filter(|it| *it != Span::of_claim(span).start);
+                (State::Arrived, Remarks { due, ..old.remarks.clone() })
             }
+            _ => (
+                State::Booked,
+                Remarks { mark: None, arrived: None, completed: None, due: None, ..old.remarks.clone() },
+            ),
         };
         // Whichever claims are kept, the mark is beside them.
         let rulings = old.amend_all(Remark::ruling(state, self.sealed_reason(old, reason)?));
@@ -178,6 +186,7 @@ impl Attempt<'_> {
             Some(from) if !state.frees_time() => {
                 self.take_anew(story, placed, Span { start: from, ..placed.span }, state)
             }
+            None if self.now.plus(EARLY_MINUTES_MAX) < placed.span.start => Ok(Claims::default()),
             // Version 1's cells cannot be vacated.
             None if state.frees_time() && placed.claims.iter().all(|claim| claim.time.is_some()) => {
                 self.vacate(placed)

@@ -239,13 +239,14 @@ fn a_mark_on_another_days_appointment_warns_and_is_found_as_it_was_spelled() {
     let federation = with_facility("--peers 1");
     let mark = |start: &str| {
         let booked = federation.peers[0].expect(200, BOOK, wish("F", start));
-        federation.run(&format!("facility mark F {} no-show", booked["appointment"]["id"].as_str().unwrap()))
+        federation.run(&format!("facility mark F {} arrived", booked["appointment"]["id"].as_str().unwrap()))
     };
     mark("2100-01-04T08:00:00-11:00").says(0, "Check the date: this appointment is at 2100-01-04T08:00");
     let soon = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(2);
     let near = mark(&soon.strftime("%FT%H:00:00Z").to_string());
     assert_eq!((near.code, &*near.errors), (Some(0), ""));
-    federation.run("facility visits F --state no-show").says(0, "2 in all");
+    federation.run("facility visits F --state arrived").says(0, "2 in all");
+    assert_eq!(federation.run("facility visits F --state no-show").code, Some(0));
 }
 
 #[test]

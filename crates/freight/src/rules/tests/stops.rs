@@ -211,7 +211,12 @@ fn stops_that_race_have_one_door_each_and_undo_nothing_that_an_owner_has_done() 
                 let since = proved.stories[&(BrokerId(*broker), id)].revisions().split_off(index + 1);
                 let by_holder =
                     [ChangeKind::Moved, ChangeKind::Cancelled, ChangeKind::Edited, ChangeKind::Lapsed];
-                if !since.iter().any(|it| by_holder.contains(&it.change)) && !stop.consent.rebook {
+                let is_owners = |it: &crate::replay::story::Placed| {
+                    it.change == ChangeKind::Moved && it.remarks.is_moved_by_owner
+                };
+                if !since.iter().any(|it| by_holder.contains(&it.change) && !is_owners(it))
+                    && !stop.consent.rebook
+                {
                     let (again, _) = world
                         .decide(&proved, (*broker, &stop.ask(None).unwrap()), &|it| it.intend(stop))
                         .unwrap();

@@ -3,7 +3,7 @@
 use proofs::claims::{Kind, Lane};
 use serde_json::{Value, json};
 
-use super::{DAY, always_open, at, columns, in_days, plan, ruling_on, wish};
+use super::{DAY, always_open, at, columns, in_days, plan, ruling_on, running, wish};
 use crate::harness::{Federation, has};
 
 #[test]
@@ -30,10 +30,12 @@ fn a_gates_token_finds_and_marks_at_its_own_firms_facilities_and_does_nothing_el
         json!({"result": "booked"}),
     );
     kiosk.rule(&came, "completed");
-    federation.run(&format!("facility mark F {missed} no-show")).says(0, "no_show");
+    kiosk.refuses(409, &ruling_on(&missed), json!({"state": "no_show"}), "start");
+    federation.run(&format!("facility mark F {missed} arrived")).says(0, "arrived");
     for (request, body) in [
         (ruling_on(&missed), json!({"state": "evicted"})),
         (ruling_on(&missed), json!({"state": "booked"})),
+        (format!("POST /v1/facilities/F/appointments/{missed}/move"), json!({"minutes": 30})),
         (format!("POST /v1/facilities/G/appointments/{elsewhere}/state"), json!({"state": "arrived"})),
         ("GET /v1/facilities/G/appointments?load=L1".into(), Value::Null),
         ("GET /v1/appointments?load=L1".into(), Value::Null),
@@ -57,34 +59,34 @@ fn a_gates_token_finds_and_marks_at_its_own_firms_facilities_and_does_nothing_el
         token.expect(403, &ruling_on(&missed), json!({"state": "arrived"}));
     }
 
-    // A no-show cannot erase itself.
-    acme.refuses(409, &format!("DELETE /v1/appointments/{missed}"), Value::Null, "no_show");
+    // A holder cannot erase a mark.
+    acme.refuses(409, &format!("DELETE /v1/appointments/{missed}"), Value::Null, "arrived");
     acme.refuses(
         409,
         &format!("POST /v1/appointments/{missed}/move"),
         json!({"start": at("15:00")}),
-        "no_show",
+        "arrived",
     );
     assert_eq!(
         acme.lists(&format!("/v1/appointments?day={DAY}"), &["state"]),
-        json!([["completed"], ["no_show"]])
+        json!([["completed"], ["arrived"]])
     );
     let board = |peer: &crate::harness::Peer| {
         columns(&peer.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["state"])
     };
     assert_eq!(
         [board(owner), board(bolt)],
-        [json!([["completed"], ["no_show"]]), json!([["booked"], ["booked"]])]
+        [json!([["completed"], ["arrived"]]), json!([["booked"], ["booked"]])]
     );
 
     let line = &owner.get(&format!("/v1/facilities/F/report?from={DAY}"))["brokers"][0];
     has(
         line,
-        json!({"broker": "b1", "appointments": 3, "completed": 1, "no_shows": 1, "cancellations": 1, "late_cancellations": 0}),
+        json!({"broker": "b1", "appointments": 3, "completed": 1, "no_shows": 0, "cancellations": 1, "late_cancellations": 0}),
     );
     assert!(line["mean_dwell_minutes"].is_number(), "{line}");
     let csv = owner.download(&format!("/v1/facilities/F/report.csv?from={DAY}&to=2100-02-01"));
-    assert!(csv.starts_with("broker,appointments,") && csv.contains("\nb1,3,1,1,1,1,0,0,"), "{csv}");
+    assert!(csv.starts_with("broker,appointments,") && csv.contains("\nb1,3,2,1,0,1,0,0,"), "{csv}");
     federation.run(&format!("facility report F {DAY}")).says(0, &csv);
     assert_eq!(owner.download("/v1/facilities/F/report.csv?from=2099-01-01").lines().count(), 1);
     acme.expect(403, &format!("GET /v1/facilities/F/report?from={DAY}"), Value::Null);
@@ -96,8 +98,8 @@ fn a_gates_token_finds_and_marks_at_its_own_firms_facilities_and_does_nothing_el
 fn a_stray_no_show_erases_no_time_of_a_visit() {
     let federation = Federation::start("--peers 2 --shards 2");
     let [owner, acme] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 60));
+    let id = acme.appoint(running("L1"));
     let times_after = |marks: &[&str]| {
         for mark in marks {
             // Times are given in whole seconds.
@@ -113,6 +115,23 @@ fn a_stray_no_show_erases_no_time_of_a_visit() {
     assert_eq!(times_after(&["completed"]), first);
     assert_eq!(times_after(&["no_show", "arrived"]), [first[0].clone(), None]);
     assert!(times_after(&["no_show", "booked", "arrived"])[0] > first[1]);
+
+    // A no-show cannot erase itself.
+    federation.run(&format!("facility mark F {id} no-show")).says(0, "no_show");
+    acme.refuses(409, &format!("DELETE /v1/appointments/{id}"), Value::Null, "no_show");
+    let to = json!({"start": in_days(2, "08:00")});
+    acme.refuses(409, &format!("POST /v1/appointments/{id}/move"), to.clone(), "no_show");
+    let days = format!("from={}&to={}", &in_days(0, "00:00")[..10], &in_days(3, "00:00")[..10]);
+    has(&owner.get(&format!("/v1/facilities/F/report?{days}"))["brokers"][0], json!({"no_shows": 1}));
+
+    owner.post(&format!("/v1/facilities/F/appointments/{id}/move"), to);
+    has(&acme.get(&format!("/v1/appointments/{id}")), json!({"state": "booked", "moved_by_owner": true}));
+    for csv in [
+        owner.download(&format!("/v1/facilities/F/visits.csv?{days}")),
+        acme.download(&format!("/v1/visits.csv?{days}")),
+    ] {
+        assert!(csv.lines().count() == 2 && csv.contains(&id), "{csv}");
+    }
 }
 
 #[test]

@@ -608,14 +608,14 @@ fn after_a_restore_a_generated_key_still_gives_its_first_answer() {
     old.peers[0].expect(
         200,
         &format!("POST /v1/facilities/F/appointments/{id}/state"),
-        json!({"state": "no_show"}),
+        json!({"state": "completed"}),
     );
     old.settle();
     old.close().out("export snapshot");
     let again = book(&Federation::start(&format!("{flags} --import {}", old.path("snapshot").display())));
     assert_eq!(
         [&again["appointment"]["state"], &again["current"]["state"]],
-        ["booked", "no_show"],
+        ["booked", "completed"],
         "{again}"
     );
 }

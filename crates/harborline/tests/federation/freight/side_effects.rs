@@ -110,7 +110,7 @@ fn an_owners_list_agrees_with_the_holder_through_many_changes_of_time_zone() {
     change("Asia/Tokyo");
     assert_eq!(verdicts(), [true; 2]);
     // A mark ends a stranding, and says nothing of the clocks.
-    for state in ["no_show", "booked"] {
+    for state in ["arrived", "booked"] {
         owner.post(&format!("/v1/facilities/F/appointments/{id}/state"), json!({"state": state}));
     }
     assert_eq!(verdicts(), [true; 2]);
