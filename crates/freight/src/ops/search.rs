@@ -151,7 +151,7 @@ impl Freight {
         pages: [Page; 2],
         height: Height,
     ) -> Result<BTreeMap<Id, Candidate>, Error> {
-        let mut ids = self.claimed_in(pages, height).await?;
+        let mut ids = self.claimed_in(wanted, pages, height).await?;
         if pages != [Page::FIRST, Page::LAST] {
             // One that has been moved may have been edited in another page.
             let moves = Vec::from_iter(ids.keys().map(|id| keys::pages(self.broker_name(), *id)));
@@ -164,6 +164,7 @@ impl Freight {
     /// The same, with only the edits that were made in those pages.
     async fn claimed_in(
         &self,
+        wanted: &Wanted,
         [first, last]: [Page; 2],
         height: Height,
     ) -> Result<BTreeMap<Id, Candidate>, Error> {
