@@ -12,7 +12,11 @@ const tabs = h("div.tabs", Object.entries(TABS).map(([view, words]) => h("a", { 
 const chooser = h("select", { "aria-label": "Facility", onchange: () => go({ facility: chooser.value }) });
 const choices = h("div.choices", tabs, chooser);
 
-const showWaiting = ({ waiting }) => (tabs.querySelector("[data-view=requests]").textContent = waiting ? `${TABS.requests} (${waiting})` : TABS.requests);
+function showWaiting({ waiting }) {
+  const tab = tabs.querySelector("[data-view=requests]");
+  fill(tab, TABS.requests, waiting > 0 && h("span", { "aria-hidden": "true" }, ` (${waiting})`));
+  tab.ariaDescription = waiting ? `${waiting} waiting` : null;
+}
 
 /** Runs `show` for the facility that the address names if that is the firm's own, and else for the last that was shown. */
 export function atOwnFacility(signal, tools, show) {
