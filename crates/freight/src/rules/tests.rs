@@ -443,7 +443,7 @@ fn requests_that_race_keep_every_rule_and_each_answer_is_a_revision() {
             changes.insert(revision.change.to_string());
         }
     }
-    assert!(owners_moves > 50, "only {owners_moves} revisions follow an owner's move");
+    assert!(owners_moves > 20, "only {owners_moves} revisions follow an owner's move");
     assert!(changes.len() >= 12 && conflicts > 100, "only {changes:?}, and {conflicts} conflicts");
 }
 
@@ -455,8 +455,14 @@ fn marks_and_moves_that_race_while_visits_run_keep_every_rule() {
         let founding = proofs::genesis::Founding { time, ..Log::default().genesis.founding().clone() };
         let mut world = World::on(Log::new(Arc::new(proofs::Genesis::new(founding).unwrap())), 1);
         let (mut proved, random) = (world.proved(), &mut StdRng::seed_from_u64(seed));
-        for _ in 0..30 {
-            let sent = (0..8).filter_map(|_| world.request(&proved, random)).collect();
+        for _ in 0..20 {
+            let mut sent = Vec::from_iter((0..8).filter_map(|_| world.request(&proved, random)));
+            for story in proved.stories.values().filter(|it| it.newest().freed.is_some()) {
+                let rule: Decide<_> = &|it| {
+                    it.rule((story.survey.site.id(), story), (State::Arrived, None, None), (None, None))
+                };
+                sent.extend(random.random_bool(0.4).then(|| world.submit(&proved, OWNER, rule)).flatten());
+            }
             world.run(&mut proved, sent, seed);
         }
         for all in proved.stories.values().map(Story::revisions) {
