@@ -1,11 +1,18 @@
 """A visit in motion, as its facility's owner and its dispatcher see it."""
 
+import pytest
 import test_console
 from playwright.sync_api import expect
 from test_console import at, button, cell, look_over
 
 browser, size, visit = test_console.browser, test_console.size, test_console.visit
-desk, facility = test_console.desk, test_console.facility
+desk = test_console.desk
+
+
+@pytest.fixture
+def facility(federation):
+    federation.add_facility("b3", "JOL-1")
+    return "JOL-1"
 
 
 def agree(page, words):

@@ -156,7 +156,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Move an appointment. Unless the result is `booked` or `unknown`, it stands as it was. */
+        /** Move an appointment, or extend one that is running. Unless the result is `booked` or `unknown`, it stands as it was. */
         post: operations["move_appointment"];
         delete?: never;
         options?: never;
@@ -373,6 +373,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/facilities/{id}/appointments/{appointment}/move": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Give an appointment at this broker's facility another start, door or length. It keeps its id and its holder, who is told.
+         * @description Unless the result is `booked` or `unknown`, it stands as it was.
+         */
+        post: operations["move_visit"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/facilities/{id}/appointments/{appointment}/state": {
         parameters: {
             query?: never;
@@ -494,6 +514,40 @@ export interface paths {
         };
         /** The same report, for a spreadsheet. */
         get: operations["report_csv"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/facilities/{id}/visits.csv": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A line for each visit to this broker's facility on some days, with its lateness and its detention. */
+        get: operations["visits_csv"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/facilities/{id}/waiting": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** How many requests wait for approval at this broker's facility. */
+        get: operations["count_waiting"];
         put?: never;
         post?: never;
         delete?: never;
@@ -927,6 +981,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/visits.csv": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A line for each of this broker's appointments on some days, with its lateness and its detention. */
+        get: operations["appointments_csv"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/watch/{path}": {
         parameters: {
             query?: never;
@@ -1072,17 +1143,25 @@ export interface components {
         };
         /** @description One of this broker's appointments, or a visitor's at one of its facilities. */
         Appointment: {
-            /** @description When it was marked as arrived. */
+            /** @description When the log saved the mark, if `arrived_at` is a stated time. */
+            arrival_marked_at?: string | null;
+            /** @description When the truck arrived: the time that its mark states, or else when it was marked. */
             arrived_at?: string | null;
             /** @description The change that left the appointment as it is. */
             change?: components["schemas"]["ChangeKind"];
-            /** @description When it was marked as completed. */
+            /** @description When it was completed, likewise. */
             completed_at?: string | null;
+            /** @description When the log saved the mark, if `completed_at` is a stated time. */
+            completion_marked_at?: string | null;
             details?: {
                 [key: string]: unknown;
             } | null;
             door: string;
+            /** @description The `start` when the truck arrived, if the owner has moved that since. Lateness and detention count from it. */
+            due_at?: string | null;
             facility: string;
+            /** @description From when its door is free for others, since it is completed or a no-show. `minutes` stays as it was booked. */
+            freed_from?: string | null;
             /** @description The broker that booked it. Only the views of its facility's owner have this. */
             holder?: string | null;
             id: string;
@@ -1094,6 +1173,8 @@ export interface components {
             load_type?: string | null;
             /** Format: int32 */
             minutes: number;
+            /** @description Present, as true, if the facility's owner made its last move. */
+            moved_by_owner?: boolean;
             /** @description What only its own firm can read. */
             private?: {
                 [key: string]: unknown;
@@ -1575,6 +1656,15 @@ export interface components {
             from?: string | null;
             to?: string | null;
         };
+        /** @description What a plan tells a driver. */
+        Directions: {
+            /** @description Where trucks are to go. Every broker can read this, as it can the next two. */
+            address?: string | null;
+            /** @description Whom to call. */
+            contact?: string | null;
+            /** @description What a driver should know. */
+            instructions?: string | null;
+        };
         /** @description Another broker wrote over a key that this broker held. */
         Displaced: {
             now: components["schemas"]["Row"];
@@ -1609,7 +1699,7 @@ export interface components {
             height: number;
         };
         /** @description A facility's plan, with its id and its owner. */
-        Facility: components["schemas"]["Rules"] & {
+        Facility: components["schemas"]["Rules"] & components["schemas"]["Directions"] & {
             closures: components["schemas"]["Closure"][];
             doors: string[];
             /** @description The last few that it had before, oldest first. */
@@ -1930,7 +2020,7 @@ export interface components {
             give_up_approval?: boolean;
             /**
              * Format: int32
-             * @description Without it, as long as before.
+             * @description Without it, as long as before. The present start with more minutes extends a visit that is running.
              */
             minutes?: number | null;
             /**
@@ -1974,7 +2064,11 @@ export interface components {
         Outcome: "read" | "committed" | "conflict" | "too_old" | "denied" | "refused" | "unknown";
         /** @description A facility as its owner describes it. */
         Plan: {
+            /** @description Where trucks are to go. Every broker can read this, as it can the next two. */
+            address?: string | null;
             closures?: components["schemas"]["Closure"][];
+            /** @description Whom to call. */
+            contact?: string | null;
             /** @description The doors of each type, as in `{"reefer": ["R1-R4"]}`. A door may have several types. */
             door_types?: {
                 [key: string]: string[];
@@ -1985,6 +2079,8 @@ export interface components {
              */
             doors: string[];
             hours: components["schemas"]["Hours"];
+            /** @description What a driver should know. */
+            instructions?: string | null;
             /**
              * Format: int32
              * @description How many appointments one broker may have that start on one day.
@@ -2026,10 +2122,20 @@ export interface components {
         /** @description Changes to a plan. What is left out stays as it is. A new facility needs `time_zone`, `doors` and `hours`. */
         PlanChanges: {
             /**
+             * @description As in a plan. Null or a blank removes it.
+             * @default null
+             */
+            address?: string | null;
+            /**
              * @description Closures to add to those that the plan has.
              * @default []
              */
             close?: components["schemas"]["Closure"][];
+            /**
+             * @description As in a plan. Null or a blank removes it.
+             * @default null
+             */
+            contact?: string | null;
             /**
              * @description All of the door types.
              * @default null
@@ -2044,6 +2150,11 @@ export interface components {
             doors?: string[] | null;
             /** @default null */
             hours?: components["schemas"]["Hours"] | null;
+            /**
+             * @description As in a plan. Null or a blank removes it.
+             * @default null
+             */
+            instructions?: string | null;
             /**
              * Format: int32
              * @description As in a plan. Null removes it.
@@ -2317,6 +2428,11 @@ export interface components {
         };
         /** @description The state that an owner gives an appointment at its facility. */
         Ruling: {
+            /**
+             * @description With `arrived` or `completed`, when that happened, in RFC 3339. Without it, when the log saves the mark. The same mark
+             *     with another time corrects that time.
+             */
+            at?: string | null;
             /** @description The day on which it starts. Only that day is then read, which is quicker at a busy facility. */
             day?: string | null;
             /** @description The broker that booked it. That is needed only if a modified client has copied the id. */
@@ -2684,6 +2800,62 @@ export interface components {
              * @description The first height under that version. Null until the switch is fixed.
              */
             switch_height?: number | null;
+        };
+        /** @description Where an owner wants a visitor's appointment. It gives at least one of `start`, `door` and `minutes`. */
+        VisitMove: {
+            /**
+             * @description The day on which it starts now. Only that day is then searched, which is quicker at a busy facility.
+             * @default null
+             */
+            day?: string | null;
+            /**
+             * @description Without it, the present door if that is free, and else the first that is. A running visit keeps its door.
+             * @default null
+             */
+            door?: string | null;
+            /**
+             * @description The broker that booked it. That is needed only if a modified client has copied the id.
+             * @default null
+             */
+            holder?: string | null;
+            /**
+             * Format: int32
+             * @description Without it, as long as before.
+             * @default null
+             */
+            minutes?: number | null;
+            /**
+             * @description Up to 200 bytes, which are sealed to the owner and the holder.
+             * @default null
+             */
+            reason?: string | null;
+            /**
+             * Format: int64
+             * @description The appointment's `version` when it was read. If it has changed since, the move is refused.
+             * @default null
+             */
+            replaces?: number | null;
+            /**
+             * @description RFC 3339, with any offset. It may be the start of the present slot. Without it, the start stays.
+             * @default null
+             * @example 2027-01-04T10:00:00-06:00
+             */
+            start?: string | null;
+        };
+        /** @description The requests that wait for a facility's owner. */
+        Waiting: {
+            /**
+             * Format: int64
+             * @description The date of the block that was read, in Unix milliseconds by the log's clock.
+             */
+            block_time?: number;
+            /**
+             * Format: int64
+             * @description The certified height at which the count is proved.
+             */
+            height: number;
+            /** @description How many there are, on any day. */
+            waiting: number;
         };
         /** @description A webhook, and how far it has got. */
         Webhook: {
@@ -4371,6 +4543,70 @@ export interface operations {
             };
         };
     };
+    move_visit: {
+        parameters: {
+            query?: never;
+            header?: {
+                /**
+                 * @description Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
+                 *     nothing more and gives the first result or refusal. After a restore, or once the key that wrote it has been
+                 *     revoked, a result that no row bears out is `unknown`. With another body it is refused. A gateway that cannot learn
+                 *     how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
+                 *     repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
+                 *     double quotes, and cannot be empty.
+                 */
+                "Idempotency-Key"?: string | null;
+            };
+            path: {
+                id: string;
+                appointment: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["VisitMove"];
+            };
+        };
+        responses: {
+            /** @description What became of it */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FreightAnswer"];
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     set_state: {
         parameters: {
             query?: never;
@@ -4781,6 +5017,127 @@ export interface operations {
                 };
                 content: {
                     "text/csv": string;
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    visits_csv: {
+        parameters: {
+            query: {
+                /**
+                 * @description The first day, by each facility's own clocks.
+                 * @example 2027-01-04
+                 */
+                from: string;
+                /** @description The last day. Without it, the first. */
+                to?: string;
+                /** @description How long a visit may take before it is detained. Without it, 120. */
+                free_minutes?: number;
+                /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
+                min_height?: number;
+                /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */
+                fresh?: boolean;
+            };
+            header?: never;
+            path: {
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Earliest first */
+            200: {
+                headers: {
+                    /** @description The date of the block that was read, in Unix milliseconds by the log's clock. */
+                    "harborline-block-time"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/csv": string;
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    count_waiting: {
+        parameters: {
+            query?: {
+                /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
+                min_height?: number;
+                /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */
+                fresh?: boolean;
+            };
+            header?: never;
+            path: {
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The count */
+            200: {
+                headers: {
+                    /** @description The date of the block that was read, in Unix milliseconds by the log's clock. */
+                    "harborline-block-time"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Waiting"];
                 };
             };
             /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
@@ -6399,6 +6756,69 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["FreightAnswer"];
+                };
+            };
+            /** @description Nothing changed: the request is well formed, but does not fit what the log holds */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: try again */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. So it is if its head cannot be read */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    appointments_csv: {
+        parameters: {
+            query: {
+                /**
+                 * @description The first day, by each facility's own clocks.
+                 * @example 2027-01-04
+                 */
+                from: string;
+                /** @description The last day. Without it, the first. */
+                to?: string;
+                /** @description How long a visit may take before it is detained. Without it, 120. */
+                free_minutes?: number;
+                /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
+                min_height?: number;
+                /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */
+                fresh?: boolean;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Earliest first */
+            200: {
+                headers: {
+                    /** @description The date of the block that was read, in Unix milliseconds by the log's clock. */
+                    "harborline-block-time"?: number;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/csv": string;
                 };
             };
             /** @description Nothing changed: the request is well formed, but does not fit what the log holds */

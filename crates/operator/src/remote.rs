@@ -170,7 +170,9 @@ impl Remote {
         wait: Option<Duration>,
     ) -> Result<impl Read + use<>> {
         self.check_listening()?;
-        let url = format!("{}{}", self.url, utf8_percent_encode(path, IN_URL));
+        // The gateway matches a route's own dot only as it is written.
+        let (path, ending) = path.strip_suffix(".csv").map_or((path, ""), |stem| (stem, ".csv"));
+        let url = format!("{}{}{ending}", self.url, utf8_percent_encode(path, IN_URL));
         // A later page is read at the first page's height.
         let is_fresh =
             self.is_fresh && !query.iter().any(|(name, value)| *name == "height" && value.is_some());

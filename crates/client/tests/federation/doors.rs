@@ -645,15 +645,15 @@ async fn a_change_that_was_signed_in_time_is_refused_in_a_block_that_is_too_late
     let change = async |nth| match nth {
         0 => acme.cancel(&ids[0], None, None).await.map(drop),
         1 => acme.cancel(&ids[1], None, Some("off")).await.map(drop),
-        2 => acme.move_to(&ids[2], &to(720), None).await.map(drop),
-        3 => acme.move_to(&ids[3], &to(480), None).await.map(drop),
+        2 => acme.move_to(&ids[3], &to(480), None).await.map(drop),
+        3 => acme.move_to(&ids[2], &to(1200), None).await.map(drop),
         _ => acme.release_space("T", DAY, &space, None).await.map(drop),
     };
     let cases = [
         (120, "has ended"),
         (240, "has ended"),
-        (360, "has ended"),
         (480, "in the past"),
+        (360 + 12 * 60, "has ended"),
         (36 * 60, "in the past"),
     ];
     for (nth, (deadline, words)) in cases.into_iter().enumerate() {

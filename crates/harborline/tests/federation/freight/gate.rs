@@ -3,7 +3,7 @@
 use proofs::claims::{Kind, Lane};
 use serde_json::{Value, json};
 
-use super::{DAY, always_open, at, columns, in_days, plan, ruling_on, running, wish};
+use super::{DAY, always_open, at, columns, in_days, plan, ruling_on, wish};
 use crate::harness::{Federation, has};
 
 #[test]
@@ -99,7 +99,14 @@ fn a_stray_no_show_erases_no_time_of_a_visit() {
     let federation = Federation::start("--peers 2 --shards 2");
     let [owner, acme] = &federation.peers[..] else { panic!() };
     owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 60));
-    let id = acme.appoint(running("L1"));
+    let id =
+        acme.appoint(json!({"facility": "F", "start": in_days(2, "08:00"), "minutes": 120, "load": "L1"}));
+    // Only an owner can give a visit the present slot, which must not end meanwhile.
+    while jiff::Timestamp::now().as_second() % 3600 > 3570 {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+    let start = jiff::Timestamp::now().strftime("%FT%H:00:00Z").to_string();
+    owner.post(&format!("/v1/facilities/F/appointments/{id}/move"), json!({"start": start}));
     let times_after = |marks: &[&str]| {
         for mark in marks {
             // Times are given in whole seconds.
@@ -121,7 +128,7 @@ fn a_stray_no_show_erases_no_time_of_a_visit() {
     acme.refuses(409, &format!("DELETE /v1/appointments/{id}"), Value::Null, "no_show");
     let to = json!({"start": in_days(2, "08:00")});
     acme.refuses(409, &format!("POST /v1/appointments/{id}/move"), to.clone(), "no_show");
-    let days = format!("from={}&to={}", &in_days(0, "00:00")[..10], &in_days(3, "00:00")[..10]);
+    let days = format!("from={}&to={}", &start[..10], &in_days(3, "00:00")[..10]);
     has(&owner.get(&format!("/v1/facilities/F/report?{days}"))["brokers"][0], json!({"no_shows": 1}));
 
     owner.post(&format!("/v1/facilities/F/appointments/{id}/move"), to);
