@@ -241,11 +241,15 @@ impl World {
     }
 
     fn sign(&self, broker: u32, draft: Draft) -> Option<SignedTransaction> {
+        let origin = draft.claims.as_ref().and_then(|claims| claims.origin_key());
         let mut signing = match draft.claims {
             Some(claims) => self.log.claim(broker, Arc::unwrap_or_clone(claims)),
             None if draft.writes.is_empty() => return None,
             None => self.log.draft(broker, ""),
         };
+        if let Some(key) = origin {
+            signing = signing.showing(key.as_str(), self.log.prove(key.as_str()));
+        }
         let write = |(key, value)| Write { key, value: Some(value), basis: Basis::Unread };
         let reads = BTreeSet::from_iter(draft.reads)
             .into_iter()
@@ -443,7 +447,7 @@ fn requests_that_race_keep_every_rule_and_each_answer_is_a_revision() {
             changes.insert(revision.change.to_string());
         }
     }
-    assert!(owners_moves > 20, "only {owners_moves} revisions follow an owner's move");
+    assert!(owners_moves > 50, "only {owners_moves} revisions follow an owner's move");
     assert!(changes.len() >= 12 && conflicts > 100, "only {changes:?}, and {conflicts} conflicts");
 }
 
