@@ -82,7 +82,7 @@ fn sorted(appointments: &[Appointment]) -> Vec<String> {
 
 impl Dock {
     /// Broker 2 owns a second facility, G.
-    async fn with_two_facilities() -> Self {
+    pub async fn with_two_facilities() -> Self {
         let dock = Self::open().await;
         dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
         let week = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"].map(|day| (day, ["00:00", "24:00"]));

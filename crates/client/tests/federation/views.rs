@@ -42,14 +42,14 @@ impl Dock {
         self.desks[1].move_to(id, &to, None).await.unwrap().height.unwrap()
     }
 
-    async fn receipt(&self, broker: usize, id: &str, height: Option<Height>) -> ClaimReceipt {
+    pub async fn receipt(&self, broker: usize, id: &str, height: Option<Height>) -> ClaimReceipt {
         let Receipt::Claims(receipt) = self.desks[broker].receipt(id, height).await.unwrap() else {
             panic!()
         };
         *receipt
     }
 
-    fn verify(&self, receipt: &ClaimReceipt) -> Result<DoorHeld, BadProof> {
+    pub fn verify(&self, receipt: &ClaimReceipt) -> Result<DoorHeld, BadProof> {
         Ok(ClaimReceipt::verify(&receipt.to_file(), &self.federation.genesis, Witnesses::Doubted)?.1)
     }
 }

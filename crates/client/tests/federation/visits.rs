@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use freight::{Appointment, ChangeKind, Error, State};
+use proofs::BrokerId;
+use proofs::claims::{
+    Amendment, Area, Change, Claims, Edit, Entry, Fact, Kind, Name, Note, Resource, Tag, Take, Target, Wish,
+};
+use proofs::codec::{List, encode};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::doors::{DAY, Dock, time};
+use crate::doors::{DAY, Dock, area, resource, time};
 use crate::full_pages::assert_refused;
 
 fn parse<T: DeserializeOwned>(value: Value) -> T {
@@ -150,4 +155,105 @@ async fn moving_a_truck_that_waits_erases_none_of_its_detention() {
     let (days, desk) = (parse::<freight::Detention>(json!({"from": DAY})), &dock.desks[1]);
     let csv = days.csv("b1", |search| async move { desk.search(&search).await }).await.unwrap();
     assert!(csv.ends_with(",270\n"), "{csv}");
+}
+
+impl Dock {
+    /// Broker 1's first claim at `resource`, and its tag.
+    async fn first_claim(&self, resource: &Resource) -> (Entry, Tag) {
+        let client = self.brokers[0].client();
+        let listing = client.list(&resource.folder(), client.fresh_height().await.unwrap()).await.unwrap();
+        let tagged = |(_, entry): (_, Entry)| match entry.fact {
+            Fact::Claim { tag, .. } if entry.holder == BrokerId(1) => Some((entry, tag)),
+            _ => None,
+        };
+        listing.rows.iter().filter_map(Entry::parse).find_map(tagged).unwrap()
+    }
+
+    /// A modified owner gives broker 1 `area` under `tag`. It may also link that to the first claim, which it then releases.
+    async fn give(&self, resource: Resource, tag: Tag, Area { span, lanes }: Area, is_linked: bool) {
+        let (first, _) = self.first_claim(&resource).await;
+        let (page, target) = (first.page, Target::Claim(first.position));
+        let to = span.pages().next().unwrap().0;
+        let link = Edit::Note(Note::first_of([&[6], &encode(&[to, to])[..]].concat()));
+        let edits = [link, Edit::Release(None)].into_iter().filter(|_| is_linked);
+        let gift = Change::Give { origin: first.position, note: List::default() };
+        let amend = |change| Amendment {
+            resource: resource.clone(),
+            page,
+            holder: BrokerId(1),
+            change,
+            is_guarded: false,
+        };
+        let amendments = List::first_of(edits.map(|edit| Change::Of(target, edit)).chain([gift]).map(amend));
+        let owner = resource.owner.0 as usize;
+        let take = Take { resource, tag, hold: None, wishes: List::first_of(Wish::new(span, lanes, 1)) };
+        self.sign(owner, Claims { amendments, ..fixtures::claims::taking([take]) }).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_modified_owner_can_neither_revive_a_past_visit_nor_move_one_into_the_past() {
+    for (now, start, counts) in [(300, 900, true), (23 * 60, 23 * 60 + 30, false), (300, 60, false)] {
+        let (mut dock, id, _) = Dock::with_an_appointment().await;
+        dock.wait_until(now + 1).await;
+        let (_, tag) = dock.first_claim(&resource()).await;
+        dock.give(resource(), tag, area(0, start, 30), true).await;
+        let after = dock.holders(&id).await;
+        let expected = if counts { (State::Booked, time(start)) } else { (State::Evicted, time(600)) };
+        assert_eq!((after.state, after.start), expected, "at {now}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stray_gift_changes_no_appointment_and_no_receipt() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let (_, tag) = dock.first_claim(&resource()).await;
+    dock.give(resource(), tag, area(0, 300, 30), false).await;
+    assert_eq!(dock.holders(&id).await.start, time(600));
+    let held = dock.verify(&dock.receipt(1, &id, None).await).unwrap();
+    assert_eq!((&*held.door, held.start, held.is_given), ("B", time(600), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_owners_gift_under_the_same_id_hides_nothing_from_a_search() {
+    let dock = Dock::with_two_facilities().await;
+    let book = async |facility, day| {
+        let start = time(600).replace(DAY, day);
+        let booking = json!({"facility": facility, "start": start, "minutes": 30, "load": facility});
+        dock.desks[1].book(&parse(booking), None).await.unwrap().value.id
+    };
+    let (id, _) = (book("F", "1970-01-06").await, book("G", DAY).await);
+    let (_, tag) = dock.first_claim(&resource()).await;
+    let other = Resource { name: Name::new(Kind::Facility, "g").unwrap(), owner: BrokerId(2) };
+    dock.give(other, tag, area(1, 300, 30), false).await;
+    let desk = dock.desks[1].at_least(dock.brokers[1].client().fresh_height().await.unwrap());
+    let found = desk.search(&parse(json!({"facility": "F", "from": DAY, "to": "1970-01-20"}))).await.unwrap();
+    assert_eq!(Vec::from_iter(found.appointments.into_iter().map(|it| it.id)), [id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_modified_owners_mark_that_frees_a_distant_visit_strands_it() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    dock.marks(&id, json!({"state": "completed"})).await.unwrap();
+    let vacate = Change::Of(dock.targets(1).await[0], Edit::Vacate(area(1, 600, 60)));
+    dock.amend(0, 1, vec![vacate]).await.unwrap();
+    let after = dock.holders(&id).await;
+    assert!(after.stranded.is_some(), "{after:?}");
+}
+
+/// Otherwise only the owner's rows would lead to the holder's own claim, and an owner can bury those.
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_moves_within_a_day_that_it_was_given_files_that_day_itself() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let later = |minute| json!({"start": time(minute).replace(DAY, "1970-01-25")});
+    let is_filed = async || {
+        let (client, key) =
+            (dock.brokers[1].client(), crate::harness::key(&format!("@b1/.freight/pages/{id}")));
+        let listing = client.list(&key.folder(), client.fresh_height().await.unwrap()).await.unwrap();
+        listing.rows.iter().any(|row| row.key == key)
+    };
+    dock.owner_moves(&id, later(480)).await.unwrap();
+    assert!(!is_filed().await);
+    dock.holder_moves(&id, later(720)).await.unwrap();
+    assert!(is_filed().await);
 }
