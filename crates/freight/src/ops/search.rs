@@ -109,8 +109,7 @@ impl Freight {
         let read = |freight: Freight| async move {
             let snapshot = freight.snapshot().await?;
             snapshot.rows(any_key).await?;
-            let mut ids = self.ids_in(pages, header_of(&snapshot).height).await?;
-            ids.retain(|_, it| wanted.admits_facility(&it.facility));
+            let ids = self.ids_in(wanted, pages, header_of(&snapshot).height).await?;
             Ok::<_, Error>((ids, snapshot))
         };
         let (mut ids, mut snapshot) = read(self.clone()).await?;
@@ -146,8 +145,13 @@ impl Freight {
     }
 
     /// Each appointment that had had a claim in those `pages` by `height`.
-    async fn ids_in(&self, pages: [Page; 2], height: Height) -> Result<BTreeMap<Id, Candidate>, Error> {
-        let mut ids = self.claimed_in(pages, height).await?;
+    async fn ids_in(
+        &self,
+        wanted: &Wanted,
+        pages: [Page; 2],
+        height: Height,
+    ) -> Result<BTreeMap<Id, Candidate>, Error> {
+        let mut ids = self.claimed_in(wanted, pages, height).await?;
         if pages != [Page::FIRST, Page::LAST] {
             // One that has been moved may have been edited in another page.
             let moves = Vec::from_iter(ids.keys().map(|id| keys::pages(self.broker_name(), *id)));
@@ -160,6 +164,7 @@ impl Freight {
     /// The same, with only the edits that were made in those pages.
     async fn claimed_in(
         &self,
+        wanted: &Wanted,
         [first, last]: [Page; 2],
         height: Height,
     ) -> Result<BTreeMap<Id, Candidate>, Error> {
@@ -168,8 +173,11 @@ impl Freight {
             let (resource, entry) =
                 Entry::parse_copy(&row).filter(|(resource, _)| resource.name.kind == Kind::Facility)?;
             match (&entry.fact, Remark::in_entry(&entry)) {
-                (Fact::Claim { tag, .. }, _) => {
-                    Some((Target::Claim(entry.position), Some((*tag, resource.name.label))))
+                (Fact::Claim { tag, .. } | Fact::Given { tag, .. }, _) => {
+                    // One that the owner has brought here may have been edited in another page.
+                    let may_be_edited = matches!(entry.fact, Fact::Given { .. });
+                    let candidate = Candidate { facility: resource.name.label, may_be_edited };
+                    Some((Target::Claim(entry.position), Some((*tag, candidate))))
                 }
                 (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, None)),
                 _ => None,
@@ -179,18 +187,21 @@ impl Freight {
             self.client().sift(&own.folder, Some((&own.after, &own.before)), at, keep).await?;
         let keep = |old: Recorded| {
             let is_within = first <= old.span.pages()[1] && old.span.pages()[0] <= last;
-            is_within.then(|| (Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label()))))
+            let candidate = Candidate { facility: old.facility.label(), may_be_edited: false };
+            is_within.then(|| (Target::Old(old.id.tag()), Some((old.id.tag(), candidate))))
         };
         rows.extend(self.old_records(height, keep).await?);
         let edits =
             BTreeSet::from_iter(rows.iter().filter(|(_, claim)| claim.is_none()).map(|(target, _)| *target));
         let mut ids = BTreeMap::new();
         for (target, claim) in rows {
-            if let Some((tag, facility)) = claim
+            if let Some((tag, Candidate { facility, may_be_edited })) = claim
                 && let Some(id) = Id::in_tag(tag)
+                // Another facility's owner may have given a claim under the same id.
+                && wanted.admits_facility(&facility)
             {
-                let it = ids.entry(id).or_insert(Candidate { facility, may_be_edited: false });
-                it.may_be_edited |= edits.contains(&target);
+                let it = ids.entry(id).or_insert(Candidate { facility, may_be_edited });
+                it.may_be_edited |= may_be_edited || edits.contains(&target);
             }
         }
         Ok(ids)
