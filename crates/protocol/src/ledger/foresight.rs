@@ -133,6 +133,7 @@ impl Foresight {
             weight,
             quiet: if nonces.is_some_and(|it| it.is_urgent) { 0 } else { last.quiet.saturating_add(1) },
             nonces,
+            delay_ms: 0,
             ..last.clone()
         };
         if let Some(draw) = self.next_draw(&header) {
@@ -169,7 +170,7 @@ impl Foresight {
     /// A draw is learned only within the epoch, so the last header is `header`'s parent there.
     fn next_draw(&self, header: &Header) -> Option<Draw> {
         let (mut draw, &Header { height, round, time, weight, lot, .. }) = (self.draw.clone()?, header);
-        draw.record(&self.pool, self.last.round, Led { height, round, time, weight }, lot);
+        draw.record(&self.pool, Some((&self.last).into()), Led { height, round, time, weight }, lot);
         Some(draw)
     }
 }
