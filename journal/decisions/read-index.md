@@ -13,7 +13,7 @@ On four peers with a busy log, a fresh read took 99 to 116 ms and a booking 309 
 | Shorter rounds | both trips shrink | Not tried. Every round has [a fixed cost](../measurements/fixed-cost.md) on every member |
 | **A read index** | one round trip from a leader to its seats | chosen |
 
-The index is Raft's ReadIndex, for seats that change in every round. [The design](../../docs/design/storage.md#fresh-reads) has its rules. The proposal carries the same roots, so an index that fails leaves the old proof, at the old speed.
+The index is Raft's ReadIndex, for seats that change in every round. [The design](../../docs/design/freshness.md) has its rules. The proposal carries the same roots, so an index that fails leaves the old proof, at the old speed.
 
 Three rules were narrowed while it was built:
 

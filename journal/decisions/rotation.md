@@ -23,7 +23,7 @@ An unfolded cut could bring a draw forward. That would help only against keepers
 
 ## The choice
 
-[The rules](../../docs/design/registry.md#the-registry) are short, and each part answers one attack.
+[The rules](../../docs/design/keepers.md#rotation) are short, and each part answers one attack.
 
 - **The draw is over all the stake**, present or not. Otherwise liars who know their own lot could shift the line by coming and going. A leader can still withhold a block to have a draw made again.
 - **Tenure.** A keeper that has just made way is idle, so the rule that evens the load would give it the heir's place at once. With tenure, the

@@ -5,7 +5,7 @@
 Each fresh read and each lease cost an empty signed transaction, which 133 seats checked and 200 stored. Leases for 200,000 gateways would have been 4,400 transactions a second, so a gateway kept one only after booking,
 and [lost its first race](../measurements/uneven-races.md). A client had one proof on its way at a time, so a booking with a fallback [took two and a half trips](../bugs/client/bookings-behind-proofs.md).
 
-[The design](../../docs/design/storage.md#fresh-reads) is Roughtime's: nonces go into Merkle trees, and one signature covers the root. Here that signature is the block's certificate.
+[The design](../../docs/design/freshness.md) is Roughtime's: nonces go into Merkle trees, and one signature covers the root. Here that signature is the block's certificate.
 
 ## Why it is linearizable
 

@@ -30,7 +30,7 @@ The VM's cores waited at most 3.3 s in all for their host in a turn. **Every his
 | a seat's time | 230 µs with batcher and journal, from an earlier profile | 15 µs | 19 to 22 µs, and 5 for signatures, on ee8b9113 | **missed** |
 | blocks with winners when 500 race for doors; for pallets | 10 to 12; 32 to 33 | 2, with even chances | 3; 2 to 3, and uneven | **missed** |
 | plain and held bookings | | no slower | the same waits, and no more CPU | met at the rates tried |
-| transactions for a lone gateway's fresh read | 1 | none of its own | still 1, by [the protocol](../../docs/design/storage.md#fresh-reads) | **missed** |
+| transactions for a lone gateway's fresh read | 1 | none of its own | still 1, by [the protocol](../../docs/design/freshness.md) | **missed** |
 | a day's list and a calendar; a booking after a year, or beside a flood | | | | not measured |
 
 ## What each step gained

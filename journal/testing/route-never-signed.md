@@ -15,7 +15,7 @@ leads to is Some(Height(168))".
 | 312 and later | 0, 1 | 2, 3 |
 
 After 168, no landmark has over half of the stake by the keys of genesis, and none ever can. The registry had forgotten nothing that would help. A verifier must refuse
-those landmarks, and [the protocol](../../docs/design/registry.md#joining) says that it then walks, as it has since [this was first met](../bugs/membership/unbridged-keys.md). The check asked for
+those landmarks, and [the protocol](../../docs/design/joining.md) says that it then walks, as it has since [this was first met](../bugs/membership/unbridged-keys.md). The check asked for
 a route from genesis whatever had been signed.
 
 **Fix** (`sim/src/oracle/landmarks.rs`). The system is unchanged. The oracle keeps every landmark's brokers and signers, from the committed blocks, and works out the first block
