@@ -4,7 +4,7 @@
 
 **How it showed.** `under_version_3_a_laptop_frees_shards_and_an_office_that_was_away_does_not` said "only 3 offices have shard 43", 40 blocks after `p0` had started again.
 
-**The cause.** The test was wrong. While `p0` is away, laptops take its places. Each shard still has three regular voters, so none is precarious, and [`p0` may free them](../../../docs/design/storage.md) once it has the whole registry.
+**The cause.** The test was wrong. While `p0` is away, laptops take its places. Each shard still has three regular voters, so none is precarious, and [`p0` may free them](../../../docs/design/copies.md#only-laptops-would-keep-the-shard) once it has the whole registry.
 The log then gives them back, at most eight at a time. In two traces `p0` was listed for 8 shards after 3 blocks, and served all 64 after 45 and 48. The three other offices served all 64 throughout.
 So the test passed only when the refilling beat its 40 blocks, which nothing promises. In one run `p0` had 54 shards on disk by then, and all 64 later.
 
