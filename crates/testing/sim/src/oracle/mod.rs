@@ -197,11 +197,11 @@ impl Oracle {
     }
 
     /// A seat that had been given a wrong state would make another header of the same block. Two who each think
-    /// that they lead a round may propose blocks that differ only in their lots.
+    /// that they lead a round may propose blocks that differ only in their lots, or in the delays that they state.
     fn note_decided(&mut self, now: u64, leaf: &Leaf) {
         let inputs = |leaf: &Leaf| {
-            let Header { round, time, lot, body, nonces, .. } = leaf.header;
-            (leaf.parent(), round, time, lot, body, nonces)
+            let Header { round, time, lot, body, nonces, delay_ms, .. } = leaf.header;
+            (leaf.parent(), round, time, lot, body, nonces, delay_ms)
         };
         let id = leaf.id();
         if !self.leaves.contains_key(&id) {
