@@ -26,7 +26,7 @@ def keep_rules_between_fields(context, case, kwargs):
         days = sorted(case.query.pop(name) for name in ("from", "to") if case.query.get(name) is not None)
         if case.query.get("day") is None:
             case.query |= dict(zip(("from", "to"), days, strict=False))
-    if operation in ("report", "report_csv"):
+    if operation in ("report", "report_csv", "appointments_csv", "visits_csv"):
         case.query["to"] = case.query["from"]
     if operation == "book_batch":
         case.body["csv"] = None if case.body.get("appointments") else SHEET

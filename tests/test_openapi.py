@@ -16,7 +16,7 @@ OPTIONS_FILE = """
 max-stream-events = 1
 
 [[operations]]
-include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space", "book_trip", "put_stop"]
+include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "move_visit", "put_trailer", "book_space", "book_trip", "put_stop"]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422"]
 
 # A malformed row does not stop the others. `malformed_rows_are_invalid` in openapi_hooks.py checks such an answer.
