@@ -20,11 +20,22 @@ The proof of an earlier claim is what limits who can write there. A limit on the
 
 A receipt says that the owner gave the time, and does not carry the chain of links, which may span 32 days' pages.
 
+## What a review found
+
+Each of these had a test that failed before its fix, in `gifts.rs` or `visits.rs` of the client's federation tests.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| An appointment that had been moved through a day read as evicted once that day was swept, with no event | A swept page is rebuilt from the holder's copies. A sweep starts a new count, so amendments were read for each period between sweeps, but only the first 16,384 gifts were | Gifts are read by period too. The owner's own list goes to the copies once either party's rows are cut short |
+| The same, with one gift | A link that follows a sweep in its transaction counts. But it was read with the period that the sweep ends, which 16,384 notes had filled. This was found while fixing the first | The rest of a sweep's transaction is a range of its own |
+| 8,192 gifts stopped the holder's confirmations | Each had a row in reserve | Gifts have none. Bookings stop at 12,288 rows and reserve, which leaves about 2,048 or more for cancelling gifts. Reserving only for gifts that count would have made every write replay their links |
+| A day's list at another facility read every gift, and two records for each | One range has all facilities | That range gives 1,024 rows of each party at each facility. Further gifts are read with their facility, so they can fail only that one, by name |
+| A facility's list showed the holder's appointment at another | A gift had its id | The list checks the facility |
+| After freed time was taken anew and a closure was lifted, the day said "allowed" and the history "stranded" | The day takes a link to end every earlier notice, so the owner sent no word of the reopening | The notice follows the link |
+| After a change of clocks they disagreed the other way | A visit that has freed all of its time keeps no claim, and the day dated its holder's consent from the gift | Such a visit is taken anew only if the plan allows it. Letting that count as consent would have hidden the change from the holder. Carrying the date in the gift would have changed the log's rows |
+| An arrival could not be corrected once the door was rebooked | That took two marks, and the first took the door | One transaction restates the completion, with a note of the arrival |
+
 ## What is left
 
-- A modified owner that a broker has once visited can add gifts to that broker's range without end, which slows its lists of those days everywhere. The broker cannot release them. Filing gifts under their owner would fix that, at the price above.
-- Such gifts count against the holder's reserve of rows in a page, so about 8,192 stop its confirmations there.
-- Readers fetch only the first 16,384 gifts of a page, so a modified owner can hide a link behind that many. The holder's own later moves are filed, and are still found.
-- To correct the arrival of a completed visit, the owner marks it `arrived` again, which is refused once its freed time has been booked.
-- Taking freed time anew looks to the facility's day like accepting the present plan, while the history keeps an earlier stranding. That was found by reading.
+- A modified owner that a broker has once visited can add gifts to that broker's range without end, and the broker cannot release them. Only a day's list that names another facility is spared. Searches over several days, warnings after a booking, the list of what is stranded, a feed's start and a new index still read them. Filing gifts under their owner would fix that, at the price above.
 - The outside checkers know neither gifts nor vacated time.

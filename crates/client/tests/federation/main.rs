@@ -13,6 +13,7 @@ mod evicting;
 mod forwarding;
 mod freshness;
 mod full_pages;
+mod gifts;
 mod harness;
 mod hindrances;
 mod hosted;

@@ -12,7 +12,7 @@ use crate::doors::{DAY, Dock, area, desk_of, resource};
 use crate::harness::value;
 
 /// How many queries a new client makes to `read`.
-async fn queries(dock: &Dock, read: &impl AsyncFn(Freight)) -> usize {
+pub async fn queries(dock: &Dock, read: &impl AsyncFn(Freight)) -> usize {
     let (client, wire) = dock.federation.client();
     let desk = desk_of(&client, 1).await;
     let asked = wire.queries();

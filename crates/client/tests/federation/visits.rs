@@ -15,12 +15,12 @@ use tokio::time::timeout;
 use crate::doors::{DAY, Dock, area, resource, time};
 use crate::full_pages::assert_refused;
 
-fn parse<T: DeserializeOwned>(value: Value) -> T {
+pub fn parse<T: DeserializeOwned>(value: Value) -> T {
     serde_json::from_value(value).unwrap()
 }
 
 impl Dock {
-    async fn owner_moves(&self, id: &str, to: Value) -> Result<Appointment, Error> {
+    pub async fn owner_moves(&self, id: &str, to: Value) -> Result<Appointment, Error> {
         Ok(self.desks[0].dock("F")?.move_visit(id, &parse(to), None).await?.value)
     }
 
@@ -32,7 +32,7 @@ impl Dock {
         self.desks[0].dock("F")?.rule(id, &parse(ruling), None).await.map(drop)
     }
 
-    async fn holders(&self, id: &str) -> Appointment {
+    pub async fn holders(&self, id: &str) -> Appointment {
         let fresh = self.brokers[1].client().fresh_height().await.unwrap();
         self.desks[1].at_least(fresh).appointment(id).await.unwrap()
     }
@@ -143,6 +143,79 @@ async fn a_mark_states_when_the_truck_came_and_left() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_arrivals_time_is_corrected_after_the_door_is_rebooked() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(625).await;
+    dock.marks(&id, json!({"state": "arrived"})).await.unwrap();
+    dock.marks(&id, json!({"state": "completed", "at": time(620)})).await.unwrap_err();
+    dock.marks(&id, json!({"state": "completed"})).await.unwrap();
+    let (rival, first) = (dock.book(2, ("B".into(), 630, 30)).await.unwrap().id, dock.holders(&id).await);
+    for key in [Some("k"), Some("k"), None] {
+        let ruling = parse(json!({"state": "arrived", "at": time(590)}));
+        dock.desks[0].dock("F").unwrap().rule(&id, &ruling, key).await.unwrap();
+    }
+    let now = dock.holders(&id).await;
+    assert_eq!(
+        (now.state, now.arrived_at, now.completed_at, now.freed_from, now.sequence),
+        (State::Completed, Some(time(590)), first.completed_at, first.freed_from, first.sequence + 1)
+    );
+    assert_eq!(dock.desks[2].appointment(&rival).await.unwrap().state, State::Booked);
+    // An arrival after the completion says that the completion was a slip.
+    dock.wait_until(640).await;
+    assert_refused(
+        dock.marks(&id, json!({"state": "arrived", "at": time(635)})).await,
+        "has been booked since",
+    );
+}
+
+impl Dock {
+    async fn change_f(&self, changes: Value) {
+        let (changes, allow) = (parse(changes), freight::Stranding::Allow);
+        self.desks[0].change_facility("F", &changes, Default::default(), allow, None).await.unwrap();
+    }
+
+    /// Whether the facility's day, the appointment and its history say that it is stranded. They must agree.
+    async fn is_stranded(&self, id: &str) -> bool {
+        let own = self.holders(id).await.stranded.is_some();
+        let holdings = self.desks[0].day("F", DAY).await.unwrap().holdings;
+        let last = self.desks[1].history(id).await.unwrap().revisions.pop().unwrap().appointment;
+        assert_eq!([holdings.iter().any(|it| it.stranded.is_some()), last.stranded.is_some()], [own; 2]);
+        own
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_day_and_the_history_agree_on_a_closure_after_freed_time_is_taken_anew() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(615).await;
+    dock.marks(&id, json!({"state": "no_show"})).await.unwrap();
+    dock.change_f(json!({"close": [{"start": time(630), "end": time(660)}]})).await;
+    dock.marks(&id, json!({"state": "booked"})).await.unwrap();
+    assert!(dock.is_stranded(&id).await);
+    dock.change_f(json!({"reopen": true})).await;
+    assert!(!dock.is_stranded(&id).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_day_and_the_history_agree_on_a_change_of_clocks_after_all_of_a_visits_time_was_freed() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(480).await;
+    dock.marks(&id, json!({"state": "completed"})).await.unwrap();
+    dock.change_f(json!({"time_zone": "Etc/GMT-2"})).await;
+    for state in ["booked", "arrived"] {
+        let answer = dock.marks(&id, json!({"state": state})).await;
+        assert!(!dock.is_stranded(&id).await);
+        assert_refused(answer, "the plan no longer allows");
+    }
+    dock.change_f(json!({"time_zone": "UTC"})).await;
+    dock.marks(&id, json!({"state": "booked"})).await.unwrap();
+    for (zone, strands) in [("UTC", false), ("Etc/GMT-2", true), ("UTC", false)] {
+        dock.change_f(json!({"time_zone": zone})).await;
+        assert_eq!(dock.is_stranded(&id).await, strands, "in {zone}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn moving_a_truck_that_waits_erases_none_of_its_detention() {
     let (mut dock, id, _) = Dock::with_an_appointment().await;
     dock.wait_until(595).await;
@@ -159,7 +232,7 @@ async fn moving_a_truck_that_waits_erases_none_of_its_detention() {
 
 impl Dock {
     /// Broker 1's first claim at `resource`, and its tag.
-    async fn first_claim(&self, resource: &Resource) -> (Entry, Tag) {
+    pub async fn first_claim(&self, resource: &Resource) -> (Entry, Tag) {
         let client = self.brokers[0].client();
         let listing = client.list(&resource.folder(), client.fresh_height().await.unwrap()).await.unwrap();
         let tagged = |(_, entry): (_, Entry)| match entry.fact {

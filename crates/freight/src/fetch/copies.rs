@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
 use client::{KeyRange, Snapshot};
-use proofs::BrokerId;
 use proofs::claims::{
     self, Copies, Edit, Entry, Fact, Limits, Old, Page, Party, Position, Resource, Section, Sheet, Target,
 };
 use proofs::read::Sieve;
+use proofs::row::Row;
+use proofs::{BrokerId, Height};
 
 use crate::model::notice::Notice;
 use crate::model::remark::Remark;
@@ -18,9 +19,37 @@ use crate::replay::filing::Retold;
 use crate::replay::survey::Survey;
 use crate::{Error, Freight};
 
+/// More than nearly any broker has at one facility in a day.
+const BRIEF_ROWS: usize = 1024;
+/// Later than any row.
+const BEYOND: Position = Position { generation: u32::MAX, height: Height(0), index: 0, row: 0 };
+
 /// All of a range of this broker's own copies.
 pub fn unsieved(range: claims::KeyRange) -> KeyRange {
     KeyRange::from(range).sieved(Sieve::first(usize::MAX))
+}
+
+/// A range of the broker's own copies, with only the first rows of each party in each page of each resource. [`rests`] has the others.
+pub fn in_brief(range: claims::KeyRange) -> KeyRange {
+    KeyRange::from(range).sieved(Sieve::first(BRIEF_ROWS))
+}
+
+/// The ranges that `rows`, which were read [`in_brief`], may have left out, each with its resource and with who signed its rows.
+pub fn rests(rows: &[Row]) -> impl Iterator<Item = (Resource, Party, KeyRange)> {
+    fn section(row: &Row) -> Option<&str> {
+        Some(row.key.name().rsplit_once('.')?.0)
+    }
+    let full = rows.chunk_by(|one, next| section(one) == section(next)).filter(|it| it.len() >= BRIEF_ROWS);
+    full.filter_map(|it| Entry::parse_copy(it.last()?)).map(|(resource, last)| {
+        let rest = rows_between(&resource, &last, [last.position, BEYOND]).sieved(Sieve::first(usize::MAX));
+        (resource, last.party(), rest)
+    })
+}
+
+/// The copies that lie with that of `like`, strictly between two positions.
+fn rows_between(resource: &Resource, like: &Entry, positions: [Position; 2]) -> KeyRange {
+    let [after, before] = positions.map(|position| Entry { position, ..like.clone() }.copy_key(resource));
+    KeyRange::strictly_between(&after, &before)
 }
 
 /// The copies in `ranges`, each with its resource.
@@ -37,7 +66,7 @@ async fn copies(snapshot: &Snapshot, ranges: Vec<KeyRange>) -> Result<Vec<Entry>
 /// holder up to so many `old` claims there.
 ///
 /// Each bulk eviction starts a new count. So if a party has more rows than one count, each period between two evictions is
-/// read by itself.
+/// read by itself. The owner's gifts lie apart from its amendments, and share their count.
 #[boxed]
 pub async fn rows_ever(
     snapshot: &Snapshot,
@@ -51,36 +80,42 @@ pub async fn rows_ever(
     let [has_more_evictions, holder_has_more, owner_has_more] =
         [Section::Evictions, Section::Signed(Party::Holder), Section::Signed(Party::Owner)]
             .map(|section| entries.iter().filter(|entry| entry.section() == section).count() >= most);
-    let key = |by, position| {
+    let amendment = |by| {
+        let position = Position::default();
         let fact = Fact::Amendment { by, target: Target::Claim(position), edit: Edit::Confirm };
         Entry { page, holder, position, time: Default::default(), fact, protocol: Default::default() }
-            .copy_key(resource)
     };
     if has_more_evictions {
-        let all = KeyRange::strictly_between(&ranges[1].after, &key(Party::Owner, Position::default()));
+        let all = KeyRange::strictly_between(&ranges[1].after, &amendment(Party::Owner).copy_key(resource));
         entries.extend(copies(snapshot, vec![all.sieved(Sieve::first(usize::MAX))]).await?);
     }
     let evictions =
         BTreeSet::from_iter(entries.iter().filter(|it| it.fact == Fact::Eviction).map(|it| it.position));
-    // A period takes in all of the transaction that ends it, and so that eviction's ruling.
-    let period = |party, start: Position| {
-        let end =
-            evictions.range(start..).find(|end| **end > start).map(|end| Position { row: u16::MAX, ..*end });
-        let end = end.unwrap_or(Position { generation: u32::MAX, ..start });
-        KeyRange::strictly_between(&key(party, start), &key(party, end)).sieved(Sieve::first(most))
+    let end_after = |start: Position| evictions.range(start..).find(|end| **end > start).copied();
+    // Rows of the kind of `like`, from `start` to the end of the transaction that has the next eviction.
+    let period = |like: &Entry, start: Position| {
+        let end = end_after(start).map_or(BEYOND, |end| Position { row: u16::MAX, ..end });
+        rows_between(resource, like, [start, end]).sieved(Sieve::first(most))
     };
-    if holder_has_more {
+    let given = || entries.iter().filter(|entry| matches!(entry.fact, Fact::Given { .. }));
+    let gift = given().nth(most - 1).cloned();
+    // Any period may have a claim of the holder's own, or a gift to which a link leads.
+    for like in holder_has_more.then(|| amendment(Party::Holder)).into_iter().chain(gift) {
         let starts = [Position::default()].into_iter().chain(evictions.iter().copied());
-        let periods = starts.map(|start| period(Party::Holder, start)).collect();
-        entries.extend(copies(snapshot, periods).await?);
+        entries.extend(copies(snapshot, starts.map(|start| period(&like, start)).collect()).await?);
     }
     if owner_has_more {
-        let claims = entries.iter().filter(|entry| entry.fact.claim().is_some());
-        let starts =
-            claims.map(|claim| evictions.range(..claim.position).next_back().copied().unwrap_or_default());
-        let periods =
-            BTreeSet::from_iter(starts).into_iter().map(|start| period(Party::Owner, start)).collect();
-        entries.extend(copies(snapshot, periods).await?);
+        let (like, claims) =
+            (&amendment(Party::Owner), entries.iter().filter(|it| it.fact.claim().is_some()));
+        let starts = BTreeSet::from_iter(
+            claims.map(|claim| evictions.range(..claim.position).next_back().copied().unwrap_or_default()),
+        );
+        // What follows an eviction in its transaction is in the next count, and may be its ruling or a link.
+        let rest = |end: Position| rows_between(resource, like, [end, Position { row: u16::MAX, ..end }]);
+        let rests = starts.iter().filter_map(|start| end_after(*start)).map(rest);
+        let periods = starts.iter().map(|start| period(like, *start));
+        let ranges = periods.chain(rests.map(|range| range.sieved(Sieve::first(most)))).collect();
+        entries.extend(copies(snapshot, ranges).await?);
     }
     Ok(entries)
 }

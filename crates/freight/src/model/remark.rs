@@ -12,6 +12,7 @@ const LOAD: u8 = 4;
 const STATED: u8 = 5;
 const LINK: u8 = 6;
 const REPLACED: u8 = 7;
+const ARRIVAL: u8 = 8;
 /// A gate's clock may be this far ahead of the log's.
 pub const STATED_AHEAD_MS_MAX: u64 = 5 * 60_000;
 const PIECE_BYTES: usize = 2000;
@@ -27,6 +28,8 @@ pub enum Remark<'a> {
     Load(&'a [u8]),
     /// When the truck arrived or was completed, by the word of the mark in the same transaction.
     Stated(Time),
+    /// When the truck arrived, by a correction that comes with a `completed` mark.
+    Arrival(Time),
     /// The owner has [moved](crate::replay::moves) the appointment to the pages from one to the other.
     Link([Page; 2]),
     /// The holder has given this appointment's stop another, so no one may move it any more.
@@ -56,6 +59,10 @@ impl<'a> Remark<'a> {
         note(&[STATED], &encode(&time))
     }
 
+    pub fn arrival(time: Time) -> Edit {
+        note(&[ARRIVAL], &encode(&time))
+    }
+
     pub fn link(pages: [Page; 2]) -> Edit {
         note(&[LINK], &encode(&pages))
     }
@@ -73,6 +80,7 @@ impl<'a> Remark<'a> {
             [RULING, index, reason @ ..] => Some(Self::Ruling(*RULED.get(usize::from(*index))?, reason)),
             [LOAD, piece @ ..] => Some(Self::Load(piece)),
             [STATED, time @ ..] => decode(time).ok().map(Self::Stated),
+            [ARRIVAL, time @ ..] => decode(time).ok().map(Self::Arrival),
             [LINK, pages @ ..] => decode(pages).ok().map(Self::Link),
             [REPLACED] => Some(Self::Replaced),
             _ => None,
@@ -92,7 +100,9 @@ impl<'a> Remark<'a> {
         let is_owners = entry.party() == Party::Owner || entry.holder == owner;
         Self::in_entry(entry).filter(|remark| match remark {
             Self::Ruling(..) | Self::Link(_) => is_owners,
-            Self::Stated(time) => is_owners && time.0 <= entry.time.0.saturating_add(STATED_AHEAD_MS_MAX),
+            Self::Stated(time) | Self::Arrival(time) => {
+                is_owners && time.0 <= entry.time.0.saturating_add(STATED_AHEAD_MS_MAX)
+            }
             Self::Load(_) | Self::Replaced => entry.party() == Party::Holder,
         })
     }

@@ -8,18 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
-use client::Snapshot;
+use client::{KeyRange, Snapshot};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::Time;
-use proofs::claims::{Copies, Entry, Kind, Label, Limits, Moment, Page, Sheet, State};
+use proofs::claims::{Copies, Entry, Kind, Label, Limits, Moment, Page, Party, Sheet, State};
 use proofs::read::Sieve;
 use proofs::row::Row;
 
 use crate::error::require;
-use crate::fetch::copies::{copies_in, unsieved};
+use crate::fetch::copies::{copies_in, in_brief, rests};
 use crate::fetch::stories::Records;
 use crate::fetch::survey::header_of;
 use crate::model::convert::page_of;
@@ -44,6 +44,15 @@ const DEEDS_AT_ONCE: usize = 16;
 /// Some of this broker's claims at each facility.
 type ByFacility = BTreeMap<Label, Vec<(Id, Span)>>;
 
+/// What a broker's own rows say that it has near some days.
+struct Near {
+    claims: ByFacility,
+    /// Its records of version 1.
+    old: Vec<Recorded>,
+    /// Gifts that have not been read. An owner can make any number, so they are read with its facility, and fail only that.
+    gifts: Vec<(Label, KeyRange)>,
+}
+
 /// Each of `days`, and so many before and after it.
 fn around(days: &BTreeSet<Date>, reach: i32) -> BTreeSet<Date> {
     let near =
@@ -62,8 +71,8 @@ fn touches(days: &BTreeSet<Date>, span: Span, zone: Option<&TimeZone>) -> bool {
     days.range(first.min(last)..=last.max(first)).next().is_some()
 }
 
-/// The claims among a broker's `copies` that it has not released, or all if the list `has_cancelled` ones.
-fn live_claims(copies: &[Arc<[Row]>], time: Time, has_cancelled: bool) -> ByFacility {
+/// The claims near `days` among a broker's `copies` that it has not released, or all if the list `has_cancelled` ones.
+fn live_claims(copies: &[Arc<[Row]>], days: &BTreeSet<Date>, time: Time, has_cancelled: bool) -> ByFacility {
     let (mut pages, mut found) = (BTreeMap::<_, Vec<_>>::new(), ByFacility::new());
     for (resource, entry) in copies.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy) {
         if resource.name.kind == Kind::Facility {
@@ -81,8 +90,10 @@ fn live_claims(copies: &[Arc<[Row]>], time: Time, has_cancelled: bool) -> ByFaci
         let view = Sheet::within(limits, resource.owner, page, entries, []).at(time);
         let claims = view.claims().iter().filter(|it| has_released || it.state != State::Released);
         let claims = claims.filter_map(|it| Some((Id::in_tag(it.tag)?, Span::of_claim(it.area.span))));
+        let claims = claims.filter(|(_, span)| touches(days, *span, None));
         found.entry(resource.name.label).or_default().extend(claims);
     }
+    found.retain(|_, claims| !claims.is_empty());
     found
 }
 
@@ -141,7 +152,7 @@ impl Freight {
         let (snapshot, now) = (&self.snapshot().await?, self.now());
         let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
         let copies =
-            copies_in(snapshot, vec![unsieved(Copies(self.broker_id()).own(now.page()..=Page::LAST))])
+            copies_in(snapshot, vec![in_brief(Copies(self.broker_id()).own(now.page()..=Page::LAST))])
                 .await?;
         let pages = copies.into_iter().map(|(_, entry)| entry.page);
         let mut days = BTreeSet::from_iter(pages.map(|page| date(Minute::of_claim(page.span().start()))));
@@ -165,19 +176,31 @@ impl Freight {
     ) -> Result<Appointments, Error> {
         let has_cancelled = wanted.has_cancelled();
         let list = async {
-            let (near, old) = &self.claims_near(snapshot, at, days, has_cancelled).await?;
+            let Near { claims: near, old, gifts } =
+                &self.claims_near(snapshot, at, days, has_cancelled).await?;
             let read = |some: BTreeSet<Label>| {
-                let near = ByFacility::from_iter(some.into_iter().map(|it| (it.clone(), near[&it].clone())));
+                let mut near =
+                    ByFacility::from_iter(some.into_iter().map(|it| (it.clone(), near[&it].clone())));
+                let gifts =
+                    gifts.iter().filter(|(at, _)| near.contains_key(at)).map(|(_, rest)| rest.clone());
+                let gifts = Vec::from_iter(gifts);
                 let old = Vec::from_iter(old.iter().filter(|it| near.contains_key(&it.facility.label())));
                 async move {
+                    let gifts = snapshot.scan(&gifts).await?;
+                    for (at, claims) in live_claims(&gifts, days, header_of(snapshot).time, true) {
+                        near.entry(at).or_default().extend(claims);
+                    }
                     let ids = Vec::from_iter(self.candidates(snapshot, (near, old), days).await?);
                     self.stories_by(snapshot, &ids, Records::KeptIfAny).await
                 }
                 .boxed()
             };
-            let (stories, unread) = read_each(near.keys().cloned().collect(), wanted.partial, read).await?;
+            let facilities = near.keys().filter(|it| wanted.admits_facility(it)).cloned().collect();
+            let (stories, unread) = read_each(facilities, wanted.partial, read).await?;
             let mut found = Vec::from_iter(stories.into_iter().map(|story| story.newest()));
-            found.retain(|it| days.contains(&it.day()) && is_wanted(it));
+            // A gift may have the id of an appointment at another facility.
+            let is_here = |it: &Placed| at.is_none_or(|title| title.id == *it.site.id());
+            found.retain(|it| is_here(it) && days.contains(&it.day()) && is_wanted(it));
             let day = days.first().map(Date::to_string).unwrap_or_default();
             Ok(Appointments { unread, day, ..self.choose(snapshot, wanted, found, false).await? })
         };
@@ -213,23 +236,23 @@ impl Freight {
         })
     }
 
-    /// This broker's claims near `days`, and its records of version 1, whose facilities have an entry too. No facility is read.
+    /// The facilities of the records and of the gifts have an entry among the claims too. No facility is read.
     async fn claims_near(
         &self,
         snapshot: &Snapshot,
         at: Option<&Title>,
         days: &BTreeSet<Date>,
         has_cancelled: bool,
-    ) -> Result<(ByFacility, Vec<Recorded>), Error> {
+    ) -> Result<Near, Error> {
         let (copies, pages) = (Copies(self.broker_id()), around(days, 1).into_iter().map(page_of));
         let pages = Vec::from_iter(BTreeSet::from_iter(pages));
         let mut ranges: Vec<_> = match at {
             Some(title) => {
-                pages.iter().map(|page| unsieved(copies.at(&title.resource, *page)[0].clone())).collect()
+                pages.iter().map(|page| in_brief(copies.at(&title.resource, *page)[0].clone())).collect()
             }
             None => {
                 let runs = pages.chunk_by(|page: &Page, next| page.day() + 1 == next.day());
-                runs.map(|run| unsieved(copies.own(run[0]..=run[run.len() - 1]))).collect()
+                runs.map(|run| in_brief(copies.own(run[0]..=run[run.len() - 1]))).collect()
             }
         };
         let of_claims = ranges.len();
@@ -239,11 +262,17 @@ impl Freight {
                 .extend(around(days, 2).into_iter().map(|day| old_keys::records_on(self.broker_name(), day)));
         }
         let rows = snapshot.scan(&ranges).await?;
-        let mut near = live_claims(&rows[..of_claims], header_of(snapshot).time, has_cancelled);
-        near.retain(|_, claims| {
-            claims.retain(|(_, span)| touches(days, *span, None));
-            !claims.is_empty()
-        });
+        let (mut own, mut gifts) = (Vec::new(), Vec::new());
+        for (resource, party, rest) in rows[..of_claims].iter().flat_map(|rows| rests(rows)) {
+            match party {
+                _ if resource.name.kind != Kind::Facility => {}
+                Party::Holder => own.push(rest),
+                Party::Owner => gifts.push((resource.name.label, rest)),
+            }
+        }
+        let mut copies = snapshot.scan(&own).await?;
+        copies.extend_from_slice(&rows[..of_claims]);
+        let mut near = live_claims(&copies, days, header_of(snapshot).time, has_cancelled);
         // Version 1 filed no cancelled appointment under its day.
         let cancelled = match has_cancelled {
             true => Box::pin(self.old_cancellations(snapshot, self.broker_id())).await?,
@@ -255,7 +284,8 @@ impl Freight {
         let old = Vec::from_iter(old.filter(|old| at.is_none_or(|title| title.id == old.facility)));
 
         old.iter().for_each(|old| _ = near.entry(old.facility.label()).or_default());
-        Ok((near, old))
+        gifts.iter().for_each(|(at, _)| _ = near.entry(at.clone()).or_default());
+        Ok(Near { claims: near, old, gifts })
     }
 
     /// The ids of all the appointments among those that may start on `days`, and of few others.

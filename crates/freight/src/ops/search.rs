@@ -26,8 +26,10 @@ use crate::replay::story::Story;
 use crate::{Appointment, Appointments, Error, Freight, Search};
 
 /// An appointment that a search may find.
+#[derive(Default)]
 struct Candidate {
-    facility: Label,
+    /// Another facility's owner may have given a claim under the same id.
+    facilities: BTreeSet<Label>,
     may_be_edited: bool,
 }
 
@@ -66,15 +68,16 @@ impl Freight {
     pub(crate) async fn stories_across(
         &self,
         snapshot: &Snapshot,
-        appointments: &BTreeMap<Id, Label>,
+        appointments: &BTreeSet<(Id, Label)>,
         partial: bool,
     ) -> Result<(Vec<Story>, Vec<String>), Error> {
         let read = |some: BTreeSet<Label>| {
-            let there =
-                Vec::from_iter(appointments.iter().filter(|(_, at)| some.contains(at)).map(|it| *it.0));
+            let mut there =
+                Vec::from_iter(appointments.iter().filter(|(_, at)| some.contains(at)).map(|it| it.0));
+            there.dedup();
             async move { self.stories(snapshot, &there).await }.boxed()
         };
-        read_each(appointments.values().cloned().collect(), partial, read).await
+        read_each(appointments.iter().map(|(_, at)| at.clone()).collect(), partial, read).await
     }
 
     /// A warning for each other appointment that has a door for the same load while `booked` does. It is for after a
@@ -138,7 +141,8 @@ impl Freight {
             (ids, snapshot) = read(self.at_least(height)).await?;
         }
         ids.retain(|id, it| it.may_be_edited || !others.contains(id));
-        let ids = ids.into_iter().map(|(id, it)| (id, it.facility)).collect();
+        let ids =
+            ids.into_iter().flat_map(|(id, it)| it.facilities.into_iter().map(move |at| (id, at))).collect();
         let (stories, unread) = self.stories_across(&snapshot, &ids, wanted.partial).await?;
         let found = stories.iter().map(Story::newest).collect();
         Ok(Appointments { unread, ..self.choose(&snapshot, wanted, found, false).await? })
@@ -154,9 +158,10 @@ impl Freight {
         let mut ids = self.claimed_in(wanted, pages, height).await?;
         if pages != [Page::FIRST, Page::LAST] {
             // One that has been moved may have been edited in another page.
-            let moves = Vec::from_iter(ids.keys().map(|id| keys::pages(self.broker_name(), *id)));
+            let unsure = Vec::from_iter(ids.iter_mut().filter(|(_, it)| !it.may_be_edited));
+            let moves = Vec::from_iter(unsure.iter().map(|(id, _)| keys::pages(self.broker_name(), **id)));
             let moves = self.at_least(height).snapshot().await?.rows(&moves).await?;
-            ids.values_mut().zip(moves).for_each(|(it, moved)| it.may_be_edited |= moved.is_some());
+            unsure.into_iter().zip(moves).for_each(|((_, it), moved)| it.may_be_edited = moved.is_some());
         }
         Ok(ids)
     }
@@ -176,8 +181,7 @@ impl Freight {
                 (Fact::Claim { tag, .. } | Fact::Given { tag, .. }, _) => {
                     // One that the owner has brought here may have been edited in another page.
                     let may_be_edited = matches!(entry.fact, Fact::Given { .. });
-                    let candidate = Candidate { facility: resource.name.label, may_be_edited };
-                    Some((Target::Claim(entry.position), Some((*tag, candidate))))
+                    Some((Target::Claim(entry.position), Some((*tag, resource.name.label, may_be_edited))))
                 }
                 (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, None)),
                 _ => None,
@@ -187,20 +191,19 @@ impl Freight {
             self.client().sift(&own.folder, Some((&own.after, &own.before)), at, keep).await?;
         let keep = |old: Recorded| {
             let is_within = first <= old.span.pages()[1] && old.span.pages()[0] <= last;
-            let candidate = Candidate { facility: old.facility.label(), may_be_edited: false };
-            is_within.then(|| (Target::Old(old.id.tag()), Some((old.id.tag(), candidate))))
+            is_within.then(|| (Target::Old(old.id.tag()), Some((old.id.tag(), old.facility.label(), false))))
         };
         rows.extend(self.old_records(height, keep).await?);
         let edits =
             BTreeSet::from_iter(rows.iter().filter(|(_, claim)| claim.is_none()).map(|(target, _)| *target));
-        let mut ids = BTreeMap::new();
+        let mut ids = BTreeMap::<_, Candidate>::new();
         for (target, claim) in rows {
-            if let Some((tag, Candidate { facility, may_be_edited })) = claim
+            if let Some((tag, facility, may_be_edited)) = claim
                 && let Some(id) = Id::in_tag(tag)
-                // Another facility's owner may have given a claim under the same id.
                 && wanted.admits_facility(&facility)
             {
-                let it = ids.entry(id).or_insert(Candidate { facility, may_be_edited });
+                let it = ids.entry(id).or_default();
+                it.facilities.insert(facility);
                 it.may_be_edited |= may_be_edited || edits.contains(&target);
             }
         }

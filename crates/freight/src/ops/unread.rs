@@ -9,6 +9,7 @@ use proofs::claims::{Kind, Label, Name};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Error;
+use crate::replay::story::Story;
 
 const FACILITIES_AT_ONCE: usize = 32;
 /// Once the read of all has failed, each facility has this long to be read by itself, and all of them three times as long.
@@ -16,11 +17,11 @@ const APART_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// What `read` finds at `facilities`, and the names of those that cannot be read. Unless a `partial` list will do, any of those
 /// is an error.
-pub async fn read_each<'a, T: Send>(
+pub async fn read_each<'a>(
     facilities: BTreeSet<Label>,
     partial: bool,
-    read: impl Fn(BTreeSet<Label>) -> BoxFuture<'a, Result<Vec<T>, Error>> + Sync,
-) -> Result<(Vec<T>, Vec<String>), Error> {
+    read: impl Fn(BTreeSet<Label>) -> BoxFuture<'a, Result<Vec<Story>, Error>> + Sync,
+) -> Result<(Vec<Story>, Vec<String>), Error> {
     let trouble = match read(facilities.clone()).await {
         // An overload is no facility's fault, and more reads would add to it.
         Err(Error::Client(trouble)) if !matches!(trouble, client::Error::Overloaded { .. }) => trouble,
@@ -43,5 +44,7 @@ pub async fn read_each<'a, T: Send>(
     if !partial && !names.is_empty() {
         return Err(Error::Unread { names, trouble });
     }
-    Ok((each.into_values().flatten().flatten().collect(), names))
+    // A gift may have the id of an appointment at another facility, which is then found twice.
+    let stories = BTreeMap::from_iter(each.into_values().flatten().flatten().map(|it| (it.whose(), it)));
+    Ok((stories.into_values().collect(), names))
 }

@@ -21,7 +21,7 @@ pub struct Mark {
 
 /// Oldest first. A move repeats the mark that it keeps, and that is no new mark.
 pub fn marks<'a>(claims: impl Iterator<Item = &'a Claim>, owner: BrokerId) -> Vec<Mark> {
-    let (mut rulings, mut times) = (BTreeMap::new(), BTreeMap::new());
+    let (mut rulings, mut times, mut arrivals) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     for claim in claims {
         for entry in &claim.amendments {
             match Remark::valid_in(entry, owner) {
@@ -31,6 +31,7 @@ pub fn marks<'a>(claims: impl Iterator<Item = &'a Claim>, owner: BrokerId) -> Ve
                     (*its, *is_carried) = (state, *is_carried && is_beside_gift);
                 }
                 Some(Remark::Stated(time)) => _ = times.insert(entry.moment(), time),
+                Some(Remark::Arrival(time)) => _ = arrivals.insert(entry.moment(), time),
                 _ => {}
             }
         }
@@ -38,6 +39,10 @@ pub fn marks<'a>(claims: impl Iterator<Item = &'a Claim>, owner: BrokerId) -> Ve
     let (mut all, mut last) = (Vec::new(), State::Booked);
     for (saved, (state, is_carried)) in rulings {
         let stated = times.get(&saved).copied();
+        if let Some(arrival) = arrivals.get(&saved).filter(|_| state == State::Completed) {
+            all.push(Mark { state: State::Arrived, saved, stated: Some(*arrival) });
+            last = State::Arrived;
+        }
         // The mark that a gift carries from another page was made at a time that these rows do not show.
         if (state != last || stated.is_some()) && !(is_carried && all.is_empty()) {
             all.push(Mark { state, saved, stated });

@@ -93,6 +93,8 @@ struct Step {
     freed: Option<Minute>,
     /// The time that its mark states.
     stated: Option<Time>,
+    /// See [`Remark::Arrival`].
+    arrival: Option<Time>,
     /// The owner's last notice since the holder's last change.
     notice: Option<Notice>,
     /// Whether the owner has released any time, or let any lapse, since the holder's last change.
@@ -189,7 +191,8 @@ impl Step {
     /// The remarks after this step, whose own have only its reason so far.
     fn remarks_after(&self, mut remarks: Remarks) -> Remarks {
         let now = Some(Marked { at: self.moment.time, saved: None });
-        let stated = self.stated.map(|at| Marked { at, saved: Some(self.moment.time) });
+        let [stated, arrival] =
+            [self.stated, self.arrival].map(|it| it.map(|at| Marked { at, saved: Some(self.moment.time) }));
         let hidden = if self.ruled.is_some() { std::mem::take(&mut remarks.hidden) } else { (None, None) };
         let arrived = remarks.arrived.or(hidden.0);
         if self.ruled == Some(State::NoShow) && self.keeps_times {
@@ -198,7 +201,7 @@ impl Step {
         (remarks.mark, remarks.arrived, remarks.completed) = match self.ruled {
             Some(State::Booked) => (None, None, None),
             Some(State::Arrived) => (self.ruled, stated.or(arrived).or(now), None),
-            Some(State::Completed) => (self.ruled, arrived, stated.or(hidden.1).or(now)),
+            Some(State::Completed) => (self.ruled, arrival.or(arrived), stated.or(hidden.1).or(now)),
             Some(State::NoShow) => (self.ruled, None, None),
             _ => (remarks.mark, remarks.arrived, remarks.completed),
         };
@@ -324,6 +327,7 @@ impl Story {
                         Some(Remark::IN_VERSION) => step.remarks.is_load_in_version = true,
                         Some(Remark::Load(piece)) => step.edit.extend(piece),
                         Some(Remark::Stated(time)) => step.stated = Some(time),
+                        Some(Remark::Arrival(time)) => step.arrival = Some(time),
                         Some(Remark::Link(_) | Remark::Replaced) | None => {}
                     }
                     if let Some(span) =

@@ -66,7 +66,11 @@ impl PagesRead<'_> {
             // A survey may leave out a page that is empty.
             let Ok(place) = self.sheets.binary_search_by_key(&page, Sheet::page) else { continue };
             let party = party_of(signer, holder);
-            let room_for = |added| self.sheets[place].room_for(&self.views[place], holder, party, added);
+            // An owner could use up the holder's reserve with gifts. Ending those draws on the slack beyond it.
+            let view = self.views[place]
+                .clone()
+                .without(|it| party == Party::Holder && it.holder == holder && it.origin.is_some());
+            let room_for = |added| self.sheets[place].room_for(&view, holder, party, added);
             let mut room = room_for(added);
             if room == Room::Lacking && added.endings > 0 {
                 let mut kept = claims.amendments.to_vec();

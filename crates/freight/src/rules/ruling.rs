@@ -33,6 +33,12 @@ impl Attempt<'_> {
     ) -> Result<(), Stop> {
         let placed = self.subject(story, state, replaces, day)?;
         let refuse = |why: &str| Err(Error::Conflict(format!("appointment {} {why}", placed.id)).into());
+        if let Some((arrival, left)) = stated.zip(placed.remarks.completed)
+            && (placed.state, state) == (State::Completed, State::Arrived)
+            && arrival <= left.at
+        {
+            return self.correct_arrival((story, &placed), [arrival, left.at], reason);
+        }
         let marked = if state == State::Arrived { placed.remarks.arrived } else { placed.remarks.completed };
         let corrects_time = stated.is_some_and(|stated| marked.is_none_or(|it| it.at != stated));
         let edit = match (placed.state, state) {
@@ -82,13 +88,32 @@ impl Attempt<'_> {
             };
             notice = due.map(|it| placed.note(it));
         }
-        let notes =
-            [ruling].into_iter().chain(stated.map(|time| placed.note(Remark::stated(time)))).chain(notice);
+        let notes = [ruling].into_iter().chain(stated.map(|time| placed.note(Remark::stated(time))));
         let time = self.time_of_mark(story, &placed, state)?;
         let edits = edit.into_iter().flat_map(|edit| placed.amend_all(edit));
-        let amendments = list(notes.chain(edits).chain(time.amendments.iter().cloned()))?;
+        // The facility's day takes a link to end every notice before it.
+        let amendments = list(notes.chain(edits).chain(time.amendments.iter().cloned()).chain(notice))?;
         let claims = Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..time };
         self.claim(story.survey.admit(self.broker, claims)?);
+        Ok(())
+    }
+
+    /// The visit stays completed at the time when its truck `left`, so this needs none of the time that it has freed.
+    fn correct_arrival(
+        &self,
+        (story, placed): (&Story, &Placed),
+        [arrival, left]: [Time; 2],
+        reason: Option<&Load>,
+    ) -> Result<(), Stop> {
+        self.check_stated(placed, State::Arrived, arrival)?;
+        if placed.remarks.arrived.is_none_or(|it| it.at != arrival) {
+            self.check_standing(story, placed, false)?;
+            let ruling = Remark::ruling(State::Completed, self.sealed_reason(placed, reason)?);
+            let notes = [ruling, Remark::stated(left), Remark::arrival(arrival)].map(|it| placed.note(it));
+            self.claim(
+                story.survey.admit(self.broker, Claims { amendments: list(notes)?, ..Claims::default() })?,
+            );
+        }
         Ok(())
     }
 

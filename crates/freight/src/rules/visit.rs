@@ -209,10 +209,21 @@ impl Attempt<'_> {
         Ok(Claims { amendments: list(amendments)?, ..Claims::default() })
     }
 
-    /// Takes the `freed` time whatever the plan now says, since a plan that does not allow it strands the visit as before.
+    /// Takes the `freed` time, and a plan that does not allow it strands the visit as before. But a visit that has freed all of
+    /// its time has no claim left to show what its holder accepted, so the plan must allow that one.
     fn take_anew(&self, story: &Story, placed: &Placed, freed: Span, state: State) -> Result<Claims, Stop> {
         self.require_fresh()?;
         self.check_standing(story, placed, true)?;
+        if freed.start <= placed.span.start {
+            self.depend_on_key(placed.site.resource().plan_key(None));
+            if let Some(why) = (Placed { state: State::Booked, ..placed.clone() }).stranding(self.now) {
+                let why = format!(
+                    "stays {}, since that freed its time, which the plan no longer allows: {why}",
+                    placed.state
+                );
+                return Err(refusal(placed, &why));
+            }
+        }
         let survey = self.survey(placed.site.id(), freed)?;
         let Some((span, lane)) = freed.in_claim().zip(survey.lane(&placed.door)) else {
             return Ok(Claims::default());

@@ -115,7 +115,12 @@ impl Dock {
         let resource = &self.freight.own_resource(&self.id, Kind::Facility);
         let written = self.freight.write_as_owner(resource, ask, &BY_CLAIMS, body).await;
         let written = written.map_err(|trouble| or_lapsed(trouble, id))?;
-        let bears_out = |placed: &Placed| placed.state == *state || placed.ruled == Some(*state);
+        let bears_out = |placed: &Placed| {
+            let arrived = placed.remarks.arrived.filter(|_| *state == State::Arrived);
+            placed.state == *state
+                || placed.ruled == Some(*state)
+                || arrived.is_some_and(|it| Some(it.at) == stated)
+        };
         // A rival may have copied the id since the ruling was saved.
         let ruled = |snapshot: Snapshot| async move {
             let stories = self.stories(&snapshot, sighted.clone()?).await?;

@@ -7,7 +7,7 @@ use client::Snapshot;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
-use proofs::claims::{Entry, Fact, Limits, Page, Party, Target, View};
+use proofs::claims::{Entry, Fact, Limits, Page, Target, View};
 use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -174,10 +174,11 @@ impl Dock {
         let rows = snapshot.scan(&swept).await?;
         let mut entries =
             Vec::from_iter(rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse).map(|it| it.1));
-        entries.retain(|entry| entry.party() == Party::Holder || entry.fact.claim().is_some());
-        let groups = entries.chunk_by(|a, b| (a.page, a.holder) == (b.page, b.holder));
-        let cut_short = groups.filter(|rows| rows.len() > Limits::PROTOCOL.counted_rows);
-        for (page, holder) in Vec::from_iter(cut_short.map(|rows| (rows[0].page, rows[0].holder))) {
+        // Either party's rows may be cut short before a claim, since an owner can give one.
+        let sections =
+            entries.chunk_by(|a, b| (a.page, a.holder, a.section()) == (b.page, b.holder, b.section()));
+        let cut_short = sections.filter(|rows| rows.len() > Limits::PROTOCOL.counted_rows);
+        for (page, holder) in BTreeSet::from_iter(cut_short.map(|rows| (rows[0].page, rows[0].holder))) {
             entries.extend(Box::pin(rows_ever(snapshot, (survey.site.resource(), page), holder, 0)).await?);
         }
         for entry in entries {

@@ -320,7 +320,8 @@ impl Keeper {
         snapshot: &Snapshot,
         appointments: &BTreeMap<Id, Label>,
     ) -> Result<Vec<(Entry, Option<Time>)>, Error> {
-        let (stories, _) = self.freight.stories_across(snapshot, appointments, false).await?;
+        let (stories, _) =
+            self.freight.stories_across(snapshot, &appointments.clone().into_iter().collect(), false).await?;
         let newest = stories.iter().map(Story::newest).collect();
         let entry = |(it, load): (Placed, Option<_>)| {
             let (rank, facility, words) = (Rank::of(&it), it.site.id().label(), load.as_ref().map(words_of));

@@ -170,7 +170,7 @@ async fn propose(
                 Err(trouble) => return Err(trouble),
             }
         }
-        let mut ids = std::mem::take(&mut unsure);
+        let mut ids = BTreeSet::from_iter(std::mem::take(&mut unsure));
         let proposed = waiting.drain(..count.min(waiting.len()));
         ids.extend(proposed.map(|it| (Id::of_tag(it.rank.1), it.facility)));
         let (stories, missing) = freight.stories_across(snapshot, &ids, wanted.partial).await?;
