@@ -2,6 +2,7 @@
 
 import pytest
 import test_console
+from console import go
 from playwright.sync_api import expect
 from test_console import at, button, cell, look_over
 
@@ -47,3 +48,13 @@ def test_an_owner_moves_and_marks_a_visit_whose_holder_is_told_and_extends_it(fe
     holder.get_by_label("Minutes in all").fill("120")
     agree(holder, "Extend it")
     expect(holder.locator("#panel")).to_contain_text("for 2 h")
+
+
+def test_a_holder_saves_its_visits_as_a_file(federation, desk, facility):
+    id = federation.book("b2", facility, at("14:00"), "48214", door="3")
+    holder = desk("b2")
+    go(holder, "Our day")
+    with holder.expect_download() as file:
+        button(holder, "Save each visit").click()
+    header, line = file.value.path().read_text().splitlines()
+    assert header.endswith(",detention_minutes") and line.startswith(f"{id},JOL-1,b2,48214,3,")

@@ -6,8 +6,9 @@ import io
 import json
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
-from datetime import date, time
+from datetime import UTC, date, datetime, time
 from pathlib import Path
+from time import sleep
 from typing import Any
 from urllib.parse import quote
 
@@ -143,6 +144,20 @@ def test_a_lost_time_stays_lost_unless_a_dispatcher_has_booked_it_again(here: Do
     assert (adopted["result"], adopted["appointment"]["id"]) == ("booked", again)
     here.rule(adopted, "arrived")
     assert ("marked" in here.put("12:00", rebook=True)["error"], here.doors()) == (True, ["08:00"])
+
+
+def test_a_no_shows_stop_can_have_no_other_visit_until_that_one_has_ended(federation: Federation, dock: str) -> None:
+    hours = {day: ["00:00", "24:00"] for day in ["mon", "tue", "wed", "thu", "fri", "sat", "sun"]}
+    federation.add_facility("b0", dock, time_zone="UTC", slot_minutes=60, hours=hours)
+    here = Dock(federation, dock)
+    booked = here.put("08:00", minutes=120)
+    # Only an owner can give a visit the present slot, which must not end meanwhile.
+    while (now := datetime.now(UTC)).minute == 59 and now.second > 30:
+        sleep(1)
+    visit = f"/v1/facilities/{dock}/appointments/{booked['appointment']['id']}"
+    federation.ask("b0", f"POST {visit}/move", {"start": f"{now:%Y-%m-%dT%H}:00:00Z"})
+    here.rule(booked, "no_show")
+    assert ("once that has ended" in here.put("12:00", rebook=True)["error"], here.doors()) == (True, [])
 
 
 def test_a_stop_that_changes_facility_stays_firm_and_takes_no_other_visit(here: Dock) -> None:

@@ -63,3 +63,23 @@ A model that wrote none of these read them.
 | The slow link's large snapshot | It alone keeps the model in which a downlink drops repeats | Its limit of 150 s is unchanged. A twin has the model and the limit of release 882db9df |
 | `last_copies.rs`, the laptops' twin | It checks at every look, for twelve more epochs | Stricter, and now as its name says |
 | `under_version_3_a_laptop_frees_shards_and_an_office_that_was_away_does_not` | [Replaced](../bugs/storage/office-counted-before-it-refilled.md), after it failed | The design lets an office free a shard that is not precarious, so the old claim was false. The three other offices are held to the same moment. **Weaker in one way:** the office that was away has the suite's usual patience to refill, and not 40 blocks |
+
+## The owner's move
+
+A model that wrote none of commits 03327e1b to a8e7467c read their changes to existing tests. Most follow from two new rules: there is no no-show before the start, and a late truck can be moved for twelve hours.
+
+| test | change | finding |
+| --- | --- | --- |
+| `taking_a_mark_back_tells_of_no_closure_that_has_ended_meanwhile` | It waits for the start | As strict: no assertion changed |
+| `a_no_show_cannot_erase_itself` | It tries both changes twelve hours after the end | Right for the move. **Weaker** for the cancellation, which is still refused from the end on. That is checked again |
+| `a_change_that_was_signed_in_time_is_refused_in_a_block_that_is_too_late` | A move's deadline is twelve hours later | As strict: all five cases remain, each at its deadline |
+| `an_eviction_on_a_day_with_no_room_for_the_owners_rows_sweeps_the_day` | One row less of padding | As strict: the mark has one more, so the same room is left |
+| The generated searches in `indexed.rs` | Two draws in fifteen are an owner's move | The same checks on more kinds of history. The seeds give other histories |
+| The gate's token, in `gate.rs` | Its no-show is now an arrival, and a running visit's test has the no-show | The token is held to two more refusals. **Weaker:** nothing checked a no-show in the holder's list, on the owner's day or in the report's file. The running visit's test now does. That a rival sees no mark is checked for the other two marks only |
+| `a_stray_no_show_erases_no_time_of_a_visit` | The visit is running | As strict, and it checks more |
+| `liars.rs` and `side_effects.rs` | Another mark stands for the no-show | As strict: any mark serves there |
+| `a_mark_on_another_days_appointment_warns_and_is_found_as_it_was_spelled` | `--state no-show` need only exit with 0 | **Weaker:** that spelling could have found nothing. The running visit's test now has it find one |
+| `rules/tests.rs`, the day's stretches | They end where time was freed | As strict |
+| `rules/tests.rs`, the daily limit | It leaves out any appointment that an owner has ever moved, or that has ever freed time | **Weaker than the rule,** which counts one again once its holder has taken new time for it. Not changed |
+| `rules/tests/stops.rs` | An owner's move does not excuse a sync that acts | As strict: the holder's own moves are the only ones that it excused |
+| `test_stops.py` | An arrival stands for the no-show | **Weaker:** the advice for a no-show's stop went unchecked. A new test checks it on a running visit |

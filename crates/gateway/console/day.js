@@ -2,9 +2,10 @@
 
 import { openAppointment } from "./appointment.js";
 import { openBooking } from "./booking.js";
-import { arrowKeys, button, checkbox, count, h, number } from "./dom.js";
-import { get } from "./gateway.js";
+import { arrowKeys, button, checkbox, count, h, number, saveFile } from "./dom.js";
+import { explain, get, read as readFile, url } from "./gateway.js";
 import { drawRefusal, drawView, follow } from "./live.js";
+import { notify } from "./notices.js";
 import { palletsInWords, palletsOf } from "./pallets.js";
 import { address, dayTools, drawTools, go, loadSearch, newButton, place } from "./place.js";
 import { session } from "./session.js";
@@ -35,10 +36,26 @@ function filters(appointments) {
   ];
 }
 
+/** The last of the address's days, if it has several. */
+function lastDay() {
+  const { day, days } = place();
+  return ["7", "31"].includes(days) && addDays(day, days - 1);
+}
+
+/** Saves the lateness and detention of each visit on the address's days, at every facility. */
+async function saveVisits() {
+  const [from, to] = [place().day, lastDay() || place().day];
+  try {
+    saveFile(await (await readFile(url`/v1/visits.csv?from=${from}&to=${to}`)).blob(), `visits ${from} to ${to}.csv`);
+  } catch (error) {
+    notify("bad", `The visits could not be saved. ${explain(error)}`);
+  }
+}
+
 /** Asks for any part of the address's load or of its fields, or else for its days, with its filters. */
 function ownQuery() {
-  const { day, load, cancelled, at, state, days, after } = place();
-  const last = ["7", "31"].includes(days) && addDays(day, days - 1);
+  const { day, load, cancelled, at, state, after } = place();
+  const last = lastDay();
   const which = load ? { q: load, cancelled: true } : { ...(last ? { from: day, to: last } : { day }), cancelled };
   const query = { ...which, facility: at, state: state in STATES && state, limit: (load || last || at) && PAGE_LINES, after, partial: true };
   return new URLSearchParams(Object.entries(query).filter(([, value]) => value));
@@ -54,7 +71,7 @@ export function showDay(signal) {
   }
   function draw({ appointments, unread, pallets, next }) {
     const space = pallets && palletsInWords(pallets).flat().filter(Boolean);
-    const lead = searchLead(appointments, `by each facility's own clocks${next ? ", and more after these" : ""}`, [filters(appointments), more], null, "No appointment has that in its load or its details.");
+    const lead = searchLead(appointments, `by each facility's own clocks${next ? ", and more after these" : ""}`, [filters(appointments), more, !load && button("Save each visit", saveVisits, "link")], null, "No appointment has that in its load or its details.");
     const later = next && h("p.empty", h("a", { href: address({ load, after: next }) }, "Later appointments"));
     drawView(unreadNote(unread), lead, lines(appointments, openAppointment, Boolean(load || days)), later, space?.length > 0 && h("div.lead.stack", space));
   }

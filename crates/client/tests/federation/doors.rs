@@ -527,6 +527,10 @@ async fn a_no_show_cannot_erase_itself() {
     let space = dock.desks[1].book_space("T", DAY, &pallets, None).await.unwrap().value.id.unwrap();
     let shown = dock.shown().await;
 
+    dock.wait_until(120).await;
+    for key in [None, Some("early")] {
+        crate::full_pages::assert_refused(dock.desks[1].cancel(&id, None, key).await, "has ended");
+    }
     // Until twelve hours after its end, a late truck that has no mark can be moved.
     dock.wait_until(120 + 12 * 60).await;
     let to =

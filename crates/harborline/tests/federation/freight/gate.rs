@@ -130,6 +130,15 @@ fn a_stray_no_show_erases_no_time_of_a_visit() {
     acme.refuses(409, &format!("POST /v1/appointments/{id}/move"), to.clone(), "no_show");
     let days = format!("from={}&to={}", &start[..10], &in_days(3, "00:00")[..10]);
     has(&owner.get(&format!("/v1/facilities/F/report?{days}"))["brokers"][0], json!({"no_shows": 1}));
+    let report = owner.download(&format!("/v1/facilities/F/report.csv?{days}"));
+    assert!(report.contains("\nb1,1,0,0,1,0,0,0,"), "{report}");
+    federation.run("facility visits F --state no-show").says(0, "1 in all");
+    assert_eq!(
+        acme.lists(&format!("/v1/appointments?day={}", &start[..10]), &["state"]),
+        json!([["no_show"]])
+    );
+    let board = owner.get(&format!("/v1/facilities/F/day?day={}", &start[..10]));
+    assert_eq!(columns(&board["holdings"], &["state"]), json!([["no_show"]]));
 
     owner.post(&format!("/v1/facilities/F/appointments/{id}/move"), to);
     has(&acme.get(&format!("/v1/appointments/{id}")), json!({"state": "booked", "moved_by_owner": true}));
