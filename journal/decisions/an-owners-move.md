@@ -35,6 +35,14 @@ Each of these had a test that failed before its fix, in `gifts.rs` or `visits.rs
 | After a change of clocks they disagreed the other way | A visit that has freed all of its time keeps no claim, and the day dated its holder's consent from the gift | Such a visit is taken anew only if the plan allows it. Letting that count as consent would have hidden the change from the holder. Carrying the date in the gift would have changed the log's rows |
 | An arrival could not be corrected once the door was rebooked | That took two marks, and the first took the door | One transaction restates the completion, with a note of the arrival |
 
+A check from outside then saw three more on real peers, with honest clients.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| `evict-all` evicted or cut short a truck that had arrived, once its visit had been moved, extended or taken anew | A mark spared only claims from before it. A gift carries its own mark, and a holder's extension is later | Both are spared. The extension is so only while the visit is one stretch of up to a day |
+| The day showed a completed visit as booked, once it had been called forward | The mark was beside only the first claim, all of which it freed | Marks and their notices go beside every claim |
+| A stop's cancellation showed the owner's earlier reason | The answer kept it, and the log's revision did not | The answer drops it |
+
 ## What is left
 
 - A modified owner that a broker has once visited can add gifts to that broker's range without end, and the broker cannot release them. Only a day's list that names another facility is spared. Searches over several days, warnings after a booking, the list of what is stranded, a feed's start and a new index still read them. Filing gifts under their owner would fix that, at the price above.

@@ -83,3 +83,5 @@ A model that wrote none of commits 03327e1b to a8e7467c read their changes to ex
 | `rules/tests.rs`, the daily limit | It leaves out any appointment that an owner has ever moved, or that has ever freed time | **Weaker than the rule,** which counts one again once its holder has taken new time for it. Not changed |
 | `rules/tests/stops.rs` | An owner's move does not excuse a sync that acts | As strict: the holder's own moves are the only ones that it excused |
 | `test_stops.py` | An arrival stands for the no-show | **Weaker:** the advice for a no-show's stop went unchecked. A new test checks it on a running visit |
+
+The generated stops then failed with "the place does not match". Their owners now move visits, and an edit of a stop rightly leaves it where the owner has put it. So a request that takes no time may instead match the place before the owner's moves. The reader above made that change, and it has had no separate check.

@@ -168,6 +168,60 @@ async fn an_arrivals_time_is_corrected_after_the_door_is_rebooked() {
     );
 }
 
+#[tokio::test(start_paused = true)]
+async fn evicting_all_spares_a_truck_that_has_arrived_however_its_visit_has_changed_since() {
+    for case in 0..5 {
+        let (mut dock, id, _) = Dock::with_an_appointment().await;
+        dock.book(1, ("A".into(), 900, 60)).await.unwrap();
+        dock.wait_until(if case == 4 { 500 } else { 605 }).await;
+        dock.marks(&id, json!({"state": "arrived"})).await.unwrap();
+        match case {
+            0 => _ = dock.owner_moves(&id, json!({"door": "A"})).await.unwrap(),
+            1 => _ = dock.owner_moves(&id, json!({"minutes": 90})).await.unwrap(),
+            2 => _ = dock.holder_moves(&id, json!({"start": time(600), "minutes": 90})).await.unwrap(),
+            _ => {
+                dock.marks(&id, json!({"state": "completed"})).await.unwrap();
+                dock.marks(&id, json!({"state": "arrived"})).await.unwrap();
+            }
+        }
+        let before = dock.holders(&id).await;
+        assert_eq!(crate::evicting::evict_all(dock.desks[0].clone()).await, (1, 0), "case {case}");
+        let after = dock.holders(&id).await;
+        assert_eq!((after.state, after.version), (State::Arrived, before.version), "case {case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_day_shows_the_mark_and_the_stranding_of_a_visit_that_was_called_forward() {
+    for (mark, state) in [("completed", State::Completed), ("no_show", State::NoShow)] {
+        let (mut dock, id, _) = Dock::with_an_appointment().await;
+        dock.owner_moves(&id, json!({"start": time(570)})).await.unwrap();
+        dock.wait_until(580).await;
+        dock.marks(&id, json!({"state": mark})).await.unwrap();
+        let holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
+        assert_eq!(Vec::from_iter(holdings.iter().map(|it| it.state)), [state]);
+        dock.change_f(json!({"close": [{"start": time(600), "end": time(660)}]})).await;
+        dock.marks(&id, json!({"state": "booked"})).await.unwrap();
+        assert!(dock.is_stranded(&id).await);
+        dock.change_f(json!({"reopen": true})).await;
+        assert!(!dock.is_stranded(&id).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stops_cancellation_shows_no_earlier_reason_of_the_owners() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    let request = parse(json!({"facility": "F", "start": time(720), "minutes": 60}));
+    let put = Box::pin(dock.desks[1].put_stop(("S", "1"), &request, None)).await.unwrap();
+    let id = put.value.appointment.unwrap().id;
+    for state in ["arrived", "booked"] {
+        dock.marks(&id, json!({"state": state, "reason": "A slip"})).await.unwrap();
+    }
+    let told =
+        Box::pin(dock.desks[1].cancel_stop(("S", "1"), None)).await.unwrap().value.appointment.unwrap();
+    assert_eq!((told.state, told.reason, dock.holders(&id).await.reason), (State::Cancelled, None, None));
+}
+
 impl Dock {
     async fn change_f(&self, changes: Value) {
         let (changes, allow) = (parse(changes), freight::Stranding::Allow);

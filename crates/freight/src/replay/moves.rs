@@ -21,7 +21,7 @@ pub const LATE_MINUTES_MAX: u32 = 12 * 60;
 /// A mark frees no time of a visit whose start is further off than this, since it is then more likely a slip than an early truck.
 pub const EARLY_MINUTES_MAX: u32 = 4 * 60;
 /// An honest appointment has at most one claim for each five minutes of a day.
-const CLAIMS_MAX: usize = 288;
+pub const CLAIMS_MAX: usize = 288;
 
 /// Where an appointment's links lead.
 #[derive(Clone, Default)]

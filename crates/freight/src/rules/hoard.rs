@@ -13,11 +13,11 @@ use proofs::claims::{
 };
 use proofs::codec::encoded_len;
 
-use crate::Error;
-use crate::model::time::{Minute, Span};
+use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::replay::stretch::{are_scattered, mark_of};
 use crate::replay::survey::Survey;
 use crate::rules::room::{list, party_of};
+use crate::{Error, State};
 
 /// The rest of a transaction's room is for its rulings, and for appointments that reach into the next page.
 const AT_ONCE: usize = AMENDMENTS_MAX / 2;
@@ -69,11 +69,16 @@ impl Hoard {
         }
         let is_to_come = |claim: &Claim| claim.live.iter().any(|area| Span::of_claim(area.span).end > now);
         appointments.retain(|_, claims| claims.iter().any(is_to_come));
-        // A modified client can put any claims under a marked id. A mark spares only what the owner was shown.
+        // A modified client can put any claims under a marked id. A mark spares only what the owner was shown,
+        // or what an honest change has made of that.
         let mut spared = BTreeSet::new();
         for claims in appointments.values() {
-            let Some((_, at)) = mark_of(claims, resource.owner) else { continue };
-            let earlier = claims.iter().filter(|claim| claim.target < Target::Claim(at));
+            let Some((mark, at)) = mark_of(claims, resource.owner) else { continue };
+            // The holder may extend a visit that has arrived. A gift's mark has the gift's own position.
+            let minutes = claims.iter().flat_map(|it| &it.live).map(|it| Span::of_claim(it.span).minutes());
+            let is_extended =
+                mark == State::Arrived && !are_scattered(claims) && minutes.sum::<u32>() <= DAY_MINUTES;
+            let earlier = claims.iter().filter(|claim| is_extended || claim.target <= Target::Claim(at));
             let is_whole = !are_scattered(earlier.clone());
             let is_marked =
                 |claim: &Claim| mark_of(&[claim], resource.owner).is_some() && claim.area.lanes.len() == 1;

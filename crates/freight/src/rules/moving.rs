@@ -120,7 +120,13 @@ impl Placed {
     /// The revision that follows this newest one, once its holder's cancellation is in a block of that `time`. A hold may have lapsed by then.
     pub fn cancelled(&self, time: proofs::Time) -> Self {
         match self.hold.filter(|hold| hold.lapse <= time) {
-            None => self.followed_by(ChangeKind::Cancelled, (State::Cancelled, None), self.remarks.clone()),
+            None => {
+                let remarks = Remarks { reason: None, ..self.remarks.clone() };
+                Self {
+                    reason: None,
+                    ..self.followed_by(ChangeKind::Cancelled, (State::Cancelled, None), remarks)
+                }
+            }
             lapsed => self.followed_by(ChangeKind::Lapsed, (State::Lapsed, lapsed), self.remarks.clone()),
         }
     }

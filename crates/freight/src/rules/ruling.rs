@@ -12,6 +12,7 @@ use crate::model::name::Name;
 use crate::model::notice::Notice;
 use crate::model::remark::{Remark, STATED_AHEAD_MS_MAX};
 use crate::model::time::DAY_MINUTES;
+use crate::replay::moves::CLAIMS_MAX;
 use crate::replay::parts;
 use crate::replay::story::{Placed, Story};
 use crate::replay::stretch::{are_scattered, page_of};
@@ -75,7 +76,9 @@ impl Attempt<'_> {
         stated.into_iter().try_for_each(|stated| self.check_stated(&placed, state, stated))?;
         self.check_standing(story, &placed, edit == Some(Edit::Confirm))?;
         let reason = self.sealed_reason(&placed, reason)?;
-        let ruling = placed.note(Remark::ruling(state, reason));
+        // Any one claim may be freed or released later, and the facility's day sees only those that have time left.
+        let is_beside_all = edit.is_none() && self.protocol.has(Rule::VisitsInMotion);
+        let noting = |note| placed.amend_all(note).take(if is_beside_all { CLAIMS_MAX } else { 1 });
         // No plan strands a marked visit, so a mark may end a stranding, and taking it back may begin one.
         let mut notice = None;
         if state.holds_door() && placed.state.is_mark() != state.is_mark() {
@@ -86,13 +89,19 @@ impl Attempt<'_> {
                 true => is_ended.then(|| Edit::Note(Notice::Restored.encode())),
                 false => ruled.notice_due(now),
             };
-            notice = due.map(|it| placed.note(it));
+            notice = due;
         }
-        let notes = [ruling].into_iter().chain(stated.map(|time| placed.note(Remark::stated(time))));
+        let notes =
+            noting(Remark::ruling(state, reason)).chain(stated.map(|time| placed.note(Remark::stated(time))));
         let time = self.time_of_mark(story, &placed, state)?;
         let edits = edit.into_iter().flat_map(|edit| placed.amend_all(edit));
         // The facility's day takes a link to end every notice before it.
-        let amendments = list(notes.chain(edits).chain(time.amendments.iter().cloned()).chain(notice))?;
+        let amendments = list(
+            notes
+                .chain(edits)
+                .chain(time.amendments.iter().cloned())
+                .chain(notice.into_iter().flat_map(noting)),
+        )?;
         let claims = Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..time };
         self.claim(story.survey.admit(self.broker, claims)?);
         Ok(())

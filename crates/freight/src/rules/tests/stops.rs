@@ -153,7 +153,24 @@ impl Asked {
                 load.has_fields_of(&order.load) && load.stop.is_some(),
                 "seed {seed}: the load does not match"
             );
-            assert!(order.describes(&placed, &load), "seed {seed}: the place does not match");
+            // A request that takes no time undoes no move of the owner's, so it answers for the place before those.
+            let is_left = !intent.takes_time() && placed.remarks.is_moved_by_owner;
+            let mut earlier = (0..index).rev().map(|index| story(id).revision(index));
+            let asked = earlier.find(|it| !it.remarks.is_moved_by_owner).filter(|_| is_left);
+            assert!(
+                order.describes(&placed, &load) || asked.is_some_and(|it| order.describes(&it, &load)),
+                "seed {seed}: the place does not match: {:?}",
+                Vec::from_iter(story(id).revisions().iter().map(|it| {
+                    (
+                        it.change,
+                        it.state,
+                        it.door.to_string(),
+                        it.span.start.since_epoch(),
+                        it.span.minutes(),
+                        it.remarks.is_moved_by_owner,
+                    )
+                }))
+            );
         }
         Some(index)
     }
