@@ -108,7 +108,7 @@ rules! {
         /// A facility's owner can give a visitor time and free a visitor's time, and a mark can state its own time.
         VisitsInMotion,
         /// Freight has private fields, stops and a plan's directions, which release 0.2.0 would drop or refuse.
-        NewFreightFields,
+        PrivateFields,
         /// A no-show hides a visit's times of arrival and completion, and does not erase them.
         NoShowsKeepTimes,
         /// A recovery's genesis says that it lost no block only if liars among the salvages cannot have hidden one.

@@ -239,7 +239,7 @@ impl Attempt<'_> {
     /// Refuses a `load` of which release 0.2.0 would drop a part if it edited that.
     pub fn check_storable(&self, load: &Load) -> Result<(), Stop> {
         match load.private.is_some() || load.stop.is_some() {
-            true => self.require_rule(Rule::NewFreightFields, "a stop or a private field"),
+            true => self.require_rule(Rule::PrivateFields, "a stop or a private field"),
             false => Ok(()),
         }
     }

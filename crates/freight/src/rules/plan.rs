@@ -75,7 +75,7 @@ impl Attempt<'_> {
         edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;
         let (mut stored, new) = edit.next_plan((self.broker, self.lineage), old, Time(dated.time))?;
         if stored.plan.directions() != Directions::default() {
-            self.require_rule(Rule::NewFreightFields, "an address, a contact or instructions")?;
+            self.require_rule(Rule::PrivateFields, "an address, a contact or instructions")?;
         }
 
         let (mut claims, mut has_told_all) = (Claims::default(), true);
