@@ -46,7 +46,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [a-shorter-path](decisions/a-shorter-path.md) | When a leader asks for a read index, and why clients and members prefer near peers |
 | [instalments](decisions/instalments.md) | Sending a payload while it fills, against sealing later |
 | [a-members-limit-with-instalments](measurements/a-members-limit-with-instalments.md) | Members with machines of their own stop at 23,500 to 28,300 bookings a second, and deciding is why |
-| [kept-dates](decisions/kept-dates.md) | Deciding ahead in uneven rounds, granting pages apart, and why seals and terms did not change |
+| [kept-dates](decisions/kept-dates.md) | Deciding ahead in uneven rounds, granting pages apart, a second job for a leader, and why seals and terms did not change |
 | [no-one-up-to-ask](testing/no-one-up-to-ask.md) | An ordeal struck again because every survivor was down |
 | [one-signal](decisions/one-signal.md) | A gate with one signal and a waitlist: built, raced, and not merged |
 | [waitlist](decisions/waitlist.md) | A gateway holds a hiccup's callers for their turn, and still refuses a surge's at once |

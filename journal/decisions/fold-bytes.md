@@ -25,6 +25,7 @@ Carriers and checkers count both forms against their limits on memory.
 ## The copies
 
 A carrier asks 70 seats. If too few sign, it asks a quarter more than are lacking and three besides, and after that 40 at a time. If every try were fitted, 66 faulty seats in a row could take up 20 tries.
+The third try was [later made smaller](kept-dates.md#under-the-load-tests).
 
 | seats that never sign, by arithmetic | copies before | after | waits of three rounds, before and after |
 | --- | --- | --- | --- |

@@ -104,6 +104,7 @@ In the one run that was traced, two such rounds came three seconds after the ski
 | seal 40 ms sooner, and two nonces a trip for three | 12 | 703 | 979 | 3 |
 
 The p99s of single seeds differ by about 130 ms, so no mean here is surely better, and the lowest costs every booking 60 ms. The limit is about the median of this tail, and any change may tip the test either way.
+[A shorter wait for a proof of freshness](kept-dates.md#under-the-load-tests) later gave it room.
 
 ## Light payloads are not sealed early
 

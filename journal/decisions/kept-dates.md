@@ -11,7 +11,7 @@ Rounds were then longer and less even, so forecasts stayed wrong. [Keeping an ol
 
 - **A header has two times** from version 4. The date is the forecast one. `delay_ms` says how much later the leader would have dated the block, up to 800 ms. Like the nonces, it is added once the block is decided, and terms take it in with the next block. A header's age, and when the next proposal is due, count from the two together.
   Pacing by the date alone failed the test of large writes among four offices, probably since a long round was then followed by a burst of quick ones. The simulated figures below are from before that fix.
-- **Forecasts err early,** by up to 400 ms, since a date in the future cannot be kept. Seats stop guessing only after five misses in eight.
+- **Seats stop guessing only after five misses in eight.** Forecasts at first also erred early, by up to 400 ms, since a date in the future cannot be kept. That [gained nothing](#under-the-load-tests), and was taken out.
 - **A leader proposes on its parent's header.** It used to wait until it had applied or decided that block, which on a slow machine held up a round by 260 to 370 ms. A leader that was a seat gets no delta, so collectors send it the header.
   That holds only for a parent of 16 transactions or more. We added that for the same test, which it did not mend. It spares light blocks the extra messages, with which two tests of large pools missed their limits narrowly. The figures below are from before that limit.
 - **Pages are granted apart.** Granting was the largest serial step of deciding, at about a fifth of the work. A page whose transactions all only take, keep to it and contend for no key is now granted on any core. Test builds grant each small block both ways, and compare.
@@ -53,7 +53,7 @@ With `--starved 4` among 24 members of 8 cores, at 10,000 a second and two-fifth
 | spreading and deciding alone | 616/958 at 30,000 among the 400. At 14,000 it ended at 747/1,040 |
 | that or the old rule, whichever is sooner (f48a0112) | It ended at 763/1,241, against 836/1,338. That is within chance, and it needed another message |
 
-With the lower prices the limit was a leader's checking: one that is behind does not seal until its round begins, and goes on taking parts meanwhile. That is the next thing to try.
+With the lower prices the limit was a leader's checking: one that is behind does not seal until its round begins, and goes on taking parts meanwhile. [A second job](#under-the-load-tests) was the remedy.
 
 **Resigning** (9656fbc6). A leader that was slow to seal set a flag, which ended its term, within a budget that left liars under twice their share. After two slow seals in four, the starved case above went from 401/669 to 379/547.
 But each resignation costs two trials, and with a tenth lying a skip costs more than a starved leader does. Made cautious enough for that, it gave 480/780 against 489/783. A batcher's flood could also make a healthy leader resign.

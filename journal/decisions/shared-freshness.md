@@ -73,7 +73,7 @@ Spacing nonces by a third of a proof's time saved little at 7,300 a second: core
 | --- | --- | --- | --- | --- |
 | p50; p99 | 782; 1,147 ms | 781; 1,044 ms | 683; 907 ms | 420; 632 ms |
 
-Never waiting is best on this load, which has no races. In a race it would cost each loser a second transaction, which we did not measure, so we kept 300 ms.
+Never waiting is best on this load, which has no races. In a race it would cost each loser a second transaction, which we did not measure, so we kept 300 ms. With a read index it is [now 200 ms](kept-dates.md#under-the-load-tests).
 
 At first only the last proof said whether proofs were late. Under load, one that was prompt by luck made the next bookings wait 300 ms for nothing. Proofs now count as late for a second.
 After a skipped round, on seeds 1 to 3, that took the p99 from 888 to 1,049 ms down to 636 to 708. Adding the gap between nonces to the last proof's time gave only 838 to 961.

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_recursion::async_recursion as boxed;
-use proofs::{Height, Time};
+use proofs::{Height, Rule, Time};
 use tokio::time::{Instant, timeout_at};
 
 use crate::client::Core;
@@ -25,6 +25,8 @@ const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A proof that takes longer than a block and a half is late, and an operation that can do without it goes ahead.
 const PROMPT: Duration = Duration::from_millis(300);
+/// The same where a read index spares a proof its block. A slower one shows that rounds are late, and a booking is slow enough then.
+const PROMPT_WITH_INDEX: Duration = Duration::from_millis(200);
 /// A busy client has a dozen proofs a second, and under load some of them are prompt by luck.
 const LATE_SPELL: Duration = Duration::from_secs(1);
 
@@ -33,9 +35,9 @@ const LATE_SPELL: Duration = Duration::from_secs(1);
 pub struct Fresh(pub(crate) Height);
 
 impl Freshness {
-    fn note_round_trip(&self, took: Duration) {
+    fn note_round_trip(&self, took: Duration, prompt: Duration) {
         *self.round_trip.lock() = took;
-        if took > PROMPT {
+        if took > prompt {
             *self.late_at.lock() = Some(Instant::now());
         }
     }
@@ -46,8 +48,8 @@ impl Freshness {
         self.has_proof() && !took.is_zero() && took <= nonces::PATIENCE_FIRST
     }
 
-    fn are_proofs_late(&self) -> bool {
-        *self.round_trip.lock() > PROMPT || self.late_at.lock().is_some_and(|at| at.elapsed() < LATE_SPELL)
+    fn are_proofs_late(&self, prompt: Duration) -> bool {
+        *self.round_trip.lock() > prompt || self.late_at.lock().is_some_and(|at| at.elapsed() < LATE_SPELL)
     }
 }
 
@@ -119,12 +121,17 @@ impl Core {
         self.await_proof(Urgency::Urgent, deadline).await
     }
 
+    /// How long a proof may take before it is late.
+    fn prompt_time(&self) -> Duration {
+        if self.tip().protocol.has(Rule::ReadIndex) { PROMPT_WITH_INDEX } else { PROMPT }
+    }
+
     /// Whether a proof has come promptly. While proofs are late, this does not wait, and only has the next one timed.
     #[boxed]
     pub async fn prove_promptly(&self) -> bool {
-        let now = Instant::now();
-        let until = if self.freshness.are_proofs_late() { now } else { now + PROMPT };
-        matches!(timeout_at(until, self.fresh_height(now + PROMPT)).await, Ok(Ok(_)))
+        let (now, prompt) = (Instant::now(), self.prompt_time());
+        let until = if self.freshness.are_proofs_late(prompt) { now } else { now + prompt };
+        matches!(timeout_at(until, self.fresh_height(now + prompt)).await, Ok(Ok(_)))
     }
 
     async fn await_proof(&self, urgency: Urgency, deadline: Instant) -> Result<Height, Error> {
@@ -156,10 +163,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_prompt_proof_among_late_ones_does_not_make_bookings_wait() {
         let freshness = Freshness::default();
-        freshness.note_round_trip(2 * PROMPT);
-        freshness.note_round_trip(PROMPT / 2);
-        assert!(freshness.are_proofs_late());
+        freshness.note_round_trip(2 * PROMPT, PROMPT);
+        freshness.note_round_trip(PROMPT / 2, PROMPT);
+        assert!(freshness.are_proofs_late(PROMPT));
         tokio::time::sleep(LATE_SPELL).await;
-        assert!(!freshness.are_proofs_late());
+        assert!(!freshness.are_proofs_late(PROMPT));
     }
 }

@@ -167,7 +167,7 @@ impl<'a> Sender<'a> {
         match proof {
             Ok(fresh) => {
                 if urgency == Urgency::Urgent {
-                    self.core.freshness.note_round_trip(at.elapsed());
+                    self.core.freshness.note_round_trip(at.elapsed(), self.core.prompt_time());
                 }
                 // A member that was left for being late, and still answers first, was waiting for the log as all were.
                 if self.late.take() == Some(to.key) {

@@ -231,12 +231,8 @@ impl Pacemaker {
     }
 
     /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
-    /// A date that is kept is of no use if it turns out to be in the future, so it counts on quick rounds, as far as half of the
-    /// longest delay allows.
-    pub fn forecast(&self, now: Now, protocol: Protocol, round: Timing, ahead: u32) -> Time {
-        let margin = if protocol.has(Rule::KeptDates) { Header::DELAY_MS_MAX / 2 } else { 0 };
-        let rounds = (self.period * ahead).saturating_sub(ms(margin.into())).max(BLOCK_GAP * ahead);
-        backdated(now.wall + (round.due + rounds).since(now.tick))
+    pub fn forecast(&self, now: Now, round: Timing, ahead: u32) -> Time {
+        backdated(now.wall + (round.due + self.period * ahead).since(now.tick))
     }
 
     /// The first date from `earliest` on that a block may have, given its `parent`'s.
@@ -577,7 +573,7 @@ mod tests {
             (0..40).for_each(|_| pacemaker.notarized(Some(took), false));
             let (round, now) =
                 (Timing { entered_at: at, due: at, is_busy: true }, Now { tick: at, wall: Time(9000) });
-            let forecast = pacemaker.forecast(now, Protocol::NEWEST, round, SEALING_ROUNDS_MAX);
+            let forecast = pacemaker.forecast(now, round, SEALING_ROUNDS_MAX);
             let due = Now { wall: now.wall + took * SEALING_ROUNDS_MAX, ..now };
             assert_eq!(pacemaker.date(due, Protocol::NEWEST, Time(0), Some(forecast)).0, forecast);
         }

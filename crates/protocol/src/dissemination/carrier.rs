@@ -34,6 +34,8 @@ use crate::wire::SeatMessage;
 const FIRST_SEATS: usize = ONE_HONEST + 3;
 /// At most this many more are asked each time that [`PATIENCE_ROUNDS`] pass with too few signatures.
 const MORE_SEATS: usize = 40;
+/// From here, one try of [`MORE_SEATS`] passes any row of faulty seats.
+const LAST_TRY_FROM: usize = 2 * ONE_HONEST - 1 - MORE_SEATS;
 const PATIENCE_ROUNDS: u32 = 3;
 /// All at once, a fold's copies are megabytes, and this machine's votes and shreds would wait behind them.
 const BYTES_A_SECOND: f64 = 32e6;
@@ -56,11 +58,14 @@ const BYTES_MAX: usize = 64 << 20;
 
 /// How many seats to have asked in all, once `asked` have given too few signatures.
 ///
-/// Only the second try is fitted to what is lacking, or a row of faulty seats could take up a try for every few.
+/// Only the second try is fitted closely to what is lacking, or a row of faulty seats could take up a try for every few.
+/// The third goes far enough for the fourth to be the last.
 fn seats_to_ask(asked: usize, signed: usize) -> usize {
+    let fitted = MORE_SEATS.min(ONE_HONEST.saturating_sub(signed) * 5 / 4 + 3);
     let more = match asked {
         0 => FIRST_SEATS,
-        FIRST_SEATS => MORE_SEATS.min(ONE_HONEST.saturating_sub(signed) * 5 / 4 + 3),
+        FIRST_SEATS => fitted,
+        _ if asked < LAST_TRY_FROM => fitted.max(LAST_TRY_FROM - asked),
         _ => MORE_SEATS,
     };
     SEATS.min(asked + more)
@@ -364,6 +369,21 @@ impl Carried {
                 self.probe = self.unsent.last().map(|last| Probe { last: pool.key(*last), held_back });
             }
             self.sign(me, cx.me.secret.sign(&digest));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_third_try_for_one_signature_is_small_and_yet_four_pass_any_row_of_faulty_seats() {
+        assert_eq!(seats_to_ask(84, ONE_HONEST - 1), 93);
+        for first in 0..ONE_HONEST {
+            let signed = |asked: usize| (0..asked).filter(|seat| !(first..first + 66).contains(seat)).count();
+            let asked = (0..4).fold(0, |asked, _| seats_to_ask(asked, signed(asked)));
+            assert!(signed(asked) >= ONE_HONEST, "a row from seat {first}");
         }
     }
 }

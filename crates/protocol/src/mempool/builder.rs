@@ -25,6 +25,9 @@ use crate::wire::{Forecast, PARTS_MAX, Part, PayloadId, Portion, SeatMessage};
 
 /// What one job checks: about 2,000 signatures, which is enough for each to cost its least.
 const JOB_WEIGHT: usize = 512 << 10;
+/// One job has one thread's share of a busy machine. That alone made payloads small and seals late in an overload, so a second
+/// job runs beside it while this much is waiting. See journal/decisions/kept-dates.md.
+const SECOND_JOB_WEIGHT: usize = JOB_WEIGHT / 4;
 /// How many fold certificates one job checks, so that no part waits for many.
 const JOB_FOLDS: usize = 16;
 /// A payload that is sealed ahead of its round waits for this many jobs: the one under way, and one for what has come
@@ -42,6 +45,8 @@ type Checked = (Round, Source, Candidate);
 /// The result of checking what had come. What is missing was bad.
 pub struct CheckedParts {
     pub epoch: Epoch,
+    /// Of all the transactions that the job was given.
+    weight: usize,
     parts: Vec<(MemberId, Option<Vec<Checked>>)>,
     folds: Vec<(MemberId, Option<FoldCertificate>)>,
 }
@@ -75,9 +80,9 @@ pub struct Builder {
     /// The large transactions of each batcher's last part that came after its payload was sealed. On a slow link every copy would.
     late: BTreeMap<MemberId, (Round, Vec<Transaction>)>,
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
-    /// There is one job at a time, so the busier the leader is, the less each signature costs.
-    is_checking: bool,
-    /// The weight of the transactions in the job under way.
+    /// Usually there is one job at a time, so the busier the leader is, the less each signature costs.
+    jobs_running: usize,
+    /// The weight of the transactions in the jobs under way.
     job_weight: usize,
     jobs_ended: u64,
     folds: BTreeMap<Shard, FoldCertificate>,
@@ -90,14 +95,14 @@ impl Default for Builder {
         // Each open payload lets in only so much.
         let unchecked = fair::Queue::new(usize::MAX).with_shares(|()| 1, |(_, stake)| *stake);
         let (open, sealed, late, unchecked_folds, folds, shunned) = Default::default();
-        let (is_checking, job_weight, jobs_ended) = (false, 0, 0);
+        let (jobs_running, job_weight, jobs_ended) = (0, 0, 0);
         Self {
             open,
             sealed,
             unchecked,
             late,
             unchecked_folds,
-            is_checking,
+            jobs_running,
             job_weight,
             jobs_ended,
             folds,
@@ -112,6 +117,10 @@ fn check(federation: FederationId, parts: Vec<Vec<Transaction>>) -> Vec<Option<V
         Some(mut all) => parts.iter().map(|part| Some(all.by_ref().take(part.len()).collect())).collect(),
         None => parts.into_iter().map(|part| SignedTransaction::verify_all(federation, part)).collect(),
     }
+}
+
+fn weight_of(job: &BTreeMap<MemberId, Vec<Unchecked>>) -> usize {
+    job.values().flatten().map(|(.., transaction)| weight(transaction)).sum()
 }
 
 fn check_job(
@@ -279,7 +288,9 @@ impl Builder {
     }
 
     pub fn checked(&mut self, now: Tick, checked: CheckedParts) {
-        (self.is_checking, self.job_weight, self.jobs_ended) = (false, 0, self.jobs_ended + 1);
+        self.jobs_running = self.jobs_running.saturating_sub(1);
+        self.job_weight = self.job_weight.saturating_sub(checked.weight);
+        self.jobs_ended += 1;
         for (batcher, part) in checked.parts {
             self.shunned.extend(part.is_none().then_some(batcher));
             for (round, source, candidate) in part.into_iter().flatten() {
@@ -309,7 +320,7 @@ impl Builder {
         self.open.retain(|round, _| *round >= present);
         self.sealed.retain(|round| *round >= present);
         self.offer_late(schedule, tip, limits.payload);
-        let (has_unchecked, jobs) = (self.is_checking || !self.unchecked.is_empty(), self.jobs_ended);
+        let (has_unchecked, jobs) = (self.jobs_running > 0 || !self.unchecked.is_empty(), self.jobs_ended);
         let is_behind = self.is_behind(limits.payload);
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
         // Until a slow payload has come, we cannot tell whether ours would be another slow copy of its transactions.
@@ -354,16 +365,20 @@ impl Builder {
             open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
             if is_due {
                 let earliest = may_reveal_lot(schedule.pool(), latest, round)
-                    .then(|| pacemaker.forecast(cx.now, schedule.pool().protocol(), timing, ahead));
+                    .then(|| pacemaker.forecast(cx.now, timing, ahead));
                 let earlier = payloads.own_instalments(round).take(open.draft.instalments).collect();
                 self.seal(cx, schedule, (round, earliest, earlier), latest, limits);
             } else if open.draft.has_instalment(schedule.pool(), limits) {
                 send_instalment(cx, schedule.pool().committee(round), &mut open.draft);
             }
         }
-        if !self.is_checking {
+        if self.may_start_job() {
             self.start_checking(cx, schedule, tip);
         }
+    }
+
+    fn may_start_job(&self) -> bool {
+        self.jobs_running == 0 || self.jobs_running == 1 && self.unchecked.weight() >= SECOND_JOB_WEIGHT
     }
 
     /// What the next job checks: a weight from each batcher in proportion to its stake.
@@ -376,7 +391,7 @@ impl Builder {
                 }
             }
         }
-        self.job_weight = job.values().flatten().map(|(.., transaction)| weight(transaction)).sum();
+        self.job_weight += weight_of(&job);
         job
     }
 
@@ -393,13 +408,14 @@ impl Builder {
         if parts.is_empty() && folds.is_empty() {
             return;
         }
-        self.is_checking = true;
-        let (pool, tip) = (schedule.pool().clone(), tip.clone());
+        self.jobs_running += 1;
+        let (pool, tip, weight) = (schedule.pool().clone(), tip.clone(), weight_of(&parts));
         cx.out.work(Urgency::Now, move || {
             let is_good =
                 |each: &FoldCertificate| each.claims(&pool).is_some_and(|claims| all_signed(&claims));
             CheckedParts {
                 epoch: pool.epoch(),
+                weight,
                 parts: check_job(pool.federation().id, &tip, parts),
                 folds: folds
                     .into_iter()
@@ -469,7 +485,10 @@ mod tests {
         parts
             .iter()
             .for_each(|(from, good)| counts[usize::from(from.0)] += good.as_ref().map_or(0, Vec::len));
-        builder.checked(Tick::default(), CheckedParts { epoch: Epoch(1), parts, folds: Vec::new() });
+        builder.checked(
+            Tick::default(),
+            CheckedParts { epoch: Epoch(1), weight: builder.job_weight, parts, folds: Vec::new() },
+        );
     }
 
     /// How many of its transactions each batcher is told are in the payload.
@@ -569,8 +588,30 @@ mod tests {
 
         let parts = check_job(log.genesis.id(), &tip, builder.take_unchecked());
         assert!(builder.unchecked.is_empty() && builder.is_behind(cap));
-        builder.checked(Tick::default(), CheckedParts { epoch: Epoch(1), parts, folds: Vec::new() });
+        builder.checked(
+            Tick::default(),
+            CheckedParts { epoch: Epoch(1), weight: builder.job_weight, parts, folds: Vec::new() },
+        );
         assert!(!builder.is_behind(cap));
+    }
+
+    #[test]
+    fn a_second_job_runs_only_for_a_backlog_and_a_third_never() {
+        let (log, mut builder) = (Log::default(), Builder::default());
+        let (schedule, tip) = (leading(&log), State::genesis(&log.genesis));
+        let starts = [(0, 4), (1, 8)].map(|(number, count)| {
+            builder.handle_part(
+                (&schedule, &tip),
+                BLOCK_WEIGHT_MAX,
+                MemberId(0),
+                part(number, padded(&log, count)),
+            );
+            [0, 1, 2].map(|running| {
+                builder.jobs_running = running;
+                builder.may_start_job()
+            })
+        });
+        assert_eq!(starts, [[true, false, false], [true, true, false]]);
     }
 
     #[test]
