@@ -9,7 +9,7 @@ from typing import Any
 
 NUMBER = r"([A-Z][0-9a-f]*)"
 ROW = re.compile(rf".*/{NUMBER * 2}\.([eho])\.{NUMBER * 4}")
-CLAIM, EVICTION = 0, 2  # the kinds of row, but for an amendment
+CLAIM, EVICTION, GIFT = 0, 2, 3  # the kinds of row, but for an amendment
 GRAIN = 300  # Every slot is a multiple of this many seconds.
 
 
@@ -58,12 +58,13 @@ def number_in(text: str) -> int:
 def replay(rows: list[dict], frozen: dict, strays: list[str], owner: str | None = None) -> list[Change]:
     """Every change, in the log's order. `frozen` has the holder and spots of each booking of version 1.
 
-    Rows that no route makes go to `strays`. So do holds, confirmations and evictions, unless the `owner` is named.
+    Rows that no route makes go to `strays`. So do holds, confirmations, evictions, gifts and freed time, unless the `owner` is named.
     """
     placed = [(list(map(number_in, match.groups())), row) for row in rows if (match := ROW.fullmatch(row["key"]))]
     live: dict[tuple, tuple[str, str, set]] = {}
     lapses: dict[tuple, int] = {}
     groups: dict[tuple, list] = defaultdict(list)  # a page and a holder's number -> its claims there
+    holders: dict[tuple, str] = {}  # a holder's number and an id -> who signed its claim. An owner gives time only to those.
     changes = []
 
     def release(target: tuple, part: set | None = None) -> None:
@@ -76,17 +77,20 @@ def replay(rows: list[dict], frozen: dict, strays: list[str], owner: str | None 
     for (page, number, _, *position), row in sorted(placed, key=lambda each: each[0][3:]):
         reader = Reader(row["value"])
         time, fact = reader.take("QB")
-        if fact == CLAIM:
+        if fact in (CLAIM, GIFT):
             id, is_hold = reader.take("10sB")
-            if is_hold and not owner:
+            holder = row["writer"] if fact == CLAIM else holders.get((number, id), "")
+            if fact == CLAIM:
+                holders[number, id] = holder
+            if is_hold and not owner or fact == GIFT and (row["writer"] != owner or not holder):
                 strays.append(row["key"])
                 continue
             if is_hold:
                 lapses[tuple(position)] = reader.take("QB")[0]
-            live[tuple(position)] = (id.hex(), row["writer"], spots := reader.spots())
+            live[tuple(position)] = (id.hex(), holder, spots := reader.spots())
             groups[page, number].append(tuple(position))
             lapse = lapses.get(tuple(position))
-            changes.append(Change(position[1], time / 1000, id.hex(), row["writer"], True, set(spots), lapse))
+            changes.append(Change(position[1], time / 1000, id.hex(), holder, True, set(spots), lapse))
             continue
         if fact == EVICTION:
             if row["writer"] != owner:
@@ -99,11 +103,13 @@ def replay(rows: list[dict], frozen: dict, strays: list[str], owner: str | None 
         if target[0] in frozen:
             holder, spots = frozen[target[0]]
             live.setdefault(target, (target[0], holder, {spot for spot in spots if spot[1] // 86400 == page}))
-        effect = {0: "release", 1: owner and "confirm", 2: "note"}.get(reader.take("B"))
+        effect = {0: "release", 1: owner and "confirm", 2: "note", 3: row["writer"] == owner and "vacate"}.get(reader.take("B"))
         if target not in live or not effect or effect != "note" and row["writer"] not in (live[target][1], owner):
             strays.append(row["key"])
         elif effect == "release":
             release(target, reader.spots() if reader.take("B") else None)
+        elif effect == "vacate":
+            release(target, reader.spots())
         elif effect == "confirm" and time < lapses.get(target, 0):
             del lapses[target]
             changes.append(Change(position[1], time / 1000, *live[target][:2], True, set()))

@@ -24,8 +24,8 @@ POSTDATING = 10  # and by which seats let a lying leader put it ahead
 STOP = 10  # seconds with no confirmed write and no fault that count as a stop of the log, in an upgrade that needs none
 BLOCK_GAP_MS = 200  # the least by which a block's date follows its parent's
 TELLING = 15  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
-WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release", "trip", "confirm", "amend", "rule", "evict", "bar")
-UNTRACED = ("cancel", "resize", "release", "confirm", "rule", "evict", "bar")  # Their `effects_of` check that they are in the log.
+WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release", "trip", "confirm", "amend", "rule", "evict", "bar", "stop", "unstop", "shift")
+UNTRACED = ("cancel", "resize", "release", "confirm", "rule", "evict", "bar", "stop", "unstop")  # Their `effects_of` check that they are in the log.
 SAVED, NO, UNKNOWN = "saved", "no", "unknown"
 
 
@@ -187,7 +187,7 @@ class Checker:
                 plan = at(self.model.plans[each.facility], each.height - 1)  # An edit in the same block came after it.
                 self.expect(not plan.strands(each), "an appointment was booked against the plan", f"{id} at height {each.height}")
                 for other in self.model.booked(self.model.by_facility[each.facility], each.height):
-                    is_clash = other.id != id and other.overlaps(each.door, each.start, each.end)
+                    is_clash = other.id != id and other.overlaps(each.door, each.start, each.until)
                     self.expect(not is_clash, "a door went twice", f"{id} and {other.id} at height {each.height}")
         for id, plans in self.model.plans.items():
             self.expect(len({plan.owner for plan in plans}) <= 1, "a facility changed hands", id)
@@ -336,7 +336,8 @@ class Checker:
                 return call["status"]
             # A plan's answer also says what is stranded now. The saved record is from before a run's answer was fixed.
             present = ("stranded", "block_time") if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
-            passing = ("repeat", "message", "ticket", "current", "current_space", "current_appointments") if "result" in answer else present
+            # A stop's repeat is documented to have no `differences`. Its `warnings` are words, as its message is.
+            passing = ("repeat", "message", "ticket", "differences", *["warnings"] * ("change" in answer), "current", "current_space", "current_appointments") if "result" in answer else present
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
@@ -712,7 +713,7 @@ class Checker:
             last = self.model.appointments.get(event["id"], [None])[-1]
             said = re.search(r'(\w+) held door "(.*)" at "(.*)" from (\S+) for (\d+) minutes(.*)', event["text"])
             found = said and (said[1], fold(said[2]), fold(said[3]), instant(said[4]), int(said[5]), "only until" not in said[6])
-            wanted = last and (last.broker, last.door, last.facility, last.start, last.shown["minutes"], last.is_booked)
+            wanted = last and (last.broker, last.door, last.facility, last.start, last.shown["minutes"], last.is_booked and last.until == last.end)
             is_as_firm = last and ("NOT A FIRM BOOKING" in event["text"]) != self.was_firm(event["id"])
             self.expect(event["exit"] == 0 and found == wanted and is_as_firm, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
 

@@ -92,6 +92,7 @@ class Office:
         self.old_keys = 0  # how many of `keyed` were first sent before the upgrade
         self.forged = set()  # the keys that a cheat has tried to write
         self.keyed = []  # every request that has a key, and whether it has had a result
+        self.searches = False  # whether its gateways will keep indexes
         self.followed_sites = []  # those whose owners follow their visitors
 
     def dispatcher(self, broker, seed):

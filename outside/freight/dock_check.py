@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Adds the rules of docs/reference/dock.md and dispatch.md to those of check.py. Usage: dock_check.py RECORD"""
 
+import functools
 import itertools
 import sys
 from collections import Counter, defaultdict
@@ -34,6 +35,11 @@ def lapse_of(revision: Revision) -> float:
     return instant(revision.shown["lapses_at"]) if state(revision) in ("held", "requested") else NEVER
 
 
+def as_visit(shown: dict) -> dict:
+    """A facility's views lack what only the holder can read."""
+    return {name: value for name, value in shown.items() if name not in ("private", "stop")}
+
+
 def stops_of(call: dict) -> list[dict]:
     return call["body"].get("appointments", [call["body"]])
 
@@ -48,7 +54,7 @@ class DockChecker(Checker):
         self.block_dates = [0, *(time / 1000 for event in self.all("dates") for time in event["times"])]
         self.times = list(itertools.starmap(self.made, enumerate(self.block_dates)))
         self.fill_in_lapses(events)
-        self.by_reason = defaultdict(list)
+        self.by_reason, self.all_of = defaultdict(list), functools.cache(self.all)
         self.read_back = {event["id"]: event["height"] for event in self.all("history")}
         for id, revisions in self.model.appointments.items():
             told = revisions.pop() if len(revisions) > 1 and state(revisions[-1]) == "lapsed" else None
@@ -97,18 +103,24 @@ class DockChecker(Checker):
 
     # ---- The log by itself
 
+    def may_follow(self, before: Revision, each: Revision) -> bool:
+        sources, result = STEPS.get(change := each.shown["change"], ((), None))
+        return state(before) in sources and (change == "moved" or state(each) == (result or state(before)))
+
+    def kept_by(self, revision: Revision) -> list[str]:
+        change, sealed = revision.shown["change"], ["load", "details", "private", "stop"]
+        return ["door", "start", "minutes"] * (change != "moved") + sealed * (change != "edited")
+
     def changes(self) -> None:
         for id, revisions in self.written.model.appointments.items():
             plan = self.plan(revisions[0].facility)
             self.expect(revisions[0].shown["change"] == "booked", "a revision names the wrong change", id)
             for before, each in itertools.pairwise(revisions):
                 change, where = each.shown["change"], f"{id} at height {each.height}"
-                sources, result = STEPS.get(change, ((), None))
-                is_right = state(before) in sources and (change == "moved" or state(each) == (result or state(before)))
+                is_right = self.may_follow(before, each)
                 self.expect(is_right, f"a step is not allowed [{state(before)}, {change}, {state(each)}]", where)
                 self.expect(each.date < lapse_of(before), "a hold was changed after it had lapsed", where)
-                kept = ["door", "start", "minutes"] * (change != "moved") + ["load", "details"] * (change != "edited")
-                is_kept = all(each.shown[name] == before.shown[name] for name in kept)
+                is_kept = all(each.shown.get(name) == before.shown.get(name) for name in self.kept_by(each))
                 self.expect(is_kept, "a revision changed more than it names", where)
             for each in revisions:
                 where = f"{id} at height {each.height}"
@@ -138,6 +150,8 @@ class DockChecker(Checker):
         for before, each in itertools.chain(*map(itertools.pairwise, self.written.model.appointments.values())):
             if each.shown["change"] == "moved" and each.spots() <= before.spots():  # It may keep its claim.
                 gains.setdefault((each.id, each.height), {lapse_of(before)})
+            elif each.spots() - before.spots():  # A mark that is taken back takes its time anew.
+                wanted[each.id, each.height] = {lapse_of(each)}
         for key in gains.keys() | wanted.keys():
             self.expect(gains.get(key) == wanted.get(key), "a hold is not as its claims have it", key)
 
@@ -307,7 +321,18 @@ class DockChecker(Checker):
 
     def effects_of_rule(self, call: dict, saved: list) -> list:
         wanted = call["body"]["state"]
-        return self.done(self.ruled_by(call, id=call["about"]["id"], state=wanted), saved, (wanted,))
+        effects = self.ruled_by(call, id=call["about"]["id"], state=wanted)
+        if wanted == "no_show" and not any(map(self.may_be_of_an_earlier_release, self.requests[call["request"]])):
+            for each in effects:
+                self.expect(each.start <= each.date, "a no-show was marked before its start", each.shown, call)
+        return self.done(effects, saved, (wanted,))
+
+    def may_be_of_an_earlier_release(self, call: dict) -> bool:
+        """A run that began below protocol version 4 began on one."""
+        if self.all_of("stage"):
+            return call["is_beside"]
+        replaced = min((event["at"] for event in self.all_of("replaced")), default=NEVER)
+        return self.events[0].get("protocol", 1) < 4 and call["began"] < replaced
 
     def effects_of_evict(self, call: dict, saved: list) -> list:
         """A bulk eviction spares what is marked. It takes all else, but for what was booked or changed while it ran."""
@@ -378,6 +403,8 @@ class DockChecker(Checker):
             stops = [{"facility": own.facility, "minutes": own.shown["minutes"]} | body]
         if kind in ("rule", "evict") and answer == 403:
             return self.plan(call["about"]["facility"]).owner != broker
+        if kind == "rule" and "no no-show yet" in words(call):
+            return answer == 409 and body["state"] == "no_show" and bool(own) and self.block_dates[height] < own.start
         if kind == "rule":
             is_allowed = any(state(own) in STEPS[change][0] and STEPS[change][1] == body["state"] for change in RULINGS)
             return answer == 409 and bool(own) and not is_allowed and state(own) != body["state"]
@@ -434,7 +461,8 @@ class DockChecker(Checker):
         wanted = {(each.id, each.broker): each for each in newest if each.shown["start"][:10] == call["about"]["day"]}
         found = [((each["id"], each.pop("holder")), each) for each in map(dict, answer["appointments"])]
         is_right = sorted(key for key, _ in found) == sorted(wanted) and call["broker"] == self.plan(facility).owner
-        is_right = is_right and all(self.may_show(call, wanted[key], each) for key, each in found)
+        own = {key: {name: each.shown[name] for name in each.shown.keys() - as_visit(each.shown).keys()} for key, each in wanted.items()}
+        is_right = is_right and all(each == as_visit(each) and self.may_show(call, wanted[key], each | own[key]) for key, each in found)
         self.expect(is_right, "a facility's visitors are wrong", dict(found).keys() ^ wanted.keys(), call)
 
     def readers(self) -> dict:
@@ -446,7 +474,8 @@ class DockChecker(Checker):
                 sealed = [(stop, self.plan(stop["facility"]).owner) for stop in stops_of(call)]
                 sealed += [(body["space"], self.model.sizes[run_of(call)][0].owner)] if "space" in body else []
             for part, owner in sealed:
-                readers[part["load"]] = readers[part["details"]["driver"]] = {call["broker"], owner}
+                for secret in filter(None, [part.get("load"), part["details"]["driver"]]):
+                    readers[secret] = {call["broker"], owner}
             if call["kind"] in ("rule", "evict"):
                 readers[body["reason"]] = {call["broker"], own.broker if own else body.get("broker")}
         return readers
@@ -464,7 +493,8 @@ class DockChecker(Checker):
             ]
             revisions = itertools.chain(*histories)
             wanted = [
-                (each.height, each.shown["change"], plain(each.shown) | {"holder": each.broker}) for each in revisions
+                (each.height, each.shown["change"], as_visit(plain(each.shown)) | {"holder": each.broker})
+                for each in revisions
             ]
 
             def order(change: tuple) -> tuple:

@@ -49,11 +49,11 @@ class Peer:
         path.write_text(text)
         self.token = tomllib.loads((self.dir / "secrets.toml").read_text())["token"]
 
-    def start(self):
+    def start(self, environment=None):
         with open(self.dir / "output", "ab") as output:
             command = [self.program, "peer", "--dir", self.dir, *self.flags]
             # In this program's own group, a paused peer would get SIGHUP if the shell that started the run ended.
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True, group=self.federation.wires.groups.get(self.name))
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=environment, start_new_session=True, group=self.federation.wires.groups.get(self.name))
         self.federation.wires.pids[self.name] = self.process.pid
 
     def kill(self):

@@ -14,6 +14,7 @@ from dock_clients import DockOffice
 from faults import Faults
 from federation import Federation, LargePool, WithLiars, until
 from listeners import Follower, receive_webhooks
+from motion_clients import MotionOffice
 
 
 def record_run(how):
@@ -22,7 +23,7 @@ def record_run(how):
     with (LargePool if how.large_pool else WithLiars)(how.liars, *shape) if how.liars else Federation(*shape) as federation:
         path = federation.dir / "record.jsonl"
         record, stop = Record(path), threading.Event()
-        office = (DockOffice if how.dock else Office)(federation, record)
+        office = (MotionOffice if how.motion else DockOffice if how.dock else Office)(federation, record)
         office.beside = how.beside and federation.peers[0].program
         office.protocol = until(30, "a status", federation.peers[0].status).get("protocol", 1)
         record.write("run", seed=how.seed, protocol=office.protocol, liars=len(federation.liars), peers={peer.name: peer.broker for peer in federation.peers})
@@ -233,6 +234,8 @@ def read_back(office, followers):
             until(90, f"{peer.name} to answer {path}", lambda: is_result(*office.ask(peer, office.request(peer.broker, kind, "GET", path, **about))))
 
         last("calendar", "/v1/calendar.ics")
+        if office.searches:
+            last("search", "/v1/appointments?cancelled=true&limit=5000", wanted={"cancelled": "true", "limit": 5000})
         for name, day, _ in office.runs:
             last("trailer", f"/v1/trailers/{name}/{day}", trailer=name, day=day)
         for day in sorted({str(day) for site in office.sites for day in site.days}):

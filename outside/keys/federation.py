@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 import tomllib
+import urllib.request
 from pathlib import Path
 
 CALL_TIMEOUT = 100  # A gateway's own patience is 30 s, and no pause lasts over 20.
@@ -308,6 +309,14 @@ class Federation:
             answer.pop(bulky, None)
         return self.record.add("call", client=client, peer=peer.name, broker=peer.broker, path=path, body=body, key=key,
                                began=began, sent=sent, status=status, answer=answer, error=error, timeout=timeout, **about)
+
+    def health(self, peer):
+        """All of it, which `call` would trim."""
+        request = urllib.request.Request(f"http://127.0.0.1:{peer.http_port}/v1/health", headers={"Authorization": f"Bearer {peer.token}"})
+        try:
+            return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30))
+        except urllib.error.HTTPError as refusal:
+            return json.load(refusal)
 
     def command(self, *words, timeout=CALL_TIMEOUT):
         """Runs the program. Returns its exit code, which is None if it took too long, and all that it printed."""

@@ -485,6 +485,7 @@ for op in ("move", "cancel", "confirm", "edit", "rule"):
                 ("not been approved|only the facility's owner", lambda it: it["state"] == "requested"),
                 ("is held", lambda it: it["state"] == "held"),
                 ("approves each move", lambda it: it["state"] == "booked"),
+                ("no no-show yet", lambda it: secs(it["start"]) > T[min(*heights(c), TIP)]),
                 ("no appointment", lambda it: False),
             ]:
                 if re.search(pattern, why):

@@ -17,6 +17,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from datetime import UTC, datetime
 from pathlib import Path
 
 from scene import BOOKING, PLAN
@@ -50,7 +51,8 @@ def look(log: Federation, id: str) -> dict:
 
 def work(log: Federation, facility: str) -> None:
     owner, visitor = log.peers[:2]
-    ask(owner, "PUT", f"/v1/facilities/{facility}", PLAN)
+    always = {day: ["00:00", "24:00"] for day in ("mon", "tue", "wed", "thu", "fri", "sat", "sun")}
+    ask(owner, "PUT", f"/v1/facilities/{facility}", PLAN | {"hours": always, "doors": ["1", "2", "3"]})
 
     def book(hour: int, **more: int) -> str:
         key = f"{facility} {hour}"
@@ -60,6 +62,9 @@ def work(log: Federation, facility: str) -> None:
 
     for hour, marks in enumerate(MARKS, 6):
         id = book(hour)
+        if "no_show" in marks and owner.status()["protocol"] >= 4:  # There is no no-show before the start.
+            present_slot = datetime.fromtimestamp(time.time() // 1800 * 1800, UTC).isoformat()
+            ask(owner, "POST", f"/v1/facilities/{facility}/appointments/{id}/move", {"start": present_slot, "minutes": 30})
         for state in marks:
             if state == marks[-1] == "no_show" and owner.status()["protocol"] >= 4:
                 hidden[id] = look(log, id)
