@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A marked visit gets other claims: its holder extends it, its owner moves it, or a mark frees its time and is taken back.
-The facility's day must still show its mark, and a bulk eviction must spare all of it (P145)."""
+The facility's day must show its last mark, and a bulk eviction must spare all of it just if it is still marked (P145)."""
 
 import sys
 import time
@@ -10,10 +10,10 @@ from typing import Any
 from scene import BOOKING, PLAN, scene
 
 ALWAYS = {day: ["00:00", "24:00"] for day in ("mon", "tue", "wed", "thu", "fri", "sat", "sun")}
-ARRIVED, COMPLETED, NO_SHOW = ({"state": state} for state in ("arrived", "completed", "no_show"))
-# Each step is a mark, a holder's `longer`, or an owner's move. A start is in minutes from the present slot, and each visit is booked at 20.
+BOOKED, ARRIVED, COMPLETED, NO_SHOW = ({"state": state} for state in ("booked", "arrived", "completed", "no_show"))
+# Each step is a mark, a move by the `holder`, or one by the owner. A start is in minutes from the present slot, and each visit is booked at 20.
 STORIES: dict[str, list[dict]] = {
-    "extended by its holder": [ARRIVED, {"longer": 45}],
+    "extended by its holder": [ARRIVED, {"holder": True, "start": 20, "minutes": 45}],
     "extended by its owner": [ARRIVED, {"minutes": 45}],
     "sent to another door": [ARRIVED, {"door": "2"}],
     "sent to another time": [ARRIVED, {"start": 90}],
@@ -21,6 +21,7 @@ STORIES: dict[str, list[dict]] = {
     "called forward, and completed": [{"start": 0, "minutes": 50}, ARRIVED, COMPLETED],
     "called forward, and a no-show": [{"start": 0, "minutes": 50}, NO_SHOW],
     "called forward, and completed by mistake": [{"start": 0, "minutes": 50}, COMPLETED, ARRIVED],
+    "unmarked, and left with only what it was given": [ARRIVED, {"minutes": 60}, BOOKED, {"holder": True, "start": 50, "minutes": 30}],
 }
 
 wrong = []
@@ -41,16 +42,17 @@ with scene() as (owner, holder, _):
         ask(owner, "PUT", path, PLAN | {"time_zone": zone, "slot_minutes": 5, "hours": ALWAYS})
         id = ask(holder, "POST", "/v1/appointments", BOOKING | {"facility": f"G{nth}", "start": in_minutes(20), "minutes": 30})["appointment"]["id"]
         for step in steps:
-            if "longer" in step:
-                ask(holder, "POST", f"/v1/appointments/{id}/move", {"start": in_minutes(20), "minutes": step["longer"]})
+            body = step | ({"start": in_minutes(step["start"])} if "start" in step else {})
+            if body.pop("holder", False):
+                ask(holder, "POST", f"/v1/appointments/{id}/move", body)
             else:
-                start = {"start": in_minutes(step["start"])} if "start" in step else {}
-                ask(owner, "POST", f"{path}/appointments/{id}/{'state' if 'state' in step else 'move'}", step | start)
+                ask(owner, "POST", f"{path}/appointments/{id}/{'state' if 'state' in step else 'move'}", body)
         before = ask(holder, "GET", f"/v1/appointments/{id}")
         shown = [each["state"] for each in ask(owner, "GET", f"{path}/day?day={before['start'][:10]}")["holdings"]]
         ask(owner, "POST", f"{path}/evictions", {"broker": holder.broker})
         after = ask(holder, "GET", f"/v1/appointments/{id}")
         print(f"{story}: it is {before['state']} for {before['minutes']} minutes, the day shows {shown}, and evict-all leaves it {after['state']} for {after['minutes']}")
-        wrong += [story] * (shown != [before["state"]] or after["version"] != before["version"])
+        is_right = after["state"] == "evicted" if before["state"] == "booked" else after["version"] == before["version"]
+        wrong += [story] * (shown != [before["state"]] or not is_right)
 print("wrong:", wrong)
 sys.exit(bool(wrong))

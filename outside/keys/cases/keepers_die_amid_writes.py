@@ -81,4 +81,4 @@ with federation(10, 10, "--shards", 8, "--keepers", 2, "--epoch-blocks", 1000) a
     until_all_are_read("all were back")
     stop.set()
     print(dict(counts), *wrong[:5], sep="\n")
-    verdict(wrong, "P187: a shard whose keepers have died gets others, and loses nothing")
+    verdict(wrong, "P310: a shard whose keepers have died gets others, and loses nothing")
