@@ -69,12 +69,23 @@ def span(it: Json) -> tuple[float, float]:
     return (secs(it["start"]), secs(it["start"]) + 60 * it["minutes"])
 
 
+def held(it: Json) -> tuple[float, float]:
+    """Its span, less the time that a mark has freed."""
+    return (secs(it["start"]), secs(it["freed_from"])) if "freed_from" in it else span(it)
+
+
 def holds(it: Json) -> Json:
     return it and it["state"] not in ("cancelled", "evicted", "lapsed")
 
 
 def overlap(one: Json, other: Json) -> bool:
-    return one[0] < other[1] and other[0] < one[1]
+    return max(one[0], other[0]) < min(one[1], other[1])
+
+
+def extends(it: Json, to: Json) -> bool:
+    """Whether `to` has the same start and door, and more minutes."""
+    is_in_place = secs(to["start"]) == secs(it["start"]) and to.get("door", it["door"]) == it["door"]
+    return is_in_place and to.get("minutes", 0) > it["minutes"]
 
 
 def state(id: str, height: int) -> Json:
@@ -101,8 +112,9 @@ def states(c: Json) -> Json:
 for facility in PLANS:
     for height in sorted({h for id in at_facility[facility] for h, _ in revisions[id]}):
         now = sorted(standing(facility, height), key=lambda it: (it["door"], span(it)))
+        holding = [it for it in now if overlap(held(it), span(it))]
         need(
-            not any(a["door"] == b["door"] and overlap(span(a), span(b)) for a, b in itertools.pairwise(now)),
+            not any(a["door"] == b["door"] and overlap(held(a), held(b)) for a, b in itertools.pairwise(holding)),
             "P1,P90,P106/door twice",
             None,
             facility,
@@ -181,7 +193,8 @@ for id, rs in revisions.items():
             new["change"],
         )
         if new["change"] in ("moved", "cancelled"):
-            need(old["state"] in ("booked", "held", "requested"), "P144/marked yet changed", None, id)
+            is_extension = old["state"] == new["state"] == "arrived" and extends(old, new)
+            need(old["state"] in ("booked", "held", "requested") or is_extension, "P144/marked yet changed", None, id)
         if new["change"] == "moved":
             need(
                 old["state"] != "held" or new.get("lapses_at") == old["lapses_at"],
@@ -205,6 +218,18 @@ for id, rs in revisions.items():
                 id,
                 h,
                 new["change"],
+            )
+        if "freed_from" in new:
+            # It is freed from the next five minutes after a block that the mark's request had seen.
+            dates = [T[g] for g in range(max(h - 65, 1), h + 1) if span(new)[0] <= T[g] + 4 * 3600]
+            froms = {max(span(new)[0], (date // 300 + 1) * 300) for date in dates}
+            need(
+                new["state"] in ("completed", "no_show")
+                and held(new)[1] in ({held(old)[1]} if "freed_from" in old else froms),
+                "P305/frees only the rest of a marked visit",
+                None,
+                id,
+                h,
             )
         need(new["change"] == "edited" or old["load"] == new["load"], "P152/keeps its load", None, id, h, new["change"])
     for h, it in rs:
@@ -233,7 +258,7 @@ def free_starts(ask: Json, broker: str, height: int, but: str | None = None) -> 
     others = [it for h in (height - 1, height) for it in standing(ask["facility"], max(h, 0)) if it["id"] != but]
     doors = [ask["door"]] if "door" in ask else PLANS[ask["facility"]]["doors"]
     is_free = lambda s, door: (
-        not any(it["door"] == door and overlap(span(it), (s, s + 60 * ask["minutes"])) for it in others)
+        not any(it["door"] == door and overlap(held(it), (s, s + 60 * ask["minutes"])) for it in others)
     )
     return [
         s
@@ -354,7 +379,7 @@ for cs in by_op("trip"):
                 ask, others = (
                     left[0],
                     [
-                        (it["facility"], it["door"], span(it))
+                        (it["facility"], it["door"], held(it))
                         for h in (height - 1, height)
                         for it in standing(left[0]["facility"], max(h, 0))
                     ]
@@ -437,6 +462,14 @@ for load, runs in rows_by_load.items():
             h,
             twins,
         )
+
+
+def is_rebooked(c: Json, it: Json) -> bool:
+    """Whether another had some of the time that its mark has freed, while `c` ran."""
+    others = (other for h in heights(c) for other in standing(it["facility"], h))
+    return any(other["door"] == it["door"] and overlap(held(other), (held(it)[1], span(it)[1])) for other in others)
+
+
 for op in ("move", "cancel", "confirm", "edit", "rule"):
     for c in ops[op]:
         a, id, why = c["answer"], c["id"], words(c)
@@ -467,7 +500,12 @@ for op in ("move", "cancel", "confirm", "edit", "rule"):
                 any(
                     (it := state(id, g))
                     and not free_starts(
-                        {"facility": it["facility"], "minutes": it["minutes"]} | c["body"], c["broker"], h, id
+                        {"facility": it["facility"], "minutes": it["minutes"]}
+                        | ({"door": it["door"]} if it["state"] == "arrived" and extends(it, c["body"]) else {})
+                        | c["body"],
+                        c["broker"],
+                        h,
+                        id,
                     )
                     for h in heights(c)
                     for g in (h - 1, h)
@@ -486,6 +524,7 @@ for op in ("move", "cancel", "confirm", "edit", "rule"):
                 ("is held", lambda it: it["state"] == "held"),
                 ("approves each move", lambda it: it["state"] == "booked"),
                 ("no no-show yet", lambda it: secs(it["start"]) > T[min(*heights(c), TIP)]),
+                ("has been booked since", lambda it: is_rebooked(c, it)),
                 ("no appointment", lambda it: False),
             ]:
                 if re.search(pattern, why):

@@ -6,7 +6,19 @@ import re
 from collections import Counter
 from zoneinfo import ZoneInfo
 
-from check_appointments import at_facility, bare, holders, holds, is_full, overlap, revisions, span, standing, state
+from check_appointments import (
+    at_facility,
+    bare,
+    held,
+    holders,
+    holds,
+    is_full,
+    overlap,
+    revisions,
+    span,
+    standing,
+    state,
+)
 from check_log import GONE, INF, OWNERS, PLANS, TIP, T, good, high, low, need, of, ops, secs
 from federation import Json
 
@@ -98,9 +110,12 @@ for c in good("day") + good("free") + good("report"):
             c,
             [key(it, it["load"]) for it in a["holdings"]],
             [
-                key(it, it["load"] if c["broker"] in (OWNERS[facility], holders[it["id"]]) else None)
+                key(
+                    it | {"minutes": int(held(it)[1] - held(it)[0]) // 60},
+                    it["load"] if c["broker"] in (OWNERS[facility], holders[it["id"]]) else None,
+                )
                 for it in standing(facility, h)
-                if overlap(span(it), (first, first + 86400))
+                if overlap(held(it), (first, first + 86400))
             ],
             "P92,P116,P198/day",
         )
@@ -118,7 +133,7 @@ for c in good("day") + good("free") + good("report"):
             for s in range(int(first), int(first) + 86400, slot)
             for d in plan["doors"]
             if s > T[h] + 60
-            and not any(it["door"] == d and overlap(span(it), (s, s + slot)) for it in standing(facility, h))
+            and not any(it["door"] == d and overlap(held(it), (s, s + slot)) for it in standing(facility, h))
         ]
         if "limit_per_day" in plan and is_full(c, c["broker"], first, h):
             expected = []
