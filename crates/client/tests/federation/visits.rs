@@ -384,3 +384,35 @@ async fn a_holder_that_moves_within_a_day_that_it_was_given_files_that_day_itsel
     dock.holder_moves(&id, later(720)).await.unwrap();
     assert!(is_filed().await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_was_given_up_and_then_swept_does_not_make_a_rivals_history_say_queued() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let on = |day, minute| time(minute).replace(DAY, day);
+    for day in ["1970-01-12", "1970-01-19"] {
+        dock.owner_moves(&id, json!({"start": on(day, 480), "door": "A"})).await.unwrap();
+    }
+    let booking = |minute| {
+        parse(
+            json!({"facility": "F", "start": on("1970-01-12", minute), "minutes": 60, "door": "A", "load": "L"}),
+        )
+    };
+    let rivals = dock.desks[2].book(&booking(480), None).await.unwrap().value.id;
+    dock.desks[2].cancel(&rivals, None, None).await.unwrap();
+    dock.desks[1].book(&booking(720), None).await.unwrap();
+    crate::evicting::evict_all(dock.desks[0].clone()).await;
+    let history = dock.desks[2].history(&rivals).await.unwrap().revisions;
+    assert_eq!(
+        Vec::from_iter(history.iter().map(|it| it.appointment.state)),
+        [State::Booked, State::Cancelled]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_no_show_is_not_moved_to_where_it_was() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(605).await;
+    dock.marks(&id, json!({"state": "no_show"})).await.unwrap();
+    assert_refused(dock.owner_moves(&id, json!({"minutes": 60})).await, "set it to booked");
+    assert_eq!(dock.owner_moves(&id, json!({"minutes": 90})).await.unwrap().change, ChangeKind::Moved);
+}

@@ -537,7 +537,9 @@ impl Story {
             let live = self.claims.iter().filter(|claim| claim.is_live());
             return live.map(|claim| (State::of(claim), claim.hold)).max_by_key(|it| it.0);
         }
-        let waits = self.waits.get_or_init(|| self.survey.views.iter().flat_map(timeline::waits).collect());
+        let waits = self.waits.get_or_init(|| {
+            self.survey.sheets.iter().zip(&self.survey.views).flat_map(timeline::waits).collect()
+        });
         self.states.get_or_init(|| timeline::states(&self.claims, (&self.holds, waits), self.moments()))
             [index]
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::Time;
 use proofs::claims::{
-    self, Area, Claim, Edit, Entry, Fact, Hold, Lane, Moment, PAGE_MINUTES, Position, Target, View,
+    self, Area, Claim, Edit, Entry, Fact, Hold, Lane, Moment, PAGE_MINUTES, Position, Sheet, Target, View,
 };
 
 use crate::State;
@@ -65,10 +65,13 @@ pub fn first_of(mut pieces: impl Iterator<Item = (Lane, claims::Span)>) -> Optio
 }
 
 /// A claim waits until the last minute that it shares with an earlier claim has been given up by one of the two.
-pub fn waits(view: &View) -> Waits {
+pub fn waits((sheet, view): (&Sheet, &View)) -> Waits {
+    // A page is read with one row from before a bulk eviction. If that is a gift, it comes without its release.
+    let is_swept =
+        |it: &Claim| it.origin.is_some() && Some(it.target) < sheet.evicted(it.holder).map(Target::Claim);
     let rows: usize = view.claims().iter().map(|claim| 1 + claim.amendments.len()).sum();
     let (mut by_lane, mut waits) = (BTreeMap::<_, Vec<_>>::new(), Waits::new());
-    for claim in view.claims() {
+    for claim in view.claims().iter().filter(|it| !is_swept(it)) {
         let lanes = claim.area.lanes.iter().take(TRACED_MAX.div_ceil(rows));
         lanes.for_each(|lane| by_lane.entry(lane).or_default().push(claim));
         waits.extend((claim.state == claims::State::Queued).then_some((claim.target, NEVER)));

@@ -113,7 +113,14 @@ impl Attempt<'_> {
         space.rest_on(old.grounds());
         let ((span, lane), hold) =
             (candidates.best(), old.hold.filter(|hold| hold.confirmer == Party::Holder));
-        let keeps_claims = survey.lane(&old.door) == Some(lane) && hold == old.hold;
+        let keeps_door = survey.lane(&old.door) == Some(lane);
+        if old.freed.is_some() && keeps_door && Span::of_claim(span) == old.span {
+            return Err(refusal(
+                old,
+                "has that door and time already. To take its mark back, set it to booked",
+            ));
+        }
+        let keeps_claims = keeps_door && hold == old.hold;
         let (taking, kept) = match old.lacks(&space, lane, span).filter(|_| keeps_claims) {
             Some(parts) => (space.take_each(old.id, parts)?, Some(span)),
             None => (self.take_door(survey, space, &candidates, old.id)?, None),
