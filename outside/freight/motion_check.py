@@ -158,9 +158,8 @@ class MotionChecker(DockChecker):
         return effects
 
     def effects_of_shift(self, call: dict, saved: list) -> list:
-        """A no-show that is moved to where it was is only unmarked."""
         body, reason = call["body"], call["body"]["reason"]
-        effects = self.shifts[reason] + self.by_reason[reason]
+        effects = self.shifts[reason]
         for each in effects:
             before = self.before(each)
             asked = (instant(body.get("start", before.shown["start"])), body.get("minutes", before.shown["minutes"]), fold(body.get("door", each.door)))
@@ -276,6 +275,9 @@ class MotionChecker(DockChecker):
             return self.is_shift_refused(call, answer, own, height)
         is_past = any(instant(each["start"]) <= now for each in body.get("appointments", [body]) if "start" in each)
         is_over = bool(own) and own.is_booked and own.end <= now
+        switched = min((stage["at"] for stage in self.all_of("stage") if stage["protocol"] >= 4), default=0)
+        if kind == "move" and answer == 409 and state(own) in MARKS and call["began"] < switched:  # Version 3 extends nothing.
+            return True
         if kind == "move" and own and own.is_booked and extends(own, instant(body["start"]), body["minutes"]):
             is_running = state(own) == "arrived" or state(own) in UNMARKED and own.start <= now
             if is_running and fold(body.get("door", own.door)) == own.door:
@@ -313,6 +315,8 @@ class MotionChecker(DockChecker):
         end = start + 60 * body.get("minutes", own.shown["minutes"])
         if answer in (422, "denied"):
             return end <= now or start != own.start and start + GRAIN <= now
+        if answer == 409 and "has that door and time already" in words(call):
+            return own.until < own.end and (start, end, fold(body.get("door", own.door))) == (own.start, own.end, own.door)
         if answer == 409:
             revisions = self.model.appointments[own.id][: own.sequence + 1]
             is_worn_out = sum(is_owners_move(each) or bool(each.spots() - before.spots()) and not is_holders_move(each) for before, each in itertools.pairwise(revisions)) >= 32
