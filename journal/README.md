@@ -593,6 +593,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The outside check of protocol version 4](testing/checks-of-version-4.md)
 - [The outside check of the archive's schedule, restores and tickets](testing/checks-of-the-schedule-and-restores.md)
 - [The outside check of instalments, dense forms and freight's pure core](testing/checks-of-instalments-and-dense-forms.md)
+- [The outside check of stops, visits in motion, search and roll calls](testing/checks-of-stops-visits-and-roll-calls.md)
 
 ## The baseline
 
