@@ -105,6 +105,10 @@ rules! {
         ListedInvitations,
         /// A closed log names its one successor, and a restore's genesis says which log must name it.
         NamedSuccessors,
+        /// A facility's owner can give a visitor time and free a visitor's time, and a mark can state its own time.
+        VisitsInMotion,
+        /// Freight has private fields, stops and a plan's directions, which release 0.2.0 would drop or refuse.
+        NewFreightFields,
         /// A no-show hides a visit's times of arrival and completion, and does not erase them.
         NoShowsKeepTimes,
         /// A recovery's genesis says that it lost no block only if liars among the salvages cannot have hidden one.
@@ -113,6 +117,8 @@ rules! {
         RowChecksums,
         /// On disk, each file of blocks has a state of the ledger.
         StatesWithBlocks,
+        /// On disk, an archived epoch leaves out what its empty blocks have in common.
+        PackedEpochs,
         /// A run's filter knows a claim by its page as well as by its resource.
         PagedFilters,
         /// Keepers' answers to reads and scans leave out what the reader can work out.
@@ -125,6 +131,8 @@ rules! {
         ChunksSince,
         /// Among many archivists, two snapshots at most are under way, and each keeps its turn while it is inspected.
         PacedSnapshots,
+        /// A shard whose keepers all ignore a roll call gets others at once.
+        RollCalls,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
         /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.
