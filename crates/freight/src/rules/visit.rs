@@ -113,7 +113,14 @@ impl Attempt<'_> {
         space.rest_on(old.grounds());
         let ((span, lane), hold) =
             (candidates.best(), old.hold.filter(|hold| hold.confirmer == Party::Holder));
-        let keeps_claims = survey.lane(&old.door) == Some(lane) && hold == old.hold;
+        let keeps_door = survey.lane(&old.door) == Some(lane);
+        if old.freed.is_some() && keeps_door && Span::of_claim(span) == old.span {
+            return Err(refusal(
+                old,
+                "has that door and time already. To take its mark back, set it to booked",
+            ));
+        }
+        let keeps_claims = keeps_door && hold == old.hold;
         let (taking, kept) = match old.lacks(&space, lane, span).filter(|_| keeps_claims) {
             Some(parts) => (space.take_each(old.id, parts)?, Some(span)),
             None => (self.take_door(survey, space, &candidates, old.id)?, None),
@@ -209,10 +216,21 @@ impl Attempt<'_> {
         Ok(Claims { amendments: list(amendments)?, ..Claims::default() })
     }
 
-    /// Takes the `freed` time whatever the plan now says, since a plan that does not allow it strands the visit as before.
+    /// Takes the `freed` time, and a plan that does not allow it strands the visit as before. But a visit that has freed all of
+    /// its time has no claim left to show what its holder accepted, so the plan must allow that one.
     fn take_anew(&self, story: &Story, placed: &Placed, freed: Span, state: State) -> Result<Claims, Stop> {
         self.require_fresh()?;
         self.check_standing(story, placed, true)?;
+        if freed.start <= placed.span.start {
+            self.depend_on_key(placed.site.resource().plan_key(None));
+            if let Some(why) = (Placed { state: State::Booked, ..placed.clone() }).stranding(self.now) {
+                let why = format!(
+                    "stays {}, since that freed its time, which the plan no longer allows: {why}",
+                    placed.state
+                );
+                return Err(refusal(placed, &why));
+            }
+        }
         let survey = self.survey(placed.site.id(), freed)?;
         let Some((span, lane)) = freed.in_claim().zip(survey.lane(&placed.door)) else {
             return Ok(Claims::default());
