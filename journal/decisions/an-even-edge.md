@@ -43,7 +43,7 @@ The other links were even already, by reading. Peers outside the pool dial their
 
 ## What is left
 
-- **Nothing shows yet that the first rounds get quicker.** The simulation's links cost nothing. The old peak cost a member about a twentieth of a core by arithmetic, so the slow rounds may have another cause. Reads that waited for a handshake are the surer gain.
+- [A later run among 20,000 peers](../measurements/the-peak-at-full-size.md#the-worst-seconds) had no slow first rounds, but had other changes too. **Nothing shows that this one made them quicker.** The simulation's links cost nothing. The old peak cost a member about a twentieth of a core by arithmetic, so the slow rounds may have another cause. Reads that waited for a handshake are the surer gain.
 - The total is unchanged, and grows with members times shards.
 - Just after an edge, each gateway times its new proxies with up to two nonces and nine pings. That makes no link, and is not spread out.
 - This was not run beside real peers of 0.2.0, or behind NAT.
