@@ -1,9 +1,12 @@
 """The arithmetic of scripts/fleetlib, on made-up counters."""
 
 import collections
+import http.server
 import json
 import math
+import os
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -14,7 +17,7 @@ if sys.platform != "linux":
 sys.path.insert(0, str(Path(__file__).parents[1] / "scripts"))
 
 import fleetlib
-from fleetlib import machine, phases, stages, tails
+from fleetlib import machine, meter, phases, stages, tails
 
 BOUNDS = {"0.1": 0.1, "0.2": 0.2, "0.4": 0.4, "1": 1, "10": 10, "+Inf": math.inf}
 
@@ -114,3 +117,22 @@ def test_phases_at_the_same_facilities_each_have_their_own_rate(tmp_path, monkey
     assert asked == sorted(asked, key=lambda op: op["at_ms"])
     by_phase = collections.Counter(op["at_ms"] // 2000 for op in asked)
     assert by_phase == {0: pytest.approx(1000, rel=0.1), 2: pytest.approx(4000, rel=0.1)}
+
+
+@pytest.mark.parametrize("figures", [{}, {"in_pool": True, "shards": []}])
+def test_an_unhealthy_peer_is_read_only_if_it_gives_its_figures(figures: dict[str, object]) -> None:
+    class Peer(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            is_health = self.path == "/v1/health"
+            self.send_response(503 if is_health else 200)
+            self.end_headers()
+            self.wfile.write(json.dumps({"error": "unavailable"} | figures).encode() if is_health else b"harborline_height 7\n")
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Peer) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        peer = {"http": f"http://127.0.0.1:{server.server_port}", "token": "", "pid": os.getpid(), "liar": False}
+        try:
+            reading = meter.read(peer)
+        finally:
+            server.shutdown()
+    assert (reading and reading.role()) == ("members" if figures else None)

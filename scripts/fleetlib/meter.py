@@ -23,8 +23,9 @@ def ask(peer, path):
     try:
         link.request("GET", path, headers={"Authorization": "Bearer " + peer["token"]})
         answer = link.getresponse()
-        # While the log is stuck, health comes with status 503 and all of its figures.
-        return answer.read().decode() if answer.status == 200 or (path, answer.status) == ("/v1/health", 503) else None
+        text = answer.read().decode()
+        # While the log is stuck, health comes with status 503 and all of its figures. Other answers of 503 have only an error.
+        return text if answer.status == 200 or (answer.status == 503 and '"in_pool"' in text) else None
     except (OSError, http.client.HTTPException):
         return None
     finally:
