@@ -209,16 +209,18 @@ async fn the_day_shows_the_mark_and_the_stranding_of_a_visit_that_was_called_for
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stops_cancellation_shows_no_earlier_reason_of_the_owners() {
+async fn a_stops_cancellation_shows_no_earlier_reason_or_move_of_the_owners() {
     let (dock, ..) = Dock::with_an_appointment().await;
     let request = parse(json!({"facility": "F", "start": time(720), "minutes": 60}));
     let put = Box::pin(dock.desks[1].put_stop(("S", "1"), &request, None)).await.unwrap();
     let id = put.value.appointment.unwrap().id;
+    dock.owner_moves(&id, json!({"start": time(780)})).await.unwrap();
     for state in ["arrived", "booked"] {
         dock.marks(&id, json!({"state": state, "reason": "A slip"})).await.unwrap();
     }
     let told =
         Box::pin(dock.desks[1].cancel_stop(("S", "1"), None)).await.unwrap().value.appointment.unwrap();
+    assert_eq!(told, dock.holders(&id).await);
     assert_eq!((told.state, told.reason, dock.holders(&id).await.reason), (State::Cancelled, None, None));
 }
 

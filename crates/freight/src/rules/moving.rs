@@ -121,7 +121,7 @@ impl Placed {
     pub fn cancelled(&self, time: proofs::Time) -> Self {
         match self.hold.filter(|hold| hold.lapse <= time) {
             None => {
-                let remarks = Remarks { reason: None, ..self.remarks.clone() };
+                let remarks = Remarks { reason: None, is_moved_by_owner: false, ..self.remarks.clone() };
                 Self {
                     reason: None,
                     ..self.followed_by(ChangeKind::Cancelled, (State::Cancelled, None), remarks)
