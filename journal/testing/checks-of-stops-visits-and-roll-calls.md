@@ -17,7 +17,7 @@ No door went twice, no stop had two doors, no read was stale, and nothing that w
 | 5 | An owner's move of a no-show to the same place was answered as `moved`, and the log said `unmarked`. It now gets 409 | The same | `motion` |
 | 6 | The answer to a stop's cancellation had `moved_by_owner`, which the log's revision lacks | The same. The fix that the checker proposed for 4 missed this field | `motion` |
 
-The checker's own reading before the runs found none of them. Comparing every field of each answer with the history found the last three. The third appeared only in the fifth and sixth runs of `motion`.
+The checker's own reading before the runs found none of them. Comparing every field of each answer with the history found the last three. Find 3 appeared in only two of the first seven runs of `motion`.
 
 ## Runs before the fixes
 
@@ -33,7 +33,7 @@ These were of an optimized build of about 05a45378. Each ran once.
 | `requests-short`, twice | 9431, 9432 | not counted | 4,924 | 0 |
 | the six scenes of `slow-links` | | | | 0 |
 | `restores_change_nothing`, `sheets_that_race` and `keepers_die_amid_writes` | | | | 0 |
-| seven runs of `motion`, with liars, stalls, wrong clocks and 0.2.0 | 9421 to 9424, and 9427 to 9429 | 133 | 52,210 | finds 1 to 5 |
+| seven runs of `motion`, with liars, stalls, wrong clocks and 0.2.0 | 9421 to 9424, and 9427 to 9429 | 128 | 52,210 | finds 1 to 5 |
 
 ## Runs after the fixes
 
