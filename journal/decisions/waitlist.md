@@ -33,7 +33,7 @@ A cell has the p99 of the whole run in seconds, and then the most callers of one
 | five times for 15 s: goodput in each 5 s, and the p99 from 5 s afterwards | 2,700, 10,600, 9,900; 0.5 | 2,700, 11,800, 9,300; 0.5 |
 
 On 100 real peers, `scripts/gateways stall:500 --seconds 8` served every request and passed `check`, before and after, with a p99 of 0.69 and 0.75 s from 5 s afterwards. Those were single runs at a light load, and the new program was a test build.
-They show only that nothing broke. **No overload was run on real peers.**
+They show only that nothing broke. [A later race](../measurements/the-waitlist-and-kept-dates-raced.md) has a longer stall and an overload on real peers.
 
 ## What each part gave by itself
 
