@@ -120,6 +120,6 @@ The third try now goes as far as 93 seats, from where a fourth still passes any 
 ### Two changed tests, as a second reader saw them
 
 - `a_stall_of_three_seconds_at_seven_tenths_of_capacity_refuses_no_one_and_costs_under_eight` is **an honest expected failure, and weaker than its first draft.** The bound of 8 s for the slowest caller was a new aim, which the system missed on some seeds.
-  Its limit, seed and load were kept, it has a known issue, and it still fails if anyone is refused or the stall's p99 passes 8 s. Nothing bounds the slowest caller now. It meets the aim on its own seed today, which is no fix.
+  Its limit, seed and load were kept, it has a known issue, and it still fails if anyone is refused or the stall's p99 passes 8 s. Nothing bounds the slowest caller now. It meets the aim on its own seed today, which is no fix. The bound has since been made strict again, and the known issue stays for other seeds.
 - `a_flood_is_capped_for_a_window_and_takes_no_room_from_others` is **as strict about the rule.** It makes the same checks with the same 2,048 rows, on version 3 at the real cap and on version 4 at four times 512, so it pins that factor from both sides.
   It does not show that a shard has room for others beside version 4's real 8,192 rows. By its own comment, a shard that has not been folded fills first.

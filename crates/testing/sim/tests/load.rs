@@ -236,7 +236,7 @@ fn a_stall_of_three_seconds_at_seven_tenths_of_capacity_refuses_no_one_and_costs
     assert!(all[4].blocks <= 1, "nothing stalled");
     assert_eq!(turned_away(&all), 0);
     assert_p99(&all[4], ..8000);
-    may_fail(slowest_ms(&all) <= 8000, format!("a caller waited {} ms", slowest_ms(&all)));
+    assert!(slowest_ms(&all) <= 8000, "a caller waited {} ms", slowest_ms(&all));
 }
 
 #[test]
