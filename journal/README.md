@@ -35,7 +35,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [snapshots-at-one-pace](decisions/snapshots-at-one-pace.md) | Inspecting snapshots at one pace and in larger messages, and copies of shards that yield |
 | [the-peaks-scenario](testing/the-peaks-scenario.md) | Races, a newcomer and a loss of power in one run on many machines, with a whole check |
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
-| [words-with-several-meanings](decisions/words-with-several-meanings.md) | Names proposed for them, and those that must stay |
+| [words-with-several-meanings](decisions/words-with-several-meanings.md) | Which meaning kept each word, and the names that must stay |
 | [search-index](decisions/search-index.md) | An index that only proposes, and who made a change |
 | [packed-epochs](decisions/packed-epochs.md) | An empty block in a tenth of the bytes, by guessing its header |
 | [roll-calls](decisions/roll-calls.md) | Replacing a shard's dead keepers in about a minute, on no one's word |

@@ -17,7 +17,7 @@ The findings are of that commit. [What became of them](#what-became-of-them) is 
 | `last_copies.rs` | Two tests gain twins for version 3 | Version 2 is as strict as before, and the twin that wants four offices for each shard is stricter. `under_version_3_laptops_displace_an_office_from_no_shard` took the first moment with eight snapshots and eight shards, so a later displacement passed. It now wants eight shards at every look, until twelve epochs later |
 | `recovery.rs` | A ticket that was never sent may be `unknown`, if the draft names a lost block in its window | The reason is true. **Alone it is weaker than the release,** since it then takes either answer |
 | `successors.rs` | A new test stages a recovery with and without a lost block | It makes up for that: each case allows one answer, for a saved ticket and an unsent one. It does not stage a lost block outside the window |
-| `custody/world.rs` | A keeper that is leaving a shard still has its copy | The reason is true: `node/place.rs` and the feeder go by that list too. No assertion changed, and a new test requires that copies are kept and then freed. This model assumes that a real peer keeps them |
+| `custody/world.rs` | A keeper that is leaving a shard still has its copy | The reason is true: `node/own_entry.rs` and the feeder go by that list too. No assertion changed, and a new test requires that copies are kept and then freed. This model assumes that a real peer keeps them |
 | The block store's lost file | It calls `take_stock`, on real headers | Stricter, with the same assertions. The scrub was fixed to pass it |
 | `evicting.rs` | The visit has begun before it is marked completed, and the flood is later | The assertions are the same, but **the workload changed** with the rule: a sweep now evicts a future visit that was called completed. A new test requires that, by a raw amendment and not by `evict_all` |
 | `allowances.rs` | Real gates answer for honest proxies | The reason is true. Stricter, with the same assertions |

@@ -27,7 +27,7 @@ One tries fewer cases. `a_rivals_later_claim_hides_no_appointment_whenever_it_is
 | Peers outside a large pool are read from before all must be within 8 blocks | They fetch only every 3 s, which is 15 blocks of a busy log | `node/subscription.rs` says and does so, and 882db9df had no such rest. In a pool that is not large no peer is roused, and the test is as it was |
 | The freight checker's 10 s | Seats accept a date that far ahead | `CLOCK_SKEW_MAX` is 10 s. Only a run with liars has the excuse, and 882db9df had no such run of freight |
 | Its unsaved `restored` with no `stranded` | A new feed cannot know what its reader has heard | 882db9df had no unsaved changes. Every saved one is held as it was |
-| A peer's link waits for 1 ms of clients' links | Real links do so | `TURNS_TIME_MAX` in `links/src/turns.rs` is 1 ms |
+| A peer's link waits for 1 ms of clients' links | Real links do so | `TURNS_TIME_MAX` in `links/src/scheduler.rs` is 1 ms |
 | A vote with no pieces is excused after a lost disk | It was checked when it was first sent | The oracle requires that this peer sent that very vote, and lost it from a disk that was tampered with |
 | An old answer to a read with a `min_height` | Its promise and that of reads in a stall cannot both hold | The keys' checker excuses it only if it has its block's true date and was not asked to be `fresh` |
 | `test_openapi.py` | `book_trip` may answer 422, and a malformed batch 200 | 882db9df allowed 422 for all of freight, and had neither operation |

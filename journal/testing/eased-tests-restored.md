@@ -11,7 +11,7 @@ One model made all of these changes and judgements. Others have since [read the 
 | The background had an eighth of the whole machine while any bulk waited. Votes passed all of a machine's bulk, as they had since 882db9df | Connections share the uplink whatever they carry. A vote waits for all that its socket has | Each connection has the four lanes, with the shares of `links::shares`, and a socket that takes writes until it has 64 KB. Under an upload limit it has one short write |
 | Folds had bulk's share | They are in the background lanes | The same |
 | Each peer was told its uplink's speed | Only if `upload_kb_per_s` is set | Only with `--limit-uploads`. Each of the four tests among offices runs both ways |
-| A peer's link waited for one client's message at most (b4e12afd) | It waits for the turns that are out, up to 1 ms of them | It waits for 1 ms of them. The first model, in which a vote waited for every client's link, was not put back: `links/src/turns.rs` exists to prevent that |
+| A peer's link waited for one client's message at most (b4e12afd) | It waits for the turns that are out, up to 1 ms of them | It waits for 1 ms of them. The first model, in which a vote waited for every client's link, was not put back: `links/src/scheduler.rs` exists to prevent that |
 
 The model has no flow control, so a downlink's queue stood for the sender's, and dropped repeats as that would. Only one test still has that. A vote can wait behind a socket's worth at both ends, which is harsher than a real link.
 Routers' buffers and TCP's slow start are still not modelled.

@@ -18,7 +18,7 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
-use crate::queue::{Job, Lane, Report, Times};
+use crate::queue::{Job, Pace, Report, Times};
 use crate::rust::Kind;
 
 const NETWORKS: &str = "HARBORLINE_TEST_NETWORKS";
@@ -83,8 +83,8 @@ fn test(root: &Path, args: &Test) -> Result<()> {
     let lints = cargo(&format!("clippy {WORKSPACE} --all-targets -- --deny warnings"));
     let mut jobs = vec![
         format(),
-        Job::new("lints", Lane::Timed { cores: 1 }, lints),
-        Job::new("examples in comments", Lane::Timed { cores: 1 }, cargo(&format!("test {WORKSPACE} --doc"))),
+        Job::new("lints", Pace::Timed { cores: 1 }, lints),
+        Job::new("examples in comments", Pace::Timed { cores: 1 }, cargo(&format!("test {WORKSPACE} --doc"))),
     ];
     jobs.extend(outside::jobs(root, &mut skipped));
     systems::add_jobs(root, &mut jobs, &mut skipped)?;
@@ -111,7 +111,7 @@ fn test(root: &Path, args: &Test) -> Result<()> {
 }
 
 fn format() -> Job {
-    Job::new("format", Lane::Untimed, cargo("fmt --all --check"))
+    Job::new("format", Pace::Untimed, cargo("fmt --all --check"))
 }
 
 fn take(tests: &mut Vec<(Kind, Job)>, kind: Kind) -> Vec<Job> {

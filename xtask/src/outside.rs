@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::cargo;
-use crate::queue::{Job, Lane};
+use crate::queue::{Job, Pace};
 
 const BROWSER: &str = "HARBORLINE_TEST_BROWSER";
 const BROWSERS: [&str; 4] = ["chromium", "chromium-browser", "google-chrome", "google-chrome-stable"];
@@ -19,7 +19,7 @@ pub const WHEEL: &str = "the Python wheel";
 pub const TESTED_WHEEL: &str = "tested/wheel";
 
 /// A federation, and a browser or a recorder beside it.
-pub const DRIVEN: Lane = Lane::Timed { cores: 2 };
+pub const DRIVEN: Pace = Pace::Timed { cores: 2 };
 
 /// The jobs that this machine can run. What it cannot is added to `skipped`.
 pub fn jobs(root: &Path, skipped: &mut Vec<String>) -> Vec<Job> {
@@ -59,7 +59,7 @@ pub fn jobs(root: &Path, skipped: &mut Vec<String>) -> Vec<Job> {
         tests.envs(browser.as_ref().map(|browser| (BROWSER, browser)));
         Job::new(format!("tests/{file}"), DRIVEN, tests).after("the Python package")
     };
-    let step = |name, command| Job::new(name, Lane::Timed { cores: 1 }, command);
+    let step = |name, command| Job::new(name, Pace::Timed { cores: 1 }, command);
     let mut jobs = vec![
         step("a virtual environment", make),
         step("Python's tools", pip("-r tests/requirements.txt")).after("a virtual environment"),

@@ -1,6 +1,6 @@
 //! Runs commands side by side, longest first, as cores come free.
 //!
-//! There are two lanes. Jobs that wait on real clocks share the machine's cores between them. Jobs that only compute
+//! There are two paces. Jobs that wait on real clocks share the machine's cores between them. Jobs that only compute
 //! run at a low priority, in what the others leave idle, so they cannot make a real peer miss a deadline.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ const NOTICES: [&str; 2] = ["SKIPPED: ", "known issue "];
 const SLOW: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum Pace {
     /// The job has deadlines, and keeps about this many cores for itself.
     Timed { cores: usize },
     /// The job gives the same result however slowly it runs.
@@ -26,7 +26,7 @@ pub enum Lane {
 pub struct Job {
     pub name: String,
     pub command: Command,
-    pub lane: Lane,
+    pub pace: Pace,
     /// The jobs that must have passed first.
     pub after: Vec<&'static str>,
 }
@@ -43,8 +43,8 @@ pub struct Report {
 }
 
 impl Job {
-    pub fn new(name: impl Into<String>, lane: Lane, command: Command) -> Self {
-        Self { name: name.into(), command, lane, after: Vec::new() }
+    pub fn new(name: impl Into<String>, pace: Pace, command: Command) -> Self {
+        Self { name: name.into(), command, pace, after: Vec::new() }
     }
 
     pub fn after(mut self, earlier: &'static str) -> Self {
@@ -54,7 +54,7 @@ impl Job {
 
     /// What it printed, as an error if it failed.
     fn run(&mut self) -> Result<String, String> {
-        let mut niced = (self.lane == Lane::Untimed && cfg!(unix)).then(|| nicely(&self.command));
+        let mut niced = (self.pace == Pace::Untimed && cfg!(unix)).then(|| nicely(&self.command));
         let ran = niced.as_mut().unwrap_or(&mut self.command).stdin(Stdio::null()).output();
         let ran = ran.map_err(|why| format!("cannot run {:?}: {why}", self.command))?;
         let said = String::from_utf8_lossy(&[ran.stdout, ran.stderr].concat()).into_owned();
@@ -79,7 +79,7 @@ fn nicely(command: &Command) -> Command {
     nice
 }
 
-impl Lane {
+impl Pace {
     /// Which budget it draws on, and how much. A job that wants more cores than there are runs alone.
     fn charge(self, cores_max: usize) -> (usize, usize) {
         match self {
@@ -115,28 +115,28 @@ impl Report {
         waiting.sort_by_key(|job| std::cmp::Reverse((awaited.contains(&&*job.name), times.0.get(&job.name))));
         let (mut free, mut running, (ended, endings)) = ([cores; 2], 0, mpsc::channel());
         loop {
-            // A job that does not fit holds back the shorter ones of its lane, or it might never get its cores.
+            // A job that does not fit holds back the shorter ones of its pace, or it might never get its cores.
             let mut is_full = [false; 2];
             let can_start = |job: &mut Job| {
-                let (lane, charge) = job.lane.charge(cores);
+                let (pace, charge) = job.pace.charge(cores);
                 if job.after.iter().any(|earlier| !self.passed.contains_key(*earlier)) {
                     return false;
                 }
-                is_full[lane] |= free[lane] < charge;
-                free[lane] -= if is_full[lane] { 0 } else { charge };
-                !is_full[lane]
+                is_full[pace] |= free[pace] < charge;
+                free[pace] -= if is_full[pace] { 0 } else { charge };
+                !is_full[pace]
             };
             for mut job in waiting.extract_if(.., can_start) {
                 let (ended, start) = (ended.clone(), Instant::now());
                 running += 1;
-                thread::spawn(move || _ = ended.send((job.run(), start.elapsed(), job.name, job.lane)));
+                thread::spawn(move || _ = ended.send((job.run(), start.elapsed(), job.name, job.pace)));
             }
             if running == 0 {
                 return self.failed.extend(waiting.into_iter().map(|job| job.name + ", which was not run"));
             }
-            let (result, took, name, lane) = endings.recv().expect("this function holds a sender");
-            let (lane, charge) = lane.charge(cores);
-            (free[lane], running) = (free[lane] + charge, running - 1);
+            let (result, took, name, pace) = endings.recv().expect("this function holds a sender");
+            let (pace, charge) = pace.charge(cores);
+            (free[pace], running) = (free[pace] + charge, running - 1);
             self.note(name, took, result);
         }
     }
@@ -163,19 +163,19 @@ impl Report {
 mod tests {
     use super::*;
 
-    fn job(name: &str, lane: Lane, script: &str) -> Job {
+    fn job(name: &str, pace: Pace, script: &str) -> Job {
         let mut command = Command::new("sh");
         command.args(["-c", script]);
-        Job::new(name, lane, command)
+        Job::new(name, pace, command)
     }
 
     #[test]
     fn a_failure_stops_only_the_jobs_that_need_it_and_those_count_as_failed() {
         let jobs = vec![
-            job("needs bad", Lane::Untimed, "true").after("bad").after("good"),
-            job("bad", Lane::Untimed, "false"),
-            job("needs good", Lane::Timed { cores: 99 }, "true").after("good"),
-            job("good", Lane::Timed { cores: 1 }, "true"),
+            job("needs bad", Pace::Untimed, "true").after("bad").after("good"),
+            job("bad", Pace::Untimed, "false"),
+            job("needs good", Pace::Timed { cores: 99 }, "true").after("good"),
+            job("good", Pace::Timed { cores: 1 }, "true"),
         ];
         let mut report = Report::default();
         report.run(jobs, &Times::default(), 2);
@@ -188,7 +188,7 @@ mod tests {
         let log = std::env::temp_dir().join(format!("harborline-queue-{}", std::process::id()));
         let logged = |name| {
             let script = format!("echo {name} >>{log:?}; sleep 0.1; echo {name} >>{log:?}");
-            job(name, Lane::Timed { cores: 2 }, &script)
+            job(name, Pace::Timed { cores: 2 }, &script)
         };
         Report::default().run(["a", "b", "c"].map(logged).into(), &Times::parse("30 b\n90 c\n"), 3);
         let order = std::fs::read_to_string(&log).unwrap();

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-use crate::queue::{Job, Lane};
+use crate::queue::{Job, Pace};
 use crate::{WORKSPACE, cargo, output};
 
 /// A siege keeps this many cores busy.
@@ -38,11 +38,11 @@ impl Kind {
         }
     }
 
-    fn lane(self) -> Lane {
+    fn pace(self) -> Pace {
         match self {
-            Self::Simulation => Lane::Untimed,
-            Self::Quick | Self::Federation => Lane::Timed { cores: 1 },
-            Self::Siege | Self::Exhaustion => Lane::Timed { cores: SIEGE_CORES },
+            Self::Simulation => Pace::Untimed,
+            Self::Quick | Self::Federation => Pace::Timed { cores: 1 },
+            Self::Siege | Self::Exhaustion => Pace::Timed { cores: SIEGE_CORES },
         }
     }
 }
@@ -66,7 +66,7 @@ pub fn tests(root: &Path) -> Result<Vec<(Kind, Job)>> {
             let (kind, mut command) = (Kind::of(&package, program, &test), Command::new(executable));
             command.args(["--exact", &test]).current_dir(dir);
             let program = if target == "test" { program } else { target };
-            tests.push((kind, Job::new(format!("{package}/{program} {test}"), kind.lane(), command)));
+            tests.push((kind, Job::new(format!("{package}/{program} {test}"), kind.pace(), command)));
         }
     }
     Ok(tests)

@@ -8,7 +8,7 @@ use anyhow::Result;
 use crate::cargo;
 use crate::dist::{WINDOWS, has_target, lacks, lacks_for_packages, lacks_for_windows};
 use crate::outside::{WHEEL, target};
-use crate::queue::{Job, Lane};
+use crate::queue::{Job, Pace};
 
 const MACOS: &str = "aarch64-apple-darwin";
 const FOR_WINDOWS: &str = "the build for Windows";
@@ -42,7 +42,7 @@ pub fn add_jobs(root: &Path, jobs: &mut Vec<Job>, skipped: &mut Vec<String>) -> 
     let mut packages = Command::new(std::env::current_exe()?);
     packages.args(["dist", "--tested"]);
 
-    let job = |name, command| Job::new(name, Lane::Untimed, command);
+    let job = |name, command| Job::new(name, Pace::Untimed, command);
     // Cargo runs the builds of one profile one at a time, and the longest test waits for this one.
     let later = |job: Job| if lacks_for_windows().is_empty() { job.after(FOR_WINDOWS) } else { job };
     jobs.extend([

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::outside::{DRIVEN, target};
-use crate::queue::{Job, Lane};
+use crate::queue::{Job, Pace};
 
 const TOOLS: &str = "TypeScript's tools";
 
@@ -23,8 +23,8 @@ pub fn jobs(root: &Path, skipped: &mut Vec<String>) -> Vec<Job> {
         return Vec::new();
     }
     vec![
-        Job::new(TOOLS, Lane::Untimed, npm("ci --ignore-scripts --no-audit --no-fund")),
-        Job::new("lints of the TypeScript client", Lane::Untimed, npm("run lint")).after(TOOLS),
+        Job::new(TOOLS, Pace::Untimed, npm("ci --ignore-scripts --no-audit --no-fund")),
+        Job::new("lints of the TypeScript client", Pace::Untimed, npm("run lint")).after(TOOLS),
         Job::new("the TypeScript client", DRIVEN, npm("test")).after(TOOLS),
     ]
 }

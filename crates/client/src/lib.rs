@@ -61,7 +61,7 @@ pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::history::Written;
 pub use read::range::NameRange;
 pub use read::registry::NoOneBroker;
-pub use read::watch::{Changes, Displaced, Watch, Witness};
+pub use read::watch::{ChangeProof, Changes, Displaced, Watch};
 pub use read::{At, Listing, Rows};
 pub use rpc::meter::{
     REPLAY_WORDS, count_fetched, is_replay, note_retry_after, on_behalf, with_commits, with_has_sent,

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
-use links::{Event, Fault, Lane, Links};
+use links::{Channel, Event, Fault, Links};
 use proofs::{Contact, PeerKey, SecretKey, Time, codec};
 use protocol::wire::Message;
 
@@ -108,7 +108,7 @@ impl Transport for Network {
             self.links.learn(to.clone());
         }
         // Whatever the message, a link that has shown no pass waits its turn among the strangers'.
-        let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
+        let lane = if matches!(message, Message::Submit { .. }) { Channel::Bulk } else { Channel::Urgent };
         self.links.send_with_credentials(&to.key, lane, codec::encode(&message).into());
     }
 

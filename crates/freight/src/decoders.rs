@@ -15,7 +15,7 @@ use crate::model::time::{Minute, Span};
 use crate::model::{old_keys, sealing};
 use crate::ops::batch::WEEKS_MAX;
 use crate::replay::frozen::{self, Recorded};
-use crate::replay::run::Run;
+use crate::replay::run::CheckedTrailerRun;
 use crate::rules::order::Order;
 use crate::sheet::reader::read_sheet;
 use crate::sheet::row::weeks_later;
@@ -61,7 +61,7 @@ pub fn row(row: &Row, start: &str) -> bool {
     _ = plan.as_ref().map(|plan| plan.earlier_clocks.shift(&plan.schedule, at, proofs::Time(0)));
     plan.is_some_and(|plan| try_to_book(&plan.schedule, start, plan.schedule.plan.slot_minutes))
         | Recorded::parse(row).map(|old| old.cells()).is_some()
-        | Run::parse(row).is_some()
+        | CheckedTrailerRun::parse(row).is_some()
         | frozen::parse_cell(&facility(), row).is_some()
         | Booked::parse(row).is_some()
         | MovedTo::parse(row).is_some()

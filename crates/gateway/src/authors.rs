@@ -23,7 +23,7 @@ const UNWRITTEN_MAX: usize = 100_000;
 const CACHE_BYTES: usize = 1 << 20;
 
 /// A transaction's height, and its place in that block.
-type Place = (u64, u32);
+type LogPosition = (u64, u32);
 
 pub struct Authors {
     file: PathBuf,
@@ -31,7 +31,7 @@ pub struct Authors {
     table: String,
     /// Opened by the first name.
     database: Mutex<Option<Arc<Database>>>,
-    unwritten: Mutex<BTreeMap<Place, Arc<str>>>,
+    unwritten: Mutex<BTreeMap<LogPosition, Arc<str>>>,
     was_added: Notify,
 }
 
@@ -49,7 +49,7 @@ impl Authors {
         }
     }
 
-    fn table(&self) -> TableDefinition<'_, Place, &'static str> {
+    fn table(&self) -> TableDefinition<'_, LogPosition, &'static str> {
         TableDefinition::new(&self.table)
     }
 
@@ -89,7 +89,7 @@ impl Authors {
         }
     }
 
-    fn find(&self, place: Place) -> Option<String> {
+    fn find(&self, place: LogPosition) -> Option<String> {
         if let Some(name) = self.unwritten.lock().get(&place) {
             return Some(name.to_string());
         }

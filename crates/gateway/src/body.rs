@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use proofs::transaction::TRANSACTION_BYTES_MAX;
 use serde::de::DeserializeOwned;
 
-use super::grant::Grant;
+use super::credential::Credential;
 use super::once::Once;
 use super::refusal::Refusal;
 use super::shares::Share;
@@ -72,7 +72,8 @@ pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
         false => Refusal::bad("the body was cut short: send it again"),
     };
     // A sender can hold its body back for as long as it likes, so a token must still be good at the last byte.
-    let revoked = request.extensions().get::<Grant>().map(|grant| grant.revoked.clone()).unwrap_or_default();
+    let revoked =
+        request.extensions().get::<Credential>().map(|grant| grant.revoked.clone()).unwrap_or_default();
     let room = request.extensions().get::<Room>().cloned();
     let fits = |bytes| room.as_ref().is_none_or(|room| room.lock().grow(bytes, BODIES_BYTES_MAX));
     let mut chunks = pin!(request.into_body().into_data_stream().take_until(revoked.cancelled()));

@@ -11,7 +11,7 @@ use axum::http::header::{
 };
 use axum::routing::get;
 
-use crate::grant::digest;
+use crate::credential::digest;
 
 /// Rivals write what the pages show. With trusted types on and none defined, no text can become markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \

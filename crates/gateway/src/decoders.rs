@@ -15,7 +15,8 @@ pub fn head(bytes: &[u8]) -> bool {
         }
         Query::<::freight::Search>::try_from_uri(&uri).is_ok()
     };
-    let is_token = |value| crate::grant::bearer(&HeaderMap::from_iter([(AUTHORIZATION, value)])).is_some();
+    let is_token =
+        |value| crate::credential::bearer(&HeaderMap::from_iter([(AUTHORIZATION, value)])).is_some();
     Uri::try_from(bytes).is_ok_and(is_query)
         | HeaderValue::from_bytes(bytes).is_ok_and(is_token)
         | crate::delivery::wait_in(&String::from_utf8_lossy(bytes), Timestamp::UNIX_EPOCH).is_some()

@@ -14,8 +14,8 @@ use futures::{StreamExt, stream};
 
 use super::body::{BODIES_BYTES_MAX, Room};
 use super::calendar::{self, UrlToken};
-use super::door::Caller;
-use super::grant::{Scope, bearer};
+use super::credential::{Scope, bearer};
+use super::listener::Caller;
 use super::memory::{PIECE_BYTES, paid_until_sent, paid_while_made};
 use super::refusal::Refusal;
 use super::shapes::Problem;

@@ -10,8 +10,8 @@ use protocol::keeper::Progress;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::forecast::DaysLeft;
 use super::reads::{STUCK_AFTER, status_of};
+use super::room_left::DaysLeft;
 use super::shapes::{Status, Stuck};
 use super::{Gateway, Shared};
 

@@ -10,7 +10,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::runtime::Handle;
 
-use super::door::Caller;
+use super::listener::Caller;
 use super::{Gateway, Shared, dates, metrics, parameters, streams, unsettled, workers};
 
 /// Around every route, and requests that match none.

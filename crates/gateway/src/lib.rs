@@ -9,22 +9,21 @@ mod authors;
 mod body;
 pub mod calendar;
 mod console;
+mod credential;
 pub mod cursor;
 pub mod dates;
 pub mod decoders;
 mod delivery;
-mod door;
 pub mod drain;
-pub mod forecast;
 pub mod freight;
 pub mod governance;
-mod grant;
 mod guard;
 pub mod health;
 pub mod history;
 mod host;
 pub mod https;
 mod layers;
+mod listener;
 mod listeners;
 mod memory;
 mod metrics;
@@ -33,6 +32,7 @@ mod parameters;
 pub mod range;
 mod reads;
 mod refusal;
+pub mod room_left;
 mod rules;
 pub mod shapes;
 mod shares;
@@ -112,7 +112,7 @@ pub struct Gateway {
     webhooks: Webhooks,
     webhook_proxy: Option<WebhookProxy>,
     listeners: listeners::Listeners,
-    forecast: forecast::Forecast,
+    forecast: room_left::RoomLeft,
     metrics: Metrics,
     config: client::Config,
     client: OnceCell<Client>,
@@ -187,12 +187,12 @@ impl Gateway {
         workers.handle().spawn(gateway.authors.clone().keep());
         let from_disk = [gateway.tokens.digests(), webhooks::digests(&gateway)].concat();
         workers.handle().spawn(revocations::keep_logged(gateway.clone(), from_disk));
-        tokio::spawn(forecast::keep(gateway.clone()));
+        tokio::spawn(room_left::keep(gateway.clone()));
         listeners::open(&gateway, &router).await;
         workers.handle().spawn(freight::lease::hold(gateway.clone()));
         workers.handle().spawn(freight::index::resume(gateway.clone()));
         tokio::spawn(health::log_stalls(gateway.clone()));
-        door::serve(loopback, None, router, gateway.drain()).await;
+        listener::serve(loopback, None, router, gateway.drain()).await;
     }
 
     /// The client, once [`Self::floor`] is past every height that this gateway can have shown before it started.

@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 
 use super::https::{Certificate, Https};
 use super::socket::Socket;
-use super::{Gateway, door};
+use super::{Gateway, listener};
 
 const RETRY_GAP: Duration = Duration::from_secs(2);
 
@@ -101,7 +101,9 @@ impl Optional {
     async fn open(self, gateway: &Gateway, router: Router) -> Result<Option<BoxFuture<'static, ()>>> {
         let (home, drain) = (&gateway.home, gateway.drain());
         if self == Self::Socket {
-            return Ok(Socket::listen(home)?.map(|socket| door::serve(socket, None, router, drain).boxed()));
+            return Ok(
+                Socket::listen(home)?.map(|socket| listener::serve(socket, None, router, drain).boxed())
+            );
         }
         let Some(https) = Https::read(home)? else { return Ok(None) };
         let certificate = Arc::new(Certificate::open(home, &https)?);
@@ -109,6 +111,6 @@ impl Optional {
         let listener = listener.with_context(|| format!("cannot listen on {}", https.listen))?;
         _ = gateway.listeners.certificate.set(certificate.clone());
         tracing::info!(https = https.url(), "listening");
-        Ok(Some(door::serve(listener, Some(certificate), router, drain).boxed()))
+        Ok(Some(listener::serve(listener, Some(certificate), router, drain).boxed()))
     }
 }

@@ -74,7 +74,7 @@ pub struct Status {
     pub room_warning: Option<String>,
     #[serde(default)]
     #[schema(required)]
-    pub days_left: super::forecast::DaysLeft,
+    pub days_left: super::room_left::DaysLeft,
     /// The shards that it is to keep.
     pub shards: Vec<u16>,
     /// The shards that no present keeper has, as far as a member of the pool can tell. Any other peer lists none.

@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use client::{Ending, Kind};
 use serde_json::json;
 
-use super::door::Caller;
-use super::grant::Scope;
+use super::credential::Scope;
+use super::listener::Caller;
 use super::once::HEADER;
 use super::refusal::Refusal;
 use super::shapes::Answer;

@@ -25,9 +25,9 @@ use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::body::Body;
+use super::credential::{Credential, Revoked, check_name, digest};
 use super::cursor::tag;
 use super::delivery::{self, Failure, Message};
-use super::grant::{Grant, Revoked, check_name, digest};
 use super::refusal::Refusal;
 use super::stored::Stored;
 use super::{Gateway, Reply, Shared};
@@ -209,7 +209,7 @@ async fn block_at(gateway: &Gateway, height: Height) -> Result<BlockId, Refusal>
 /// Returns their digests.
 pub fn take_revoked(
     all: &mut BTreeMap<String, Subscription>,
-    gone: &[Grant],
+    gone: &[Credential],
     is_revoked: impl Fn(&str) -> bool,
 ) -> Vec<String> {
     let has_lost_maker = |to: &Subscription| match &to.maker {
@@ -540,7 +540,7 @@ pub async fn list_webhooks(State(gateway): Shared) -> Json<WebhookList> {
 #[utoipa::path(post, path = "/v1/webhooks", request_body = NewWebhook, responses((status = 200, description = "The webhook, with its secret", body = Webhook)))]
 pub async fn add_webhook(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     Body(NewWebhook { name, url, facility }): Body<NewWebhook>,
 ) -> Reply<Webhook> {
     check_name(&name)?;
@@ -580,7 +580,7 @@ pub async fn add_webhook(
 #[utoipa::path(post, path = "/v1/webhooks/{name}/rotate", responses((status = 200, description = "The webhook, with its new secret", body = Webhook)))]
 pub async fn rotate_webhook(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     Path(name): Path<String>,
 ) -> Reply<Webhook> {
     let to = change(&gateway, &name, |to| to.rotate(home::now().0))?;
@@ -600,7 +600,7 @@ pub async fn resume_webhook(State(gateway): Shared, Path(name): Path<String>) ->
 #[utoipa::path(delete, path = "/v1/webhooks/{name}", responses((status = 200, description = "The webhook that was removed", body = Revoked<Webhook>)))]
 pub async fn remove_webhook(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     Path(name): Path<String>,
 ) -> Reply<Revoked<Webhook>> {
     let removed = gateway.webhooks.change(|all| all.remove(&name).ok_or_else(|| no_webhook(&name)))?;

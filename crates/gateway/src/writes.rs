@@ -12,7 +12,7 @@ use proofs::{FederationId, Folder, Genesis, Hash, Height, Key, Position};
 use protocol::recovery::{inherited, search_inherited};
 
 use super::body::Body;
-use super::grant::{Grant, Scope};
+use super::credential::{Credential, Scope};
 use super::once::Once;
 use super::refusal::{Refusal, mark_replay};
 use super::shapes::{self, Addition, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
@@ -30,7 +30,7 @@ struct Call {
 #[utoipa::path(post, path = "/v1/transactions", params(Once), request_body = Transaction, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn transact(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     headers: HeaderMap,
     Body(body): Body<Transaction>,
 ) -> Reply<Answer> {
@@ -73,7 +73,7 @@ pub async fn transact(
 #[utoipa::path(post, path = "/v1/additions", params(Once), request_body = Addition, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn add(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     headers: HeaderMap,
     Body(body): Body<Addition>,
 ) -> Reply<Answer> {
@@ -100,7 +100,7 @@ pub async fn add(
 #[utoipa::path(post, path = "/v1/bookings", params(Once), request_body = Booking, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn book(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     headers: HeaderMap,
     Body(body): Body<Booking>,
 ) -> Reply<Answer> {
@@ -163,7 +163,7 @@ pub async fn book(
 #[utoipa::path(post, path = "/v1/moves", params(Once), request_body = Move, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn move_booking(
     gateway: Shared,
-    by: Extension<Grant>,
+    by: Extension<Credential>,
     headers: HeaderMap,
     Body(body): Body<Move>,
 ) -> Reply<Answer> {
@@ -176,7 +176,7 @@ pub async fn move_booking(
 #[utoipa::path(post, path = "/v1/releases", params(Once), request_body = Held, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn release(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     headers: HeaderMap,
     Body(body): Body<Held>,
 ) -> Reply<Answer> {
@@ -304,14 +304,14 @@ fn lost(height: Height, is_keyed: bool) -> Refusal {
     Refusal(Kind::Mismatch, why)
 }
 
-fn won(by: &Grant, held: Held) -> Result<Won, Refusal> {
+fn won(by: &Credential, held: Held) -> Result<Won, Refusal> {
     let keys = shapes::keys(&held.keys)?;
     check_writable(by, &keys)?;
     Ok(Won { keys, value: held.value.into_value()? })
 }
 
 /// What a token did to a marker, or to a key that says who owns a facility or a run, would long outlast its revocation.
-fn check_writable<'a>(by: &Grant, keys: impl IntoIterator<Item = &'a Key>) -> Result<(), Refusal> {
+fn check_writable<'a>(by: &Credential, keys: impl IntoIterator<Item = &'a Key>) -> Result<(), Refusal> {
     for key in keys {
         if client::is_marker(key) {
             return Err(Refusal::bad(format!(
@@ -453,14 +453,14 @@ impl Answer {
         }
     }
 
-    /// Ends `deed` with where it was certified.
-    fn says(self, result: Ending, deed: String) -> Self {
+    /// Ends `what` with where it was certified.
+    fn says(self, result: Ending, what: String) -> Self {
         let message = match self.height {
-            Some(0) => format!("{deed} by an earlier request, before this log began."),
+            Some(0) => format!("{what} by an earlier request, before this log began."),
             Some(height) if self.repeat => {
-                format!("{deed} by an earlier request, certified at height {height}.")
+                format!("{what} by an earlier request, certified at height {height}.")
             }
-            Some(height) => format!("{deed}, certified at height {height}."),
+            Some(height) => format!("{what}, certified at height {height}."),
             None => "There was nothing to write.".into(),
         };
         Self { result, message, ..self }

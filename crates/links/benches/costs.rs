@@ -4,7 +4,7 @@ use std::future::ready;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use harborline_links::{Config, Event, Lane, Links, Listener};
+use harborline_links::{Channel, Config, Event, Links, Listener};
 use proofs::{Contact, FederationId, Hash, SecretKey};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -47,7 +47,7 @@ async fn main() {
     let (cpu, pages) = (cpu_s(), process("statm", 1));
     for client in &clients {
         client.learn(contact.clone());
-        client.send(&contact.key, Lane::Urgent, "vote".into());
+        client.send(&contact.key, Channel::Urgent, "vote".into());
         heard_votes.recv().await;
     }
     let (us, kib) = ((cpu_s() - cpu) * 1e6 / 2000.0, (process("statm", 1) - pages) * 4.0 / 2000.0);
@@ -57,7 +57,7 @@ async fn main() {
     let (cpu, mut tick) = (cpu_s(), tokio::time::interval(Duration::from_millis(1)));
     for _ in 0..3000 {
         tick.tick().await;
-        (0..30).for_each(|_| client.send(&contact.key, Lane::Urgent, vec![0; 300].into()));
+        (0..30).for_each(|_| client.send(&contact.key, Channel::Urgent, vec![0; 300].into()));
     }
     println!("30,000 messages of 300 bytes a second: {:.1} µs each", (cpu_s() - cpu) * 1e6 / 90_000.0);
 
@@ -65,9 +65,9 @@ async fn main() {
     let (cpu, start, fold) = (cpu_s(), Instant::now(), Bytes::from(vec![0; 8 << 20]));
     let (before, mut waits) = (peer.counters().received_bytes, Vec::new());
     for sent in 0..256 {
-        client.send(&contact.key, Lane::Bulk, fold.clone());
+        client.send(&contact.key, Channel::Bulk, fold.clone());
         let asked = Instant::now();
-        client.send(&contact.key, Lane::Urgent, "vote".into());
+        client.send(&contact.key, Channel::Urgent, "vote".into());
         heard_votes.recv().await;
         waits.push(asked.elapsed());
         until(|| peer.counters().received_bytes - before >= sent * fold.len() as u64).await;

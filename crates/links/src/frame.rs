@@ -1,4 +1,4 @@
-//! Five lanes of messages on one stream of bytes.
+//! Five channels of messages on one stream of bytes.
 //!
 //! A message travels as fragments, so an urgent one waits for at most one write of bulk. A fragment's header is
 //! a byte of flags and a two-byte length. Nothing announces a message's size, so a receiver never holds memory
@@ -11,23 +11,23 @@ use std::time::Instant;
 use bytes::{Buf, Bytes};
 
 use crate::spare::{MARKS_MAX, Stamp};
-use crate::{Fault, LANES, Lane};
+use crate::{CHANNELS, Channel, Fault};
 
 const HEADER_BYTES: usize = 3;
-/// Each lane's flags.
-const LANE_FLAGS: [u8; LANES] = [0, 1, 4, 5, 8];
+/// Each channel's flags.
+const CHANNEL_FLAGS: [u8; CHANNELS] = [0, 1, 4, 5, 8];
 const LAST: u8 = 2;
 const MARK_FLAGS: u8 = 16;
 /// In place of a length, an echo has a [`Stamp`].
 const ECHO_FLAGS: u8 = 17;
 
-/// The most that a lane may put into one write.
+/// The most that a channel may put into one write.
 pub const TURN_BYTES: usize = u16::MAX as usize;
-/// Bulk has this many times a background lane's share of a write.
+/// Bulk has this many times a background channel's share of a write.
 pub const BACKGROUND_PARTS: usize = 4;
 
-/// What each lane may put into a write that has up to this much bulk, while the spare lane's window has this much room.
-pub fn shares(bulk_bytes: usize, spare_bytes: usize) -> [usize; LANES] {
+/// What each channel may put into a write that has up to this much bulk, while the spare channel's window has this much room.
+pub fn shares(bulk_bytes: usize, spare_bytes: usize) -> [usize; CHANNELS] {
     let background_bytes = bulk_bytes.div_ceil(BACKGROUND_PARTS);
     [TURN_BYTES, bulk_bytes, background_bytes, background_bytes, background_bytes.min(spare_bytes)]
 }
@@ -52,27 +52,27 @@ pub struct Signals {
 
 /// The messages that a connection has taken from its queues and not yet written in full.
 #[derive(Default)]
-pub struct Outgoing([VecDeque<Bytes>; LANES]);
+pub struct Outgoing([VecDeque<Bytes>; CHANNELS]);
 
 impl Outgoing {
-    pub fn lane(&mut self, lane: Lane) -> &mut VecDeque<Bytes> {
-        &mut self.0[lane as usize]
+    pub fn channel(&mut self, channel: Channel) -> &mut VecDeque<Bytes> {
+        &mut self.0[channel as usize]
     }
 
-    pub fn bytes_in(&self, lane: Lane) -> usize {
-        self.0[lane as usize].iter().map(Bytes::len).sum()
+    pub fn bytes_in(&self, channel: Channel) -> usize {
+        self.0[channel as usize].iter().map(Bytes::len).sum()
     }
 
-    /// The bytes of the next write, which are none if nothing is in hand. Each lane has a share of every write, so none
+    /// The bytes of the next write, which are none if nothing is in hand. Each channel has a share of every write, so none
     /// can starve another. Votes wait for the whole of a write.
-    pub fn next_write(&mut self, shares: [usize; LANES]) -> Vec<u8> {
+    pub fn next_write(&mut self, shares: [usize; CHANNELS]) -> Vec<u8> {
         let bytes = self.0.iter().flatten().map(|message| HEADER_BYTES + message.len().min(TURN_BYTES));
         let mut write = Vec::with_capacity(bytes.sum());
-        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(shares) {
+        for ((messages, channel_flag), mut room) in self.0.iter_mut().zip(CHANNEL_FLAGS).zip(shares) {
             while let Some(message) = messages.front_mut().filter(|_| room > 0) {
                 let len = message.len().min(room);
                 let last = len == message.len();
-                write.push(lane_flag | if last { LAST } else { 0 });
+                write.push(channel_flag | if last { LAST } else { 0 });
                 write.extend((len as u16).to_le_bytes());
                 write.extend_from_slice(&message[..len]);
                 message.advance(len);
@@ -93,8 +93,8 @@ pub struct Incoming {
     header: [u8; HEADER_BYTES],
     header_len: usize,
     fragment_bytes_left: usize,
-    unfinished: [Vec<u8>; LANES],
-    began: [Option<Instant>; LANES],
+    unfinished: [Vec<u8>; CHANNELS],
+    began: [Option<Instant>; CHANNELS],
     signals: Signals,
 }
 
@@ -118,11 +118,11 @@ impl Incoming {
                 self.take_signal()?;
                 continue;
             }
-            let Some(lane) = LANE_FLAGS.iter().position(|lane| *lane == flags & !LAST) else {
+            let Some(channel) = CHANNEL_FLAGS.iter().position(|channel| *channel == flags & !LAST) else {
                 return Err(Fault::Misbehaved("it sent a malformed fragment"));
             };
             let (held, coming) = (self.unfinished_bytes(), self.fragment_bytes_left);
-            let message = &mut self.unfinished[lane];
+            let message = &mut self.unfinished[channel];
             if message.len() + coming > bytes_max || held + coming > bytes_max.saturating_mul(2) {
                 return Err(Fault::Misbehaved("it sent a message that is too long"));
             }
@@ -136,7 +136,7 @@ impl Incoming {
             self.header_len = 0;
             if flags & LAST != 0 {
                 messages.push(mem::take(message).into());
-                self.began[lane] = None;
+                self.began[channel] = None;
             }
         }
     }
@@ -157,10 +157,10 @@ impl Incoming {
         mem::take(&mut self.signals)
     }
 
-    /// When the oldest unfinished message was first seen here. Finishing others in other lanes does not change that.
+    /// When the oldest unfinished message was first seen here. Finishing others in other channels does not change that.
     pub fn unfinished_since(&mut self, now: Instant) -> Option<Instant> {
-        let lanes = self.unfinished.iter().zip(&mut self.began).filter(|(message, _)| !message.is_empty());
-        lanes.map(|(_, began)| *began.get_or_insert(now)).min()
+        let channels = self.unfinished.iter().zip(&mut self.began).filter(|(message, _)| !message.is_empty());
+        channels.map(|(_, began)| *began.get_or_insert(now)).min()
     }
 
     pub fn unfinished_bytes(&self) -> usize {
@@ -178,30 +178,30 @@ mod tests {
     #[test]
     fn an_urgent_message_overtakes_bulk_that_has_begun() {
         let (mut outgoing, mut incoming, mut heard) = (Outgoing::default(), Incoming::default(), Vec::new());
-        outgoing.lane(Lane::Bulk).push_back(vec![0; 10 * TURN_BYTES].into());
+        outgoing.channel(Channel::Bulk).push_back(vec![0; 10 * TURN_BYTES].into());
         incoming.feed(&outgoing.next_write(shares(TURN_BYTES, usize::MAX)), usize::MAX, &mut heard).unwrap();
-        outgoing.lane(Lane::Urgent).push_back("vote".into());
+        outgoing.channel(Channel::Urgent).push_back("vote".into());
         incoming.feed(&outgoing.next_write(shares(TURN_BYTES, usize::MAX)), usize::MAX, &mut heard).unwrap();
         assert_eq!(heard, ["vote"]);
     }
 
     #[test]
-    fn no_lane_waits_for_a_long_message_in_the_background() {
+    fn no_channel_waits_for_a_long_message_in_the_background() {
         let (mut outgoing, mut incoming, mut heard) = (Outgoing::default(), Incoming::default(), Vec::new());
-        outgoing.lane(Lane::background(1 << 20)).push_back(vec![0; 1 << 20].into());
-        outgoing.lane(Lane::background(4)).push_back("fold".into());
-        outgoing.lane(Lane::Bulk).push_back("shred".into());
+        outgoing.channel(Channel::background(1 << 20)).push_back(vec![0; 1 << 20].into());
+        outgoing.channel(Channel::background(4)).push_back("fold".into());
+        outgoing.channel(Channel::Bulk).push_back("shred".into());
         incoming.feed(&outgoing.next_write(shares(TURN_BYTES, usize::MAX)), usize::MAX, &mut heard).unwrap();
         assert_eq!(heard, ["shred", "fold"]);
     }
 
     #[test]
-    fn all_lanes_together_hold_no_more_than_two_messages() {
-        let feed = |lanes: &[u8]| {
-            let stream = Vec::from_iter(lanes.iter().flat_map(|flags| [*flags, 1, 0, 7]));
+    fn all_channels_together_hold_no_more_than_two_messages() {
+        let feed = |channels: &[u8]| {
+            let stream = Vec::from_iter(channels.iter().flat_map(|flags| [*flags, 1, 0, 7]));
             Incoming::default().feed(&stream, 1, &mut Vec::new()).is_ok()
         };
-        assert!(feed(&LANE_FLAGS[..2]) && !feed(&LANE_FLAGS[..3]));
+        assert!(feed(&CHANNEL_FLAGS[..2]) && !feed(&CHANNEL_FLAGS[..3]));
     }
 
     #[test]
@@ -224,14 +224,14 @@ mod tests {
 
     proptest! {
         #[test]
-        fn each_lane_arrives_whole_and_in_order(
-            lens in vec((0..LANES, prop_oneof![1..9usize, 1..200_000usize]), 0..12),
+        fn each_channel_arrives_whole_and_in_order(
+            lens in vec((0..CHANNELS, prop_oneof![1..9usize, 1..200_000usize]), 0..12),
             cut in prop_oneof![1..9usize, 1..100_000usize],
         ) {
             let mut outgoing = Outgoing::default();
-            for (number, &(lane, len)) in lens.iter().enumerate() {
-                let message = vec![(LANES * number + lane) as u8; len];
-                outgoing.lane(Lane::ALL[lane]).push_back(message.into());
+            for (number, &(channel, len)) in lens.iter().enumerate() {
+                let message = vec![(CHANNELS * number + channel) as u8; len];
+                outgoing.channel(Channel::ALL[channel]).push_back(message.into());
             }
             let sent: Vec<Bytes> = outgoing.0.iter().flatten().cloned().collect();
             let mut stream = PROBE.to_vec();
@@ -239,11 +239,11 @@ mod tests {
                 stream.extend(write);
             }
             let (mut incoming, mut heard) = (Incoming::default(), Vec::new());
-            // All lanes together may hold twice the limit, which matters only if three are in use.
-            let longest = |lane| lens.iter().filter(|each| each.0 == lane).map(|each| each.1).max();
-            let limit = (0..LANES).filter_map(longest).sum::<usize>().div_ceil(2).max(200_000);
+            // All channels together may hold twice the limit, which matters only if three are in use.
+            let longest = |channel| lens.iter().filter(|each| each.0 == channel).map(|each| each.1).max();
+            let limit = (0..CHANNELS).filter_map(longest).sum::<usize>().div_ceil(2).max(200_000);
             stream.chunks(cut).for_each(|bytes| incoming.feed(bytes, limit, &mut heard).unwrap());
-            heard.sort_by_key(|message| usize::from(message[0]) % LANES);
+            heard.sort_by_key(|message| usize::from(message[0]) % CHANNELS);
             prop_assert!(heard == sent);
         }
 

@@ -2,7 +2,7 @@
 //!
 //! A message arrives whole, at most once and from the key that it claims, or not at all. Sending never waits:
 //! what does not fit a queue, or outlives its link, is dropped and counted, and the protocol asks again.
-//! Within a lane, messages keep their order for as long as one connection lasts.
+//! Within a channel, messages keep their order for as long as one connection lasts.
 //!
 //! One key is one process. A second process with the same key displaces the first, so a client that may run
 //! beside others makes a key of its own for its links.
@@ -27,13 +27,13 @@ mod queue;
 mod read_ahead;
 mod relay;
 mod relay_address;
+mod scheduler;
 mod sites;
 pub mod spare;
 mod stream;
 mod table;
 mod tcp;
 mod tls;
-mod turns;
 
 use std::time::Instant;
 
@@ -60,8 +60,8 @@ pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 pub const STRANGER_MESSAGE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// Votes, requests and replies. They overtake whatever is in the other lanes.
+pub enum Channel {
+    /// Votes, requests and replies. They overtake whatever is in the other channels.
     Urgent,
     /// Batches and chunks.
     Bulk,
@@ -73,10 +73,10 @@ pub enum Lane {
     Spare,
 }
 
-pub const LANES: usize = 5;
+pub const CHANNELS: usize = 5;
 
-impl Lane {
-    const ALL: [Self; LANES] =
+impl Channel {
+    const ALL: [Self; CHANNELS] =
         [Self::Urgent, Self::Bulk, Self::Background, Self::LongBackground, Self::Spare];
 
     pub fn background(bytes: usize) -> Self {

@@ -19,7 +19,7 @@ const SMALL_BYTES_MAX: usize = 1024;
 const BURST: Duration = Duration::from_millis(250);
 /// Small writes can hold a large one up for no longer than this.
 const DEBT_MAX: Duration = Duration::from_secs(1);
-/// About what one lane's part of a write is worth.
+/// About what one channel's part of a write is worth.
 const TURN_TIME: Duration = Duration::from_millis(10);
 
 /// Its clones are one limit, which any number of [`Links`](crate::Links) may share.
@@ -87,15 +87,15 @@ impl Limit {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Lane;
+    use crate::Channel;
     use crate::frame::Outgoing;
 
     #[test]
-    fn on_an_office_uplink_a_vote_waits_behind_little_and_no_lane_escapes_the_limit() {
+    fn on_an_office_uplink_a_vote_waits_behind_little_and_no_channel_escapes_the_limit() {
         let limit = Limit::new(250_000.try_into().unwrap());
-        for lane in [Lane::Bulk, Lane::Background, Lane::LongBackground, Lane::Spare] {
+        for channel in [Channel::Bulk, Channel::Background, Channel::LongBackground, Channel::Spare] {
             let mut outgoing = Outgoing::default();
-            outgoing.lane(lane).push_back(vec![0; 1 << 20].into());
+            outgoing.channel(channel).push_back(vec![0; 1 << 20].into());
             let bytes = outgoing.next_write(crate::shares(limit.turn_bytes(), usize::MAX)).len();
             assert!((SMALL_BYTES_MAX + 1..5000).contains(&bytes), "a write of {bytes} bytes");
         }

@@ -27,11 +27,11 @@ use crate::limit::Share;
 use crate::nat::Nat;
 use crate::party::{ANY_KEY, Group, Tier};
 use crate::relay::Relay;
+use crate::scheduler::Scheduler;
 use crate::stream::{HANDSHAKE_TIME_MAX, Stream};
 use crate::table::{Line, Table};
 use crate::tls::Tls;
-use crate::turns::Turns;
-use crate::{Config, Counters, Event, Lane, MESSAGE_BYTES_MAX};
+use crate::{Channel, Config, Counters, Event, MESSAGE_BYTES_MAX};
 
 /// How long links that were cut get to give their memory back, before more are cut.
 const REPAYMENT_TIME: Duration = Duration::from_millis(50);
@@ -57,7 +57,7 @@ pub struct Links {
 
 struct Shared {
     table: Arc<Mutex<Table>>,
-    turns: Turns,
+    turns: Scheduler,
     handshakes: Arc<Handshakes>,
     /// Told whenever a call finds many others waiting.
     crowded: Notify,
@@ -92,7 +92,7 @@ impl Links {
         let shared = Arc::new(Shared {
             relay: Relay::new(&config, table.clone()),
             table,
-            turns: Turns::default(),
+            turns: Scheduler::default(),
             handshakes: Arc::default(),
             crowded: Notify::new(),
             is_client: config.is_client(),
@@ -196,24 +196,24 @@ impl Links {
     }
 
     /// Queues `message`, and dials if there is no connection.
-    pub fn send(&self, to: &PeerKey, lane: Lane, message: Bytes) {
-        if self.shared.table.lock().push(to, lane, message) {
+    pub fn send(&self, to: &PeerKey, channel: Channel, message: Bytes) {
+        if self.shared.table.lock().push(to, channel, message) {
             self.shared.start_dialling(*to, false);
         }
     }
 
     /// Like [`Self::send`], but the credentials go first on any connection that has not yet carried the latest.
-    pub fn send_with_credentials(&self, to: &PeerKey, lane: Lane, message: Bytes) {
-        if self.shared.table.lock().push_with_credentials(to, lane, message) {
+    pub fn send_with_credentials(&self, to: &PeerKey, channel: Channel, message: Bytes) {
+        if self.shared.table.lock().push_with_credentials(to, channel, message) {
             self.shared.start_dialling(*to, false);
         }
     }
 
     /// Like [`Self::send`], for what any key can have made for itself alone. It is dropped while too many such
     /// messages wait for the keys of its broker.
-    pub fn reply(&self, to: &PeerKey, lane: Lane, message: Bytes) {
-        let paid = self.shared.table.lock().pay_for(to, lane, message);
-        paid.into_iter().for_each(|message| self.send(to, lane, message));
+    pub fn reply(&self, to: &PeerKey, channel: Channel, message: Bytes) {
+        let paid = self.shared.table.lock().pay_for(to, channel, message);
+        paid.into_iter().for_each(|message| self.send(to, channel, message));
     }
 
     /// Tries once to connect ahead of need, unless that is done or under way.

@@ -29,7 +29,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::owner::{Owner, Permits, Place, Places};
+use crate::owner::{Owner, Permits, RelaySlot, RelaySlots};
 use crate::relay_address::{Resolved, port_of, relays_of, url_of};
 use crate::stream::{HANDSHAKE_TIME_MAX, Stream};
 use crate::{Fault, files, relay, tls};
@@ -62,7 +62,7 @@ pub(crate) struct Nat {
     relays: parking_lot::Mutex<HashMap<String, Arc<Mutex<Known>>>>,
     /// Relays that never answer wait for each other, and not in front of the rest.
     checks: [Permits; 2],
-    abroad: Places,
+    abroad: RelaySlots,
     closed: CancellationToken,
 }
 
@@ -70,13 +70,13 @@ pub(crate) struct Nat {
 struct Known {
     /// It is kept open by whatever waits at it, calls from it or is linked through it.
     endpoint: Weak<Endpoint>,
-    place: Weak<Place>,
+    place: Weak<RelaySlot>,
     /// Whether its last check was given up on, or was slow to fail.
     is_silent: bool,
 }
 
 /// An endpoint, and its place if it is at another peer's relay.
-type Opened = (Arc<Endpoint>, Weak<Place>);
+type Opened = (Arc<Endpoint>, Weak<RelaySlot>);
 
 impl Known {
     fn opened(&self) -> Option<Opened> {
@@ -93,7 +93,7 @@ impl Nat {
             homes: homes.into_iter().map(str::to_owned).collect(),
             relays: Default::default(),
             checks: [(); 2].map(|()| Permits::shared(CHECKS_MAX)),
-            abroad: Places::default(),
+            abroad: RelaySlots::default(),
             closed,
         }
     }
@@ -153,7 +153,7 @@ impl Nat {
         resolved: &Resolved,
         known: &mut Known,
         owner: &Arc<Owner>,
-    ) -> Result<Arc<Place>, Fault> {
+    ) -> Result<Arc<RelaySlot>, Fault> {
         let (max, full) =
             (files::share(ENDPOINTS_MAX, 32), Fault::Broken("too many relays are in use".into()));
         if !self.abroad.has_one_for(owner, max) {
@@ -249,7 +249,7 @@ struct Quic {
     receive: RecvStream,
     delivered: Option<BoxFuture<'static, ()>>,
     _endpoint: Arc<Endpoint>,
-    place: Weak<Place>,
+    place: Weak<RelaySlot>,
 }
 
 impl Quic {

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::MESSAGE_BYTES_MAX;
-use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
+use crate::queue::{Charge, MemoryPool, OVERHEAD_BYTES};
 
 /// How many names are looked up at once.
 const LOOKUPS_MAX: usize = 128;
@@ -25,7 +25,7 @@ const QUIET: Duration = Duration::from_secs(5);
 pub struct Owner {
     lookups: Permits,
     pub checks: Permits,
-    unsent: Budget,
+    unsent: MemoryPool,
 }
 
 /// Permits for work that cannot be displaced once it has begun. Half of those that all owners share are kept for each
@@ -72,7 +72,7 @@ impl AsRef<[u8]> for Paid {
 impl Default for Owner {
     fn default() -> Self {
         let (lookups, checks) = (Permits::of_one_owner(), Permits::of_one_owner());
-        Self { lookups, checks, unsent: Budget::new(UNSENT_BYTES) }
+        Self { lookups, checks, unsent: MemoryPool::new(UNSENT_BYTES) }
     }
 }
 
@@ -89,31 +89,31 @@ impl Owner {
 
     /// The same message, paid for until it has been written, unless too much is waiting for this owner's keys.
     pub fn pay_for(&self, message: Bytes) -> Option<Bytes> {
-        let charge = self.unsent.charge(Budget::FREE_BYTES, message.len() + OVERHEAD_BYTES)?;
+        let charge = self.unsent.charge(MemoryPool::FREE_BYTES, message.len() + OVERHEAD_BYTES)?;
         Some(Bytes::from_owner(Paid { message, _charge: charge }))
     }
 }
 
 /// The places for endpoints at other peers' relays. Each is given back when it is dropped.
 #[derive(Default)]
-pub struct Places(Mutex<Vec<Weak<Place>>>);
+pub struct RelaySlots(Mutex<Vec<Weak<RelaySlot>>>);
 
-pub struct Place {
+pub struct RelaySlot {
     owner: Arc<Owner>,
     pub used: Mutex<Instant>,
     pub displaced: CancellationToken,
 }
 
-impl Places {
+impl RelaySlots {
     pub fn has_one_for(&self, owner: &Arc<Owner>, max: usize) -> bool {
         room(&mut self.0.lock(), owner, max).is_some()
     }
 
-    pub fn take(&self, owner: &Arc<Owner>, max: usize) -> Option<Arc<Place>> {
+    pub fn take(&self, owner: &Arc<Owner>, max: usize) -> Option<Arc<RelaySlot>> {
         let mut places = self.0.lock();
         room(&mut places, owner, max)?.inspect(|old| old.displaced.cancel());
         let (owner, used) = (owner.clone(), Mutex::new(Instant::now()));
-        let place = Arc::new(Place { owner, used, displaced: CancellationToken::new() });
+        let place = Arc::new(RelaySlot { owner, used, displaced: CancellationToken::new() });
         places.push(Arc::downgrade(&place));
         Some(place)
     }
@@ -121,7 +121,7 @@ impl Places {
 
 /// Whether `owner` can have one more of `max` places, and which must give way if one must: the quietest of whoever has
 /// most. Among equals a busy one stays, since two links that took turns at a place would both be of no use.
-fn room(places: &mut Vec<Weak<Place>>, owner: &Arc<Owner>, max: usize) -> Option<Option<Arc<Place>>> {
+fn room(places: &mut Vec<Weak<RelaySlot>>, owner: &Arc<Owner>, max: usize) -> Option<Option<Arc<RelaySlot>>> {
     places.retain(|place| place.upgrade().is_some_and(|place| !place.displaced.is_cancelled()));
     if places.len() < max {
         return Some(None);
@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn among_equals_only_a_quiet_place_gives_way() {
-        let (places, [ann, bob, cat]) = (Places::default(), [(); 3].map(|()| Arc::<Owner>::default()));
+        let (places, [ann, bob, cat]) = (RelaySlots::default(), [(); 3].map(|()| Arc::<Owner>::default()));
         let held = [&ann, &bob].map(|owner| places.take(owner, 2).unwrap());
         held.iter().for_each(|place| *place.used.lock() += 1000 * QUIET);
         assert!(!places.has_one_for(&cat, 2));

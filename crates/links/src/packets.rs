@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use proofs::PeerKey;
 use tokio_websockets::{Limits, Message, ServerBuilder, WebSocketStream};
 
-use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
+use crate::queue::{Charge, MemoryPool, OVERHEAD_BYTES};
 use crate::table::Table;
 
 /// Four links' windows.
@@ -39,7 +39,7 @@ pub struct Backlog {
     by_receiver: Mutex<HashMap<PeerKey, usize>>,
     laggards: Mutex<Laggards>,
     /// For strangers, and for peers.
-    budgets: [Budget; 2],
+    budgets: [MemoryPool; 2],
 }
 
 /// The receivers that have lately fallen behind, in two generations of which the first is the newer.
@@ -76,7 +76,7 @@ impl Default for Backlog {
         Self {
             by_receiver: Mutex::default(),
             laggards,
-            budgets: [(); 2].map(|()| Budget::new(RELAYED_BYTES_MAX / 4)),
+            budgets: [(); 2].map(|()| MemoryPool::new(RELAYED_BYTES_MAX / 4)),
         }
     }
 }
@@ -90,7 +90,7 @@ impl Backlog {
         // Each may hold as much as is still free, so slow readers leave the next receiver as much as each of them has.
         let is_laggard = self.laggards.lock().has(&receiver);
         let free = budget.left().saturating_sub(if is_laggard { RELAYED_BYTES_MAX / 4 } else { 0 });
-        let has_room = held + bytes <= Budget::FREE_BYTES || held < free.min(RECEIVER_BYTES_MAX);
+        let has_room = held + bytes <= MemoryPool::FREE_BYTES || held < free.min(RECEIVER_BYTES_MAX);
         let Some(charge) = budget.charge(held, bytes).filter(|_| has_room) else {
             // A laggard finds no room whenever others lag too, so only its own slowness keeps it one.
             if !is_laggard {

@@ -22,7 +22,7 @@ pub const REPEATS_COMPARED_MAX: usize = 256;
 
 /// Memory that many links share. It can be overdrawn by as much again, while some are made to give theirs back.
 #[derive(Clone)]
-pub struct Budget {
+pub struct MemoryPool {
     left: Arc<Semaphore>,
     bytes: usize,
     pub overdrawn: Arc<Notify>,
@@ -40,7 +40,7 @@ impl Charge {
     }
 }
 
-impl Budget {
+impl MemoryPool {
     /// Each stranger may hold this much uncharged, so greedy ones cannot shut the others out.
     pub const FREE_BYTES: usize = 16 << 10;
 
@@ -103,7 +103,7 @@ impl Queue {
     }
 
     /// Says whether there was room.
-    pub fn push(&mut self, message: Bytes, now: Instant, budget: Option<&Budget>) -> bool {
+    pub fn push(&mut self, message: Bytes, now: Instant, budget: Option<&MemoryPool>) -> bool {
         let bytes = message.len() + OVERHEAD_BYTES;
         let charge = budget.map_or(Some(Charge::default()), |budget| budget.charge(self.bytes, bytes));
         let Some(charge) = charge.filter(|_| self.bytes < BYTES_MAX) else { return false };
@@ -155,7 +155,7 @@ mod tests {
 
     #[test]
     fn a_greedy_stranger_leaves_the_others_room_for_small_messages() {
-        let (budget, now) = (Budget::new(1 << 19), Instant::now());
+        let (budget, now) = (MemoryPool::new(1 << 19), Instant::now());
         let (mut greedy, mut modest) = (Queue::default(), Queue::default());
         let (large, small) = (Bytes::from(vec![0; 100_000]), Bytes::from(vec![0; 1000]));
         while greedy.push(large.clone(), now, Some(&budget)) {}

@@ -2,7 +2,7 @@
 //!
 //! A peer's site is its port modulo the number of sites. The caller delays both directions of its socket, below TLS, so
 //! every handshake pays its round trips. Bandwidth, loss and TCP's slow start are not modelled. A socket that is slow
-//! holds its writer back, so that the lanes still decide what goes next.
+//! holds its writer back, so that the channels still decide what goes next.
 
 use std::fmt;
 use std::future::poll_fn;
@@ -98,7 +98,7 @@ fn delayed(socket: impl AsyncRead + AsyncWrite + Send + 'static, one_way: Durati
     let (callers, near) = tokio::io::duplex(CHUNK_BYTES);
     let ((near_in, near_out), (far_in, far_out)) = (tokio::io::split(near), tokio::io::split(socket));
     tokio::spawn(async move {
-        // What comes in has passed its sender's lanes and line already, so it needs no window.
+        // What comes in has passed its sender's channels and line already, so it needs no window.
         let mut inbound = tokio::spawn(carry(far_in, near_out, one_way, usize::MAX));
         carry(near_in, far_out, one_way, WINDOW_BYTES).await;
         _ = tokio::time::timeout(LINGER, &mut inbound).await;
@@ -108,12 +108,12 @@ fn delayed(socket: impl AsyncRead + AsyncWrite + Send + 'static, one_way: Durati
 }
 
 /// Bounds the bytes on their way by about twice what the output takes in the delay. No vote can overtake those.
-struct Window {
+struct InFlight {
     bytes: usize,
     used: usize,
 }
 
-impl Window {
+impl InFlight {
     fn is_full(&self) -> bool {
         self.used >= self.bytes
     }
@@ -136,7 +136,7 @@ async fn carry(
     one_way: Duration,
     window_bytes: usize,
 ) {
-    let (window, released) = (Mutex::new(Window { bytes: window_bytes, used: 0 }), Notify::new());
+    let (window, released) = (Mutex::new(InFlight { bytes: window_bytes, used: 0 }), Notify::new());
     let (wire, mut arrivals) = mpsc::channel::<(Instant, Vec<u8>)>(CHUNKS_IN_FLIGHT_MAX);
     let take = async {
         loop {
@@ -231,7 +231,7 @@ mod tests {
         };
         let began = Instant::now();
         tokio::select! { () = write => {}, () = drain => {} }
-        assert!(written - read < 6 * CHUNK_BYTES, "{} bytes are out of the lanes' reach", written - read);
+        assert!(written - read < 6 * CHUNK_BYTES, "{} bytes are out of the channels' reach", written - read);
         assert_eq!(began.elapsed(), Duration::from_millis(10_035));
     }
 }

@@ -1,17 +1,17 @@
-//! How much of the spare lane one connection may have on its way, so that the lane takes only what the line has left.
+//! How much of the spare channel one connection may have on its way, so that the channel takes only what the line has left.
 //!
 //! The sender puts a mark in the stream now and then, and the receiver echoes each with the time at which it read that
 //! mark. The least such delay is the line's own. Anything more is a queue: in the socket, in a router, or before a busy
 //! receiver. As in LEDBAT (RFC 6817), the window grows while that queue is under a target, and shrinks while it is over.
 //!
-//! The two clocks need not agree. A receiver that lies changes only how fast it is itself sent that lane.
+//! The two clocks need not agree. A receiver that lies changes only how fast it is itself sent that channel.
 
 use std::collections::VecDeque;
 
-/// The queue that the spare lane may add to a vote's way.
+/// The queue that the spare channel may add to a vote's way.
 const TARGET_MS: i32 = 50;
 const FIRST_BYTES: usize = 16 << 10;
-/// The lane never stops, since it carries repairs of the archive.
+/// The channel never stops, since it carries repairs of the archive.
 const BYTES_MIN: usize = 4 << 10;
 const BYTES_MAX: usize = 16 << 20;
 const MARKS_A_WINDOW: usize = 4;
@@ -25,47 +25,47 @@ const DRIFT_MS: u64 = 5000;
 /// A clock's milliseconds, of which only differences are used.
 pub type Stamp = u16;
 
-struct Mark {
+struct Probe {
     /// What was sent since the mark before.
     bytes: usize,
     sent: Stamp,
 }
 
 /// A pure state machine, so the simulation's links run it too. Times are in milliseconds from any start.
-pub struct Window {
+pub struct SendWindow {
     bytes: usize,
     unmarked: usize,
     /// Those that have no echo yet, oldest first.
-    marks: VecDeque<Mark>,
+    marks: VecDeque<Probe>,
     /// The least delay, and when that was seen.
     least: Option<(Stamp, u64)>,
     queues_ms: [i32; RECENT],
 }
 
-impl Default for Window {
+impl Default for SendWindow {
     fn default() -> Self {
         Self { bytes: FIRST_BYTES, unmarked: 0, marks: VecDeque::new(), least: None, queues_ms: [0; RECENT] }
     }
 }
 
-impl Window {
+impl SendWindow {
     fn on_its_way(&self) -> usize {
         self.marks.iter().map(|mark| mark.bytes).sum()
     }
 
-    /// The most that the next write may have of the lane. If that is nothing, an echo is due.
+    /// The most that the next write may have of the channel. If that is nothing, an echo is due.
     pub fn room(&self) -> usize {
         let is_open = self.on_its_way() < self.bytes && self.marks.len() < MARKS_MAX;
         if is_open { self.bytes / MARKS_A_WINDOW } else { 0 }
     }
 
-    /// Counts the lane's part of one write, and says whether a mark must follow it.
+    /// Counts the channel's part of one write, and says whether a mark must follow it.
     pub fn sent(&mut self, bytes: usize, now_ms: u64) -> bool {
         self.unmarked += bytes;
         let is_due =
             bytes > 0 && self.unmarked >= self.bytes / MARKS_A_WINDOW && self.marks.len() < MARKS_MAX;
         if is_due {
-            self.marks.push_back(Mark { bytes: std::mem::take(&mut self.unmarked), sent: now_ms as Stamp });
+            self.marks.push_back(Probe { bytes: std::mem::take(&mut self.unmarked), sent: now_ms as Stamp });
         }
         is_due
     }
@@ -108,9 +108,9 @@ mod tests {
         others_a_ms: usize,
     }
 
-    /// Keeps the lane full for 20 s. Returns its bytes a millisecond, and the longest queue in ms, in the last 10 s.
+    /// Keeps the channel full for 20 s. Returns its bytes a millisecond, and the longest queue in ms, in the last 10 s.
     fn run(Path { bytes_a_ms, round_trip_ms, others_a_ms }: Path, clocks_apart: Stamp) -> (usize, usize) {
-        let (mut window, mut echoes) = (Window::default(), VecDeque::<(u64, Stamp)>::new());
+        let (mut window, mut echoes) = (SendWindow::default(), VecDeque::<(u64, Stamp)>::new());
         let (mut queued, mut carried, mut longest) = (0, 0, 0);
         for now in 0..20_000 {
             while let Some(&(_, read)) = echoes.front().filter(|(due, _)| *due <= now) {
@@ -135,7 +135,7 @@ mod tests {
     }
 
     #[test]
-    fn the_lane_fills_what_is_left_of_any_line_and_keeps_its_queue_short() {
+    fn the_channel_fills_what_is_left_of_any_line_and_keeps_its_queue_short() {
         for (mbit_s, round_trip_ms) in [(2, 20), (2, 70), (5, 40), (20, 70), (20, 200), (1000, 2), (1000, 70)]
         {
             for (others_percent, clocks_apart) in [(0, 0), (60, 32_760), (0, 65_500)] {
@@ -150,8 +150,8 @@ mod tests {
     }
 
     #[test]
-    fn a_lane_that_is_little_used_earns_no_burst() {
-        let mut window = Window::default();
+    fn a_channel_that_is_little_used_earns_no_burst() {
+        let mut window = SendWindow::default();
         for now in 0..10_000 {
             if window.sent(1000, now) {
                 window.echoed(now as Stamp, now);
@@ -162,10 +162,10 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_a_receiver_echoes_the_lane_is_open_or_an_echo_is_due(
+        fn whatever_a_receiver_echoes_the_channel_is_open_or_an_echo_is_due(
             steps in prop::collection::vec((any::<bool>(), any::<Stamp>(), 0..1_000_000u64), 0..500),
         ) {
-            let (mut window, mut now) = (Window::default(), 0);
+            let (mut window, mut now) = (SendWindow::default(), 0);
             for (is_echo, number, pause) in steps {
                 now += pause;
                 match is_echo {

@@ -19,9 +19,9 @@ use tokio_util::sync::CancellationToken;
 use crate::knock::{Knock, Knocks};
 use crate::owner::Owner;
 use crate::party::{ANY_KEY, Group, Party, Tier, class_share, party_of};
-use crate::queue::{Budget, Queue};
+use crate::queue::{MemoryPool, Queue};
 use crate::stream::HANDSHAKE_TIME_MAX;
-use crate::{Config, Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, files};
+use crate::{CHANNELS, Channel, Config, Event, Fault, MESSAGE_BYTES_MAX, files};
 
 const INTRODUCED_MAX: usize = 64;
 /// An address at which another key answers is left alone for twice as long each time. It may be an honest peer's.
@@ -110,7 +110,7 @@ impl Line {
 
 #[derive(Default)]
 struct Link {
-    queues: [Queue; LANES],
+    queues: [Queue; CHANNELS],
     current: Option<Arc<Line>>,
     retired: Option<Arc<Line>>,
     dialling: bool,
@@ -138,7 +138,7 @@ impl Link {
         let charged = self.queues.iter().filter(|_| self.is_stranger);
         let held = charged.map(Queue::backlog).chain(in_hand).flatten();
         let (since, bytes) = held.reduce(|(one, some), (other, more)| (one.min(other), some + more))?;
-        (bytes > Budget::FREE_BYTES).then_some((since, bytes, line))
+        (bytes > MemoryPool::FREE_BYTES).then_some((since, bytes, line))
     }
 
     fn retire(&mut self, line: Arc<Line>) {
@@ -175,9 +175,9 @@ pub struct Table {
     credentials: Vec<Bytes>,
     credentials_edition: u64,
     /// For all that strangers send and are sent.
-    pub budget: Budget,
+    pub budget: MemoryPool,
     /// For all that keys in the address book send, of which one broker may have thousands.
-    pub peers_budget: Budget,
+    pub peers_budget: MemoryPool,
     /// Ups and downs are queued under the table's lock, so the handler sees them in the order that they happened.
     news: mpsc::Sender<Event>,
     pub counters: Counters,
@@ -206,8 +206,8 @@ impl Table {
             roots: HashMap::new(),
             credentials: Vec::new(),
             credentials_edition: 0,
-            budget: Budget::new(STRANGERS_BUDGET_BYTES),
-            peers_budget: Budget::new(PEERS_BUDGET_BYTES),
+            budget: MemoryPool::new(STRANGERS_BUDGET_BYTES),
+            peers_budget: MemoryPool::new(PEERS_BUDGET_BYTES),
             news,
             counters: Counters::default(),
         }
@@ -300,9 +300,10 @@ impl Table {
     }
 
     /// Charges `message` to the owner of `to`, unless little waits for that key, or it is a stranger's and pays anyway.
-    pub fn pay_for(&mut self, to: &PeerKey, lane: Lane, message: Bytes) -> Option<Bytes> {
-        let backlog = self.links.get(to).and_then(|link| link.queues[lane as usize].backlog());
-        if backlog.map_or(0, |(_, bytes)| bytes) + message.len() <= Budget::FREE_BYTES || !self.knows(to) {
+    pub fn pay_for(&mut self, to: &PeerKey, channel: Channel, message: Bytes) -> Option<Bytes> {
+        let backlog = self.links.get(to).and_then(|link| link.queues[channel as usize].backlog());
+        if backlog.map_or(0, |(_, bytes)| bytes) + message.len() <= MemoryPool::FREE_BYTES || !self.knows(to)
+        {
             return Some(message);
         }
         let paid = self.owner_of(to).pay_for(message);
@@ -376,17 +377,17 @@ impl Table {
     }
 
     /// The budget for what `key` sends.
-    pub fn budget_of(&self, key: &PeerKey) -> &Budget {
+    pub fn budget_of(&self, key: &PeerKey) -> &MemoryPool {
         if self.knows(key) { &self.peers_budget } else { &self.budget }
     }
 
     /// Says whether the caller must start dialling.
     #[must_use]
-    pub fn push(&mut self, to: &PeerKey, lane: Lane, message: Bytes) -> bool {
+    pub fn push(&mut self, to: &PeerKey, channel: Channel, message: Bytes) -> bool {
         let dial = self.want(to);
         let queued =
             self.links.get_mut(to).filter(|_| message.len() <= MESSAGE_BYTES_MAX).is_some_and(|link| {
-                let queue = &mut link.queues[lane as usize];
+                let queue = &mut link.queues[channel as usize];
                 if self.drops_repeats
                     && *to != self.own
                     && self.book.contains_key(to)
@@ -404,8 +405,8 @@ impl Table {
     }
 
     #[must_use]
-    pub fn push_with_credentials(&mut self, to: &PeerKey, lane: Lane, message: Bytes) -> bool {
-        let dial = self.push(to, lane, message);
+    pub fn push_with_credentials(&mut self, to: &PeerKey, channel: Channel, message: Bytes) -> bool {
+        let dial = self.push(to, channel, message);
         self.links.entry(*to).and_modify(|link| link.needs_credentials = true);
         dial
     }
@@ -563,7 +564,7 @@ impl Table {
     }
 
     /// The queues that `line` serves, unless it has been retired.
-    pub fn queues(&mut self, key: &PeerKey, line: &Arc<Line>) -> Option<&mut [Queue; LANES]> {
+    pub fn queues(&mut self, key: &PeerKey, line: &Arc<Line>) -> Option<&mut [Queue; CHANNELS]> {
         self.links.get_mut(key).filter(|link| link.is_current(line)).map(|link| &mut link.queues)
     }
 

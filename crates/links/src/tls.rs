@@ -28,7 +28,7 @@ use crate::{Fault, curve, frame};
 /// What precedes an Ed25519 public key in DER (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-/// Room for both lanes' turns, so that a write is one system call.
+/// Room for both channels' turns, so that a write is one system call.
 const BUFFER_BYTES: usize = 3 * frame::TURN_BYTES;
 
 pub struct Tls {

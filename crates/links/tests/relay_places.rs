@@ -35,7 +35,9 @@ async fn a_broker_that_runs_many_relays_does_not_keep_a_member_from_anothers() {
         member.attribute(key, BrokerId(broker));
         let reached = async {
             while !member.is_up(&key) {
-                running.iter().for_each(|(_, kiosk)| member.send(&kiosk.key(), Lane::Urgent, "feed".into()));
+                running
+                    .iter()
+                    .for_each(|(_, kiosk)| member.send(&kiosk.key(), Channel::Urgent, "feed".into()));
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };

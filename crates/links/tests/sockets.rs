@@ -67,7 +67,7 @@ impl End {
     }
 
     fn send(&self, to: &End, message: impl Into<Bytes>) {
-        self.links.send(&to.key, Lane::Urgent, message.into());
+        self.links.send(&to.key, Channel::Urgent, message.into());
     }
 
     async fn event(&mut self) -> Event {
@@ -145,7 +145,7 @@ async fn urgent_overtakes_the_largest_bulk() {
     let mut b = b.knowing(&a);
     let a = a.knowing(&b);
     let fold = Bytes::from_iter((0..MESSAGE_BYTES_MAX).map(|i| (i % 251) as u8));
-    a.links.send(&b.key, Lane::Bulk, fold.clone());
+    a.links.send(&b.key, Channel::Bulk, fold.clone());
     // One thread runs both ends, and they yield long before 64 MiB have passed.
     while b.links.counters().received_bytes == 0 {
         tokio::task::yield_now().await;
@@ -313,7 +313,7 @@ async fn a_peer_that_does_not_listen_fills_a_queue_and_no_more() {
     let sender = End::start(config(2)).knowing(&deaf);
     let batch = Bytes::from(vec![0; 1 << 19]);
     for _ in 0..400 {
-        sender.links.send(&deaf.key, Lane::Bulk, batch.clone());
+        sender.links.send(&deaf.key, Channel::Bulk, batch.clone());
         sleep(Duration::from_millis(1)).await;
     }
     assert!(sender.links.counters().dropped_messages > 200);
@@ -334,7 +334,7 @@ async fn peers_whose_messages_wait_to_be_handled_share_a_budget() {
         let (sender, before) = (End::start(listening(seed)), deaf.counters().received_messages);
         deaf.learn(sender.contact());
         sender.links.learn(contact.clone());
-        sender.links.send(&deaf.key(), Lane::Bulk, longest.clone());
+        sender.links.send(&deaf.key(), Channel::Bulk, longest.clone());
         until(|| deaf.counters().received_messages > before).await;
         senders.push(sender);
     }
@@ -350,7 +350,7 @@ async fn replies_that_wait_for_one_brokers_keys_share_a_budget() {
         member.links.learn(Contact { key, address: silent.address().to_string().parse().unwrap() });
         member.links.attribute(key, BrokerId(broker));
         let before = member.links.counters().dropped_messages;
-        member.links.reply(&key, Lane::Bulk, vec![0; 1 << 20].into());
+        member.links.reply(&key, Channel::Bulk, vec![0; 1 << 20].into());
         member.links.counters().dropped_messages == before
     };
     assert!((64..=80).contains(&(1..200).filter(|seed| reply(*seed, 0)).count()));
@@ -432,7 +432,7 @@ async fn closed_links_say_when_their_port_is_free() {
 }
 
 #[tokio::test]
-async fn the_spare_lane_waits_for_echoes_and_holds_up_no_other_lane() {
+async fn the_spare_channel_waits_for_echoes_and_holds_up_no_other_channel() {
     let mut peer = End::start(listening(1));
     let sender = End::start(config(2)).knowing(&peer);
     sender.reach(&peer).await;
@@ -444,7 +444,7 @@ async fn the_spare_lane_waits_for_echoes_and_holds_up_no_other_lane() {
         until(|| peer.links.counters().received_messages > heard || peer.events.capacity() == 0).await;
         fillers += 1;
     }
-    (0..1000).for_each(|_| sender.links.send(&peer.key, Lane::Spare, vec![7; 10_000].into()));
+    (0..1000).for_each(|_| sender.links.send(&peer.key, Channel::Spare, vec![7; 10_000].into()));
     until(|| sender.links.counters().sent_bytes > 10_000).await;
     sender.send(&peer, "vote");
     let mut lengths = Vec::new();
@@ -517,7 +517,7 @@ async fn a_peer_with_no_port_is_called_through_its_relay_by_the_same_key() {
         assert_eq!(hidden.receive(client.key).await, format!("{number}"));
     }
     let bulk = Bytes::from_iter((0..3_000_000u32).map(|number| (number % 251) as u8));
-    hidden.links.send(&client.key, Lane::Bulk, bulk.clone());
+    hidden.links.send(&client.key, Channel::Bulk, bulk.clone());
     assert!(client.receive(hidden.key).await == bulk);
 
     hidden.links.close();
@@ -691,7 +691,7 @@ async fn a_peer_in_the_address_book_does_not_wait_for_every_stranger() {
     let member = ends.last().unwrap();
     peer.learn(Contact { key: member.key, ..contact.clone() });
 
-    ends.iter().for_each(|end| end.links.send(&contact.key, Lane::Urgent, "hello".into()));
+    ends.iter().for_each(|end| end.links.send(&contact.key, Channel::Urgent, "hello".into()));
     let mut order = Vec::new();
     while order.len() < ends.len() {
         order.push(timeout(PATIENCE, heard.recv()).await.unwrap().unwrap());
@@ -749,7 +749,7 @@ async fn callers_that_stall_hold_no_turn_from_a_newcomer() {
         let stranger = End::start(self::config(seed));
         stranger.links.learn(contact.clone());
         for message in ["hello"; 12].into_iter().chain(["stall"]) {
-            stranger.links.send(&contact.key, Lane::Urgent, message.into());
+            stranger.links.send(&contact.key, Channel::Urgent, message.into());
             assert_eq!(timeout(PATIENCE, heard.recv()).await.unwrap(), Some(stranger.key));
         }
         stalled.push((half_a_handshake, stranger));
@@ -765,7 +765,7 @@ async fn credentials_go_first_on_each_connection_and_again_only_when_they_change
         for proof in ["old", "new"] {
             client.links.set_credentials(vec!["pass".into(), proof.into()]);
             for expected in [&["pass", proof, "ask"][..], &["ask"]] {
-                client.links.send_with_credentials(&peer.key, Lane::Bulk, "ask".into());
+                client.links.send_with_credentials(&peer.key, Channel::Bulk, "ask".into());
                 for message in expected {
                     assert_eq!(peer.receive(client.key).await, message);
                 }
@@ -775,7 +775,7 @@ async fn credentials_go_first_on_each_connection_and_again_only_when_they_change
         client.down().await;
     }
     client = client.knowing(&peer);
-    client.links.send_with_credentials(&peer.key, Lane::Urgent, "ask".into());
+    client.links.send_with_credentials(&peer.key, Channel::Urgent, "ask".into());
     assert_eq!(peer.receive(client.key).await, "pass");
 }
 
@@ -788,7 +788,7 @@ async fn a_clients_first_message_waits_for_nothing_but_tcp_and_tls() {
         .links
         .learn(Contact { key: peer.key, address: proxy.local_addr().unwrap().to_string().parse().unwrap() });
     client.links.set_credentials(vec!["pass".into()]);
-    client.links.send_with_credentials(&peer.key, Lane::Urgent, "ask".into());
+    client.links.send_with_credentials(&peer.key, Channel::Urgent, "ask".into());
     let (mut from_client, mut to_client) = proxy.accept().await.unwrap().0.into_split();
     let (mut from_peer, mut to_peer) =
         TcpStream::connect(peer.address.as_ref().unwrap()).await.unwrap().into_split();

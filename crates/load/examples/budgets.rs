@@ -30,7 +30,7 @@ use proofs::transaction::{
 };
 use proofs::tree::Tree;
 use proofs::{BrokerId, Folder, Height, Protocol, SecretKey, Shard, Shards};
-use protocol::ledger::{Block, Payload, Snapshot, StateDelta};
+use protocol::ledger::{Block, Payload, StateDelta, StateTransfer};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -211,7 +211,7 @@ fn join(log: &Log, samples: &mut Samples) {
     let (snapshot, header) = (log.tip.snapshot(), log.certified(log.tip.id.height.0));
     let bytes = samples.time("encode snapshot", || encode(&snapshot));
     samples.add("snapshot bytes", bytes.len() as f64);
-    let snapshot = samples.time("decode snapshot", || decode::<Snapshot>(&bytes).unwrap());
+    let snapshot = samples.time("decode snapshot", || decode::<StateTransfer>(&bytes).unwrap());
     let state = samples
         .time("verify snapshot", || snapshot.verify(log.genesis.pool().federation(), &header).unwrap());
     samples.add("window bytes", state.window.bytes() as f64);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use links::{Lane, Links};
+use links::{Channel, Links};
 use parking_lot::Mutex;
 use proofs::registry::{EnrolmentClaim, EnrolmentProof, Topic};
 use proofs::{Height, PeerKey, codec};
@@ -141,7 +141,7 @@ impl Enrolment {
         self.links.set_credentials(vec![proof.clone()]);
         let (latest, subscribers) = &mut *self.published.lock();
         subscribers.retain(|link| self.links.is_up(link));
-        subscribers.iter().for_each(|link| self.links.send(link, Lane::Urgent, proof.clone()));
+        subscribers.iter().for_each(|link| self.links.send(link, Channel::Urgent, proof.clone()));
         *latest = Some(proof);
     }
 
@@ -153,6 +153,6 @@ impl Enrolment {
             subscribers.reserve(subscribers.len());
         }
         subscribers.insert(link);
-        latest.iter().for_each(|proof| self.links.send(&link, Lane::Urgent, proof.clone()));
+        latest.iter().for_each(|proof| self.links.send(&link, Channel::Urgent, proof.clone()));
     }
 }

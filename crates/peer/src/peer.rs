@@ -90,14 +90,14 @@ impl Peer {
     /// The shards that it keeps, in order, and how far it has got with each.
     pub fn shards(&self) -> Vec<(Shard, Progress)> {
         let mut all: Vec<_> =
-            self.shared.roles().progress.iter().flat_map(|lane| lane.lock().clone()).collect();
+            self.shared.roles().progress.iter().flat_map(|worker| worker.lock().clone()).collect();
         all.sort_by_key(|(shard, _)| *shard);
         all
     }
 
     /// Whether its keeper answers for `shard`.
     pub fn serves(&self, shard: Shard) -> bool {
-        self.shared.roles().progress.iter().any(|lane| lane.lock().contains(&(shard, Progress::Serving)))
+        self.shared.roles().progress.iter().any(|worker| worker.lock().contains(&(shard, Progress::Serving)))
     }
 
     /// A certified block's header, and the pool that its committee was drawn from. This reads the disk.

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use links::{Event, Fault, Lane, Links};
+use links::{Channel, Event, Fault, Links};
 use parking_lot::Mutex;
 use proofs::caller::{Caller, Class};
 use proofs::codec::{self, List};
@@ -266,13 +266,14 @@ impl Post {
         };
         // Otherwise the link is in the address book, and has a turn and room to itself.
         let caller = (rank == Rank::Strangers || rank == Rank::Clients && is_enrolled).then_some(caller);
-        let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
-            Some(lane) => {
+        let refused = match keeper::Worker::of(&message, self.federation.settings.shards, self.keepers.len())
+        {
+            Some(channel) => {
                 if matches!(&message, Message::Ask { query: Query::Keeper(query), .. } if query.is_for_chunk())
                 {
-                    self.keepers[lane].hold_back(from, HOLD_BACK);
+                    self.keepers[channel].hold_back(from, HOLD_BACK);
                 }
-                match self.keepers[lane].offer_for(
+                match self.keepers[channel].offer_for(
                     caller,
                     rank,
                     from,
@@ -304,11 +305,11 @@ impl Post {
             let bytes = Bytes::from(codec::encode(&message));
             let is_dear = matches!(message, Message::Answer { answer: Answer::Keeper(_), .. })
                 && bytes.len() > CHEAP_ANSWER_BYTES_MAX;
-            let lane = match &message {
-                _ if message.can_wait() => Lane::Spare,
-                _ if message.is_background() => Lane::background(bytes.len()),
-                _ if message.is_bulk() || is_dear => Lane::Bulk,
-                _ => Lane::Urgent,
+            let channel = match &message {
+                _ if message.can_wait() => Channel::Spare,
+                _ if message.is_background() => Channel::background(bytes.len()),
+                _ if message.is_bulk() || is_dear => Channel::Bulk,
+                _ => Channel::Urgent,
             };
             if let (Message::Answer { answer: Answer::Keeper(answer), .. }, [client]) = (&message, to)
                 && let cost = answer.cost(bytes.len())
@@ -331,7 +332,7 @@ impl Post {
                         && self.links.version_with(peer) > Some(*proofs::version::LINKS.end())
                 })
             };
-            let count = others.map(|peer| send(&self.links, peer, lane, for_link(peer))).count();
+            let count = others.map(|peer| send(&self.links, peer, channel, for_link(peer))).count();
             self.metrics.note_sent(Kind::of(&message), count, bytes.len());
         }
         if to.contains(&own) {

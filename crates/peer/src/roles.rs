@@ -55,7 +55,7 @@ pub struct Roles {
     pub stored: Stored,
     pub status: Mutex<node::Status>,
     serving: Vec<AtomicBool>,
-    /// For each lane, how far it has got with each of its shards.
+    /// For each worker, how far it has got with each of its shards.
     pub progress: Vec<Mutex<Vec<(proofs::Shard, keeper::Progress)>>>,
     /// A shard whose certified tree a keeper has found to be false, and the height of that tree.
     pub forged: std::sync::OnceLock<(proofs::Shard, proofs::Height)>,
@@ -118,7 +118,7 @@ impl Roles {
         let shards = genesis.federation().settings.shards;
         let count = (config.threads / 2).clamp(1, shards.count());
         let keeper = |index| {
-            Keeper::new(genesis, config.secret.peer_key(), keeper::Lane { index, count }, rows.clone())
+            Keeper::new(genesis, config.secret.peer_key(), keeper::Worker { index, count }, rows.clone())
         };
         let links = links::Config {
             listener,
@@ -190,8 +190,8 @@ impl Roles {
                     self.work_for_node(|| self.background_jobs.take(Rank::Bulk, None))
                 });
             }
-            for (lane, keeper) in keepers.into_iter().enumerate() {
-                self.spawn(scope, "keeper", move || self.keep(lane, keeper));
+            for (worker, keeper) in keepers.into_iter().enumerate() {
+                self.spawn(scope, "keeper", move || self.keep(worker, keeper));
                 self.spawn(scope, "keeper worker", || self.work_for_keepers());
             }
             self.agree(node, effects);
@@ -356,8 +356,8 @@ impl Roles {
         }
     }
 
-    fn keep(&self, lane: usize, mut keeper: Keeper) {
-        let (inbox, mut effects) = (&self.post.keepers[lane], Vec::new());
+    fn keep(&self, worker: usize, mut keeper: Keeper) {
+        let (inbox, mut effects) = (&self.post.keepers[worker], Vec::new());
         let mut held_since = None;
         while let Some(input) = self.next(inbox, Rank::Strangers, keeper.wake_at(), keeper::Input::Woke) {
             self.post.metrics.keeper_time.time(|| {
@@ -378,7 +378,7 @@ impl Roles {
                     match effect {
                         keeper::Effect::Send(to, message) => self.post.send(&[to], message),
                         keeper::Effect::Learn(contact) => self.learn(contact),
-                        keeper::Effect::Work(job) => self.keeper_jobs.put(Rank::Bulk, (lane, job)),
+                        keeper::Effect::Work(job) => self.keeper_jobs.put(Rank::Bulk, (worker, job)),
                         keeper::Effect::Open => self.post.node.put(Rank::Own, node::Input::Open),
                         keeper::Effect::Rebuild(height) => {
                             self.post.node.put(Rank::Own, node::Input::Rebuild(height))
@@ -388,8 +388,9 @@ impl Roles {
                 self.post.metrics.note_keeper_closings(keeper.take_gate_closings());
                 if has_news {
                     let is_serving = keeper.is_serving();
-                    if !self.serving[lane].swap(is_serving, Ordering::Relaxed) || !is_serving || is_assigned {
-                        *self.progress[lane].lock() = keeper.progress().collect();
+                    if !self.serving[worker].swap(is_serving, Ordering::Relaxed) || !is_serving || is_assigned
+                    {
+                        *self.progress[worker].lock() = keeper.progress().collect();
                         keeper.forged().for_each(|forged| _ = self.forged.set(forged));
                     }
                 }
@@ -436,9 +437,9 @@ impl Roles {
 
     fn work_for_keepers(&self) {
         yield_to_the_round(BACKGROUND_NICENESS);
-        while let Taken::Item((lane, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
+        while let Taken::Item((worker, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.keeper_job_time.time(|| job.run());
-            self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));
+            self.post.keepers[worker].put(Rank::Own, keeper::Input::Done(done));
         }
     }
 }

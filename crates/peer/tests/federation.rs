@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use harborline_peer::{CannotStart, Config, Peer, found};
-use links::{Event, Lane, Links, Listener};
+use links::{Channel, Event, Links, Listener};
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::genesis::Founding;
@@ -128,7 +128,7 @@ impl Federation {
                 let transactions = List::first_of([Submission { transaction, insist: true }]);
                 owner.send(
                     &contact.key,
-                    Lane::Urgent,
+                    Channel::Urgent,
                     codec::encode(&Message::Submit { known, transactions }).into(),
                 );
                 advance(peers, 1).await;
@@ -279,7 +279,7 @@ async fn a_malformed_message_is_counted_and_ignored() {
     let stranger = Links::start(links::Config::new(secrets(9).0, federation.genesis.id()), |_| async {});
     let contact = federation.genesis.registry().peers().next().unwrap().1.contact().unwrap();
     stranger.learn(contact.clone());
-    stranger.send(&contact.key, Lane::Urgent, vec![0xff; 100].into());
+    stranger.send(&contact.key, Channel::Urgent, vec![0xff; 100].into());
     until(|| peers[0].metrics().contains("\nharborline_malformed_messages_total 1\n")).await;
     advance(&peers, 1).await;
     stop(&peers).await;
@@ -361,7 +361,7 @@ impl Crowd {
     }
 
     fn send(&self, links: &Links, message: Message) {
-        links.send(&self.peer.key, Lane::Urgent, codec::encode(&message).into());
+        links.send(&self.peer.key, Channel::Urgent, codec::encode(&message).into());
     }
 
     fn ask(&self, links: &Links) {

@@ -15,7 +15,9 @@ use crate::registry::CommittedAction;
 use crate::row::{BorrowedRow, Row};
 use crate::run::Run;
 use crate::seats::{SEATS, Seats};
-use crate::transaction::{BLOCK_TRANSACTIONS_MAX, Batch, BorrowedWrite, CORE_TRANSACTIONS_MIN, Transaction};
+use crate::transaction::{
+    BLOCK_TRANSACTIONS_MAX, BorrowedWrite, CORE_TRANSACTIONS_MIN, DecodedBatch, Transaction,
+};
 use crate::{FederationId, Height, Position, Shard, Shards, Writer, cores};
 
 /// Room for an appointment's rows, and for its claim and that claim's copy, so that no buffer is moved as it fills.
@@ -37,7 +39,7 @@ pub struct Decided {
 /// follows only if claims committed, so a body of protocol version 1 has none.
 #[derive(Clone, Debug, Default)]
 pub struct Body {
-    /// The payload's [`Batch`]. It may hold transactions that the block left out.
+    /// The payload's [`DecodedBatch`]. It may hold transactions that the block left out.
     pub batch: Bytes,
     /// In the block's order.
     pub transactions: Vec<Decided>,
@@ -89,7 +91,7 @@ impl BorshSerialize for Body {
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (bytes, verdicts, folds) = <(Vec<u8>, Verdicts, _)>::deserialize_reader(reader)?;
-        let batch = Batch::decode_of_block(bytes.into()).ok_or_else(|| invalid("not a batch"))?;
+        let batch = DecodedBatch::decode_of_block(bytes.into()).ok_or_else(|| invalid("not a batch"))?;
         let mut unplaced = Vec::from_iter(batch.transactions().map(Some));
         let decided = |(place, writer, verdict)| {
             let transaction = unplaced.get_mut(usize::from(place))?.take()?.clone();
@@ -143,10 +145,10 @@ impl Body {
     }
 
     /// Every action that committed, in order. [`crate::registry::Registry::next`] replays them.
-    pub fn deeds(&self) -> impl Iterator<Item = CommittedAction> {
+    pub fn actions(&self) -> impl Iterator<Item = CommittedAction> {
         let committed =
             self.transactions.iter().filter(|each| matches!(each.verdict, Verdict::Committed { .. }));
-        committed.filter_map(|each| each.transaction.deed())
+        committed.filter_map(|each| each.transaction.committed_action())
     }
 
     pub fn runs(&self, height: Height, shards: Shards) -> Runs {

@@ -15,7 +15,7 @@ use crate::pool::{Pool, Roster};
 use crate::registry::{Bundle, LAST_BLOCKS_MAX, pre_recovery_digest};
 use crate::settings::Settings;
 use crate::table::EntryProof;
-use crate::{BadProof, BareHeader, CertifiedHeader, Federation, Hash, Header, Height, Leaf, SealedHeader};
+use crate::{BadProof, BareHeader, CertifiedHeader, ClaimedHeader, Federation, Hash, Header, Height, Leaf};
 
 /// Items travel and rest in stripes: as many blocks together as these allow, or a larger one alone. A chunk is
 /// always alone.
@@ -75,8 +75,8 @@ impl Manifest {
         (1 << 20) + 2048 * settings.epoch_blocks as usize
     }
 
-    pub fn of_epoch(opening: Leaf, roster: Roster, headers: impl IntoIterator<Item = SealedHeader>) -> Self {
-        let blocks = headers.into_iter().map(SealedHeader::bare);
+    pub fn of_epoch(opening: Leaf, roster: Roster, headers: impl IntoIterator<Item = ClaimedHeader>) -> Self {
+        let blocks = headers.into_iter().map(ClaimedHeader::bare);
         Self::Epoch { opening: opening.into(), roster, blocks: List::first_of(blocks) }
     }
 
@@ -188,12 +188,12 @@ impl Catalog {
     }
 
     /// An epoch's blocks, with votes that are yet to be checked.
-    pub fn headers(&self) -> impl Iterator<Item = SealedHeader> {
+    pub fn headers(&self) -> impl Iterator<Item = ClaimedHeader> {
         let (log, blocks) = match &self.contents {
             Manifest::Epoch { opening, blocks, .. } => (opening.after(), &blocks[..]),
             Manifest::Snapshot { .. } | Manifest::PreRecovery { .. } => Default::default(),
         };
-        SealedHeader::following(log, blocks.iter().cloned())
+        ClaimedHeader::following(log, blocks.iter().cloned())
     }
 
     /// The blocks of an epoch, be it this federation's or a former one's.
@@ -237,11 +237,11 @@ impl Catalog {
     }
 
     /// Checks the votes of an epoch's headers, but for those that the caller `has_checked` before.
-    pub fn check_votes(&self, has_checked: impl Fn(&SealedHeader) -> bool) -> Result<(), BadProof> {
+    pub fn check_votes(&self, has_checked: impl Fn(&ClaimedHeader) -> bool) -> Result<(), BadProof> {
         let Some(pool) = &self.pool else { return Ok(()) };
         let mut unchecked = self.headers().filter(|header| !has_checked(header)).peekable();
         while unchecked.peek().is_some() {
-            SealedHeader::verify_all(unchecked.by_ref().take(BATCH_HEADERS).collect(), pool)?;
+            ClaimedHeader::verify_all(unchecked.by_ref().take(BATCH_HEADERS).collect(), pool)?;
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use crate::{BadProof, Epoch, Federation, Genesis};
 
 /// A claim that a block is saved, with all that it takes to check that against the epoch's pool.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SealedHeader {
+pub struct ClaimedHeader {
     pub leaf: Leaf,
     /// The block's own certify votes or, if it has a `descendant`, its notarize votes.
     pub votes: Aggregate,
@@ -28,17 +28,17 @@ pub struct Descendant {
     pub extends: ConsistencyProof,
 }
 
-/// A [`SealedHeader`] without the log before it, for a reader that has the header before.
+/// A [`ClaimedHeader`] without the log before it, for a reader that has the header before.
 pub type BareHeader = (Header, Aggregate, Option<Box<Descendant>>);
 
 /// A header that is saved: it will never be lost or reversed.
 #[derive(Clone, Debug)]
-pub struct CertifiedHeader(Arc<(SealedHeader, BlockId, Option<UncheckedVotes>)>);
+pub struct CertifiedHeader(Arc<(ClaimedHeader, BlockId, Option<UncheckedVotes>)>);
 
 /// The votes that came with a header, which was accepted because a later one extends it.
 type UncheckedVotes = (Aggregate, Option<Box<Descendant>>);
 
-impl SealedHeader {
+impl ClaimedHeader {
     pub fn bare(self) -> BareHeader {
         (self.leaf.header, self.votes, self.descendant)
     }
@@ -106,10 +106,10 @@ impl CertifiedHeader {
         let Header { epoch, round, .. } = leaf.header;
         let statement = Statement { epoch, round, vote_kind: VoteKind::Certify(leaf.id()) };
         let votes = Aggregate { statement, seats: Default::default(), signature: BlsSignature::NONE };
-        Self::trust(SealedHeader { leaf, votes, descendant: None })
+        Self::trust(ClaimedHeader { leaf, votes, descendant: None })
     }
 
-    fn with_unchecked(self, claim: SealedHeader) -> Self {
+    fn with_unchecked(self, claim: ClaimedHeader) -> Self {
         let (sealed, id, _) = Arc::unwrap_or_clone(self.0);
         Self(Arc::new((sealed, id, Some((claim.votes, claim.descendant)))))
     }
@@ -140,28 +140,28 @@ impl CertifiedHeader {
             }
         }
         let descendant = descendant.map(|(votes, extends)| Box::new(Descendant { votes: *votes, extends }));
-        Ok(Self(Arc::new((SealedHeader { leaf, votes: *own, descendant }, id, None))))
+        Ok(Self(Arc::new((ClaimedHeader { leaf, votes: *own, descendant }, id, None))))
     }
 
     /// Takes back a header that this same program verified and then stored on its own disk.
-    pub fn trust(stored: SealedHeader) -> Self {
+    pub fn trust(stored: ClaimedHeader) -> Self {
         let id = stored.leaf.id();
         Self(Arc::new((stored, id, None)))
     }
 
     /// Likewise, for what [`Self::unchecked`] gave.
-    pub fn trust_leaf(stored: SealedHeader) -> Self {
+    pub fn trust_leaf(stored: ClaimedHeader) -> Self {
         Self::without_votes(stored.leaf.clone()).with_unchecked(stored)
     }
 
     /// The header as it came, if its votes were not checked. They may be false, and must be verified to be shown.
-    pub fn unchecked(&self) -> Option<SealedHeader> {
+    pub fn unchecked(&self) -> Option<ClaimedHeader> {
         let (votes, descendant) = self.0.2.clone()?;
-        Some(SealedHeader { leaf: self.leaf().clone(), votes, descendant })
+        Some(ClaimedHeader { leaf: self.leaf().clone(), votes, descendant })
     }
 
     /// The header as it came, checked or not, for a reader that verifies the votes and blames no one for them.
-    pub fn claim(&self) -> SealedHeader {
+    pub fn claim(&self) -> ClaimedHeader {
         self.unchecked().unwrap_or_else(|| self.sealed().clone())
     }
 
@@ -177,7 +177,7 @@ impl CertifiedHeader {
         &self.sealed().leaf
     }
 
-    pub fn sealed(&self) -> &SealedHeader {
+    pub fn sealed(&self) -> &ClaimedHeader {
         &self.0.0
     }
 

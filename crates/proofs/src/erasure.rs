@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use commonware_cryptography::reed_solomon::{self, Decoder, Encoder, Plan, SHARD_CHUNK_BYTES};
 
-use crate::lanes::Column;
+use crate::multihash::Column;
 use crate::{Hash, cores};
 
 /// Coding this much of each fragment at a time gives the same bytes, in a space that stays in the cache.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::certificate::Aggregate;
 use crate::pool::{MemberId, Pool};
 use crate::seats::QUORUM;
-use crate::{BadProof, CertifiedHeader, Leaf, Round, SealedHeader};
+use crate::{BadProof, CertifiedHeader, ClaimedHeader, Leaf, Round};
 
 impl Pool {
     /// Accepts `opening`, the block that a `later` pool's epoch starts from, if this pool's quorum voted for one of
@@ -19,14 +19,14 @@ impl Pool {
         self: &Arc<Self>,
         opening: Leaf,
         later: &Arc<Self>,
-        headers: impl IntoIterator<Item = SealedHeader>,
+        headers: impl IntoIterator<Item = ClaimedHeader>,
     ) -> Result<CertifiedHeader, BadProof> {
         let is_its_opening = opening.is_well_formed()
             && opening.header.next_pool == Some(later.digest())
             && opening.header.height == self.federation().settings.closing(later.epoch().previous());
         BadProof::unless(is_its_opening && later.epoch() > self.epoch(), "that block opens no later epoch")?;
         let (id, mut parent) = (opening.id(), opening.id());
-        let is_next = |SealedHeader { leaf, .. }: &SealedHeader| {
+        let is_next = |ClaimedHeader { leaf, .. }: &ClaimedHeader| {
             leaf.is_well_formed() && std::mem::replace(&mut parent, leaf.id()) == leaf.parent()
         };
         let is_ours = self.quorum_test();

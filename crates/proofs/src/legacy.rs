@@ -20,7 +20,7 @@ use crate::seats::SEATS;
 use crate::settings::Settings;
 use crate::table::Table;
 use crate::{
-    BadProof, BrokerId, Contact, Epoch, Federation, FederationId, Hash, Leaf, PeerKey, SealedHeader, Shards,
+    BadProof, BrokerId, ClaimedHeader, Contact, Epoch, Federation, FederationId, Hash, Leaf, PeerKey, Shards,
     Time, version,
 };
 
@@ -82,7 +82,7 @@ pub struct Genesis {
 #[derive(BorshDeserialize)]
 pub struct Export {
     checkpoint: Option<Box<(Route<Broker>, Leaf)>>,
-    epochs: List<(Roster, SealedHeader), 4096>,
+    epochs: List<(Roster, ClaimedHeader), 4096>,
     block: Earlier,
     registry: Registry,
 }

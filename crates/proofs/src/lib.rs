@@ -28,13 +28,13 @@ mod hash;
 mod header;
 pub mod identity;
 mod key;
-pub mod lanes;
 mod leap;
 pub mod legacy;
 pub mod log;
 #[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]
 pub mod memo;
 pub mod mend;
+pub mod multihash;
 pub mod naming;
 #[cfg_attr(not(all(feature = "next-release", debug_assertions)), path = "no_next_release.rs")]
 pub mod next_release;
@@ -63,7 +63,7 @@ mod twig;
 mod verified;
 pub mod version;
 
-pub use certified::{BareHeader, CertifiedHeader, Descendant, SealedHeader};
+pub use certified::{BareHeader, CertifiedHeader, ClaimedHeader, Descendant};
 pub use genesis::Genesis;
 pub use hash::{FederationId, Hash};
 pub use header::{BlockId, Header, Leaf, Nonces};

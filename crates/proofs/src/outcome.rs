@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::claims::{self, Cause, Grants};
+use crate::claims::{self, Awards, Cause};
 use crate::codec::List;
-use crate::lanes::Digests;
 use crate::log::Frontier;
+use crate::multihash::Digests;
 use crate::registry::{Refusal, Registry};
 use crate::transaction::{BLOCK_TRANSACTIONS_MAX, TransactionId, WINDOW_BLOCKS};
 use crate::trie::{Opened, PartialTree, Sorted};
@@ -33,7 +33,7 @@ pub enum Verdict {
     /// the window. It may be tried again at once.
     Full,
     /// An offer with claims has committed, and its takes won these lanes.
-    Claimed(Grants),
+    Claimed(Awards),
     /// An offer's claims conflict with something since its read height.
     Contested(Cause),
     /// Its broker or its key has spent its budget of weight, and will have earned enough back after this long.

@@ -52,9 +52,9 @@ pub struct Member {
 /// The terms that a roster takes over from the epoch before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Incumbents {
-    /// The leaders of the epoch's first rounds, from the oldest lane to the newest. They need be in no crew.
+    /// The leaders of the epoch's first rounds, from the oldest position to the newest. They need be in no crew.
     pub leaders: List<MemberId, LEADERS>,
-    /// How many of the next reviews turn the oldest lane over.
+    /// How many of the next reviews turn the oldest position over.
     pub early_ends: u8,
 }
 

@@ -11,7 +11,7 @@ use crate::read::{HistoryProof, ProvenRow, ReadProof};
 use crate::row::Row;
 use crate::transaction::TransactionId;
 use crate::version::Outdated;
-use crate::{BadProof, CertifiedHeader, Epoch, Genesis, Height, Key, Leaf, SealedHeader};
+use crate::{BadProof, CertifiedHeader, ClaimedHeader, Epoch, Genesis, Height, Key, Leaf};
 
 /// A claim that a block is saved: each epoch from genesis or from a checkpoint, and the block's place under the last of
 /// them.
@@ -20,7 +20,7 @@ pub struct Provenance {
     pub checkpoint: Option<Box<(Route, Leaf)>>,
     /// Each roster is the one that the header before names. A header of a later epoch than its roster's is a
     /// [leap](Pool::leap_to), and the entry after it serves only to show that roster's votes for its child.
-    pub epochs: List<(Roster, SealedHeader), 4096>,
+    pub epochs: List<(Roster, ClaimedHeader), 4096>,
     pub leaf: Leaf,
     pub tie: ConsistencyProof,
 }

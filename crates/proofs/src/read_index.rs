@@ -14,7 +14,7 @@ use crate::bls::BlsSignature;
 use crate::certificate::{Signed, verify_quorums};
 use crate::pool::Pool;
 use crate::seats::Seats;
-use crate::{BadProof, Epoch, FederationId, Hash, Header, Round, Rule, SealedHeader, Time};
+use crate::{BadProof, ClaimedHeader, Epoch, FederationId, Hash, Header, Round, Rule, Time};
 
 /// What a seat signs: that it has seen `root`, at about `date`, and has not voted in `round`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,7 +70,7 @@ impl ReadIndex {
 
     /// Checks the signatures of the index and of `header` together, for two-thirds of what both cost apart. If all are true,
     /// `pool` remembers that, and the checks that follow need no pairing. Otherwise those checks say which is false.
-    pub fn check_ahead(&self, header: &SealedHeader, pool: &Arc<Pool>) {
+    pub fn check_ahead(&self, header: &ClaimedHeader, pool: &Arc<Pool>) {
         let votes = std::iter::once(&header.votes).chain(header.descendant.iter().map(|later| &later.votes));
         _ = verify_quorums(votes.map(|each| each.signed(pool)).chain([self.signed(pool)]), pool);
     }

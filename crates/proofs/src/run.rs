@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::filter::{Filter, Probe};
-use crate::lanes::Digests;
+use crate::multihash::Digests;
 use crate::row::{BorrowedRow, Row, take_short};
 use crate::trie::{Builder, Hashed, Hasher, Later, PartialTree, Prefix, Sorted, Span, start_of};
 use crate::{Hash, Height, Key, Protocol, Rule, Shard, Shards, cores, sort};

@@ -1,11 +1,11 @@
 //! Who leads each round under protocol version 2, worked out from the roster and the epoch's certified headers.
 //!
-//! Every ninth round is in the same *lane*. A lane's leader keeps its *term*, across epochs too, until one of its rounds
-//! is skipped or a review ends it. After a skip, the lane's next round goes to that round's drawn leader, and after a
+//! Every ninth round is in the same *position*. A position's leader keeps its *term*, across epochs too, until one of its rounds
+//! is skipped or a review ends it. After a skip, the position's next round goes to that round's drawn leader, and after a
 //! review to the *heir* that the review named. That leader's block begins a new term. A failed leader delays every
 //! booking in flight, so reviews are rare, end one term each, and keep away from an epoch's edge.
 //!
-//! Anyone can foresee the drawn leaders, so a liar can time a skip to pass its lane to another liar. Lanes therefore
+//! Anyone can foresee the drawn leaders, so a liar can time a skip to pass its position to another liar. Positions therefore
 //! come up for review in a fixed order, whoever holds them, and who is named heir does not depend on when.
 //!
 //! A term changes only from nine rounds after the block that decides so. Members whose tips differ by a few blocks
@@ -23,9 +23,9 @@ use crate::committee::{Committee, TERM_GAP, TERM_SPAN};
 use crate::pool::{Incumbents, LEADERS, MemberId, Pool};
 use crate::{Epoch, Header, Height, Round, Rule, Time};
 
-const _: () = assert!(LEADERS == TERM_GAP as usize, "each lane has one leader");
+const _: () = assert!(LEADERS == TERM_GAP as usize, "each position has one leader");
 
-/// The oldest lane changes hands once in each epoch and at least this often, since headers do not show every kind of censorship.
+/// The oldest position changes hands once in each epoch and at least this often, since headers do not show every kind of censorship.
 const TURNOVER_BLOCKS: u64 = 1000;
 /// A term may end for its age, and another for poor blocks, this often.
 const REVIEW_BLOCKS: u64 = 100;
@@ -52,13 +52,13 @@ pub struct Led {
 pub struct Terms {
     epoch: Epoch,
     running: List<Term, LEADERS>,
-    /// The trials to come that reviews have fixed, at most one in a lane.
+    /// The trials to come that reviews have fixed, at most one in a position.
     heirs: List<(Round, MemberId), LEADERS>,
     /// How many of the epoch's candidates for heir are used up.
     candidates: u32,
-    /// How many lanes have changed hands for their age in this epoch. The lane of round 1 is the first to.
+    /// How many positions have changed hands for their age in this epoch. The position of round 1 is the first to.
     turnovers: u32,
-    /// How many of the next reviews turn the oldest lane over: one for each leader that has failed. Otherwise liars who
+    /// How many of the next reviews turn the oldest position over: one for each leader that has failed. Otherwise liars who
     /// can make honest leaders fail for a while would come to hold every term, and keep them all for a turnover.
     early_ends: u8,
     /// The dates of the epoch's last two blocks, the latest first.
@@ -147,13 +147,13 @@ impl Terms {
         self.heirs.iter().find(|(first, _)| *first == round).map(|(_, heir)| *heir)
     }
 
-    /// How many lanes will change hands for their age before that of `round` does.
+    /// How many positions will change hands for their age before that of `round` does.
     fn place(&self, round: Round) -> u32 {
         (round.0 % TERM_GAP + TERM_GAP - 1 - self.turnovers % TERM_GAP) % TERM_GAP
     }
 
-    fn is_ending(&self, lane: Round) -> bool {
-        self.heirs.iter().any(|(first, _)| self.place(*first) == self.place(lane))
+    fn is_ending(&self, position: Round) -> bool {
+        self.heirs.iter().any(|(first, _)| self.place(*first) == self.place(position))
     }
 
     /// The terms that no review has ended and whose leaders `may_stay`, for the next pool to take over.
@@ -194,7 +194,7 @@ impl Terms {
             term.next = block.round.plus(TERM_GAP);
         }
         self.latest = block.round;
-        // There are more terms than lanes only after a block whose round is not past its parent's, which gets no vote.
+        // There are more terms than positions only after a block whose round is not past its parent's, which gets no vote.
         self.running = List::first_of(terms);
         if !pool.protocol().has(Rule::KeptDates) {
             self.sample_parent(block, Duration::ZERO);
@@ -224,7 +224,7 @@ impl Terms {
         self.early_ends = failures.saturating_add(self.early_ends.into()).min(TERM_GAP) as u8;
     }
 
-    /// Gives the round nine after `last` to the epoch's next candidate whose broker has room, unless that lane has an heir.
+    /// Gives the round nine after `last` to the epoch's next candidate whose broker has room, unless that position has an heir.
     fn name_heir(&mut self, pool: &Arc<Pool>, last: Round) {
         if self.is_ending(last) {
             return;

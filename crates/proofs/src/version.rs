@@ -79,8 +79,8 @@ pub const GENESIS: [(Protocol, u8); 4] =
 pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
 pub const LINKS: RangeInclusive<u16> = 10..=11;
-/// The first of those with a fifth lane, and with marks and echoes.
-pub const LINKS_WITH_SPARE_LANE: u16 = 11;
+/// The first of those with a fifth channel, and with marks and echoes.
+pub const LINKS_WITH_SPARE_CHANNEL: u16 = 11;
 /// A keeper's stored rows.
 pub const ROWS: &[u8] = b"harborline rows 2";
 /// A sealed load.

@@ -12,7 +12,7 @@ use proofs::row::{Kept, Past, Row};
 use proofs::settings::Settings;
 use proofs::table::Table;
 use proofs::tree::Tree;
-use proofs::{Height, Key, SealedHeader, Shard, Value};
+use proofs::{ClaimedHeader, Height, Key, Shard, Value};
 
 const BROKERS: u32 = 1000;
 /// The most that a newcomer fetches, if checkpoints are two epochs apart, and the most peers that it asks for one.
@@ -66,7 +66,7 @@ fn of_log(epochs: u64, peers: u32) -> [usize; 4] {
     let rows = [Topic::Peer(secret("b0.0").peer_key()), Topic::Keepers(Shard(0))];
     let rows = rows.map(|topic| encoded_len(&log.tip.registry.registry_proof(topic))).iter().sum();
     // The first header has no frontier yet, and the last has no votes.
-    let header = encoded_len(&SealedHeader { leaf: closing.leaf.clone(), ..log.sealed(1) });
+    let header = encoded_len(&ClaimedHeader { leaf: closing.leaf.clone(), ..log.sealed(1) });
     [encoded_len(&(route, &closing.leaf)), encoded_len(log.pool(1).roster()), header, rows]
 }
 

@@ -81,7 +81,9 @@ fn holding(peers: u32) {
     log.idle(1);
     for count in [0, 100] {
         let beat = |number| {
-            log.act(&format!("p{}", brokers + number), Action::Present(proofs::Epoch(1))).deed().unwrap()
+            log.act(&format!("p{}", brokers + number), Action::Present(proofs::Epoch(1)))
+                .committed_action()
+                .unwrap()
         };
         let (deeds, tip): (Vec<_>, _) = ((0..count).map(beat).collect(), &log.tip);
         let what = format!("a block with {count} heartbeats");

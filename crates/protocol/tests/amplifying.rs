@@ -1,17 +1,17 @@
 //! A small message must not cost its receiver a great deal.
 
 use fixtures::Log;
-use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::keeper::ShardUpdate;
 use proofs::codec::{List, encoded_len};
 use proofs::read::{HolderProof, ReadProof, View};
 use proofs::registry::GovernanceOp;
-use proofs::transaction::{BadTransaction, Batch};
+use proofs::transaction::{BadTransaction, DecodedBatch};
 use proofs::{BadProof, BrokerId, Key};
 
 #[test]
 fn a_shard_that_is_asked_for_many_times_is_fed_once() {
     let log = Log::busy(1);
-    let feed = |shards: &[_]| Feed::new(&log.tip.table, log.block(1).runs.as_ref().unwrap(), shards);
+    let feed = |shards: &[_]| ShardUpdate::new(&log.tip.table, log.block(1).runs.as_ref().unwrap(), shards);
     let shard = log.shard("dock/1");
     assert_eq!(encoded_len(&feed(&[shard; 4096])), encoded_len(&feed(&[shard])));
 }
@@ -65,9 +65,9 @@ fn a_small_batch_of_proofs_of_nothing_does_not_take_hundreds_of_megabytes() {
     };
     let before = peak_megabytes();
     let all = Vec::from_iter((0..24).map(sign));
-    let bytes = Batch::encode(log.genesis.id(), all.iter().map(|each| &**each));
+    let bytes = DecodedBatch::encode(log.genesis.id(), all.iter().map(|each| &**each));
     drop(all);
-    assert_eq!(Batch::decode(bytes.clone()).unwrap().admit(log.genesis.id()).unwrap().len(), 24);
+    assert_eq!(DecodedBatch::decode(bytes.clone()).unwrap().admit(log.genesis.id()).unwrap().len(), 24);
     let taken = peak_megabytes().saturating_sub(before);
     assert!(taken < 200, "{} bytes took {taken} MB", bytes.len());
 }
@@ -80,14 +80,14 @@ fn a_batch_is_given_up_once_its_actions_outweigh_a_block() {
     let decodes = |count| {
         let again = |_| log.act("b0", resolution.action().unwrap().as_ref().clone());
         let all = Vec::from_iter((0..count).map(again));
-        Batch::decode(Batch::encode(log.genesis.id(), all.iter().map(|each| &**each))).is_some()
+        DecodedBatch::decode(DecodedBatch::encode(log.genesis.id(), all.iter().map(|each| &**each))).is_some()
     };
     assert_eq!([682, 683].map(decodes), [true, false]);
     let decodes_as_an_eighth = |count| {
         let again = |_| log.act("b0", resolution.action().unwrap().as_ref().clone());
         let all = Vec::from_iter((0..count).map(again));
-        let bytes = Batch::encode(log.genesis.id(), all.iter().map(|each| &**each));
-        Batch::decode_within(1 << 20, bytes).is_some()
+        let bytes = DecodedBatch::encode(log.genesis.id(), all.iter().map(|each| &**each));
+        DecodedBatch::decode_within(1 << 20, bytes).is_some()
     };
     assert_eq!([85, 86].map(decodes_as_an_eighth), [true, false]);
 }

@@ -7,7 +7,7 @@ use harborline_protocol::keeper;
 use harborline_protocol::ledger::StateDelta;
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
-use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::keeper::ShardUpdate;
 use harborline_protocol::wire::{Answer, AskId, Message, Part, Query, SeatMessage};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
@@ -63,7 +63,7 @@ impl Batcher {
 
     fn certify(&mut self, height: u64) {
         let (header, feed) =
-            (Box::new(self.log.sealed(height)), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
+            (Box::new(self.log.sealed(height)), ShardUpdate::new(&self.log.tip.table, &Runs::new(), &[]));
         self.take(Input::Received(
             Origin::of(secret("b0.0").peer_key()),
             Message::Feed { header, feed, changed: Height(0) },
@@ -187,7 +187,7 @@ fn a_liars_feeds_do_not_fill_the_memory_of_a_peer_that_leaves_them_unopened() {
         let runs = Runs::from_iter(run.map(|run| (Shard(0), run.clone())));
         for height in heights.clone() {
             let (header, feed) =
-                (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &runs, &[Shard(0)]));
+                (Box::new(log.sealed(height)), ShardUpdate::new(&log.tip.table, &runs, &[Shard(0)]));
             node.handle(
                 now,
                 Input::Received(Origin::of(liar), Message::Feed { header, feed, changed: Height(0) }),

@@ -8,7 +8,7 @@ use harborline_protocol::ledger::{Gap, Patch, Sources};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Disk, Now, Origin, Tick, ms};
 use harborline_protocol::storage::Record;
-use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::keeper::ShardUpdate;
 use harborline_protocol::wire::{Message, SeatMessage};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
@@ -61,7 +61,8 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option
     let at = |seconds| Now { tick: Tick(ms(1000 * seconds)), wall: log.tip.header().time };
     let mut node = Node::start(at(0), config, wal, store.block_store(), &mut Effects::default());
     let mut inputs = VecDeque::from_iter((1..=BLOCKS).map(|height| {
-        let (header, feed) = (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &Runs::new(), &[]));
+        let (header, feed) =
+            (Box::new(log.sealed(height)), ShardUpdate::new(&log.tip.table, &Runs::new(), &[]));
         Input::Received(Origin::of(holders[0]), Message::Feed { header, feed, changed: Height(0) })
     }));
     let mut late = BTreeMap::<u64, Vec<Input>>::new();

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
-use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::keeper::ShardUpdate;
 use harborline_protocol::wire::{Answer, AskId, Message, Query};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::settings::Settings;
-use proofs::{Height, PeerKey, SealedHeader, Time};
+use proofs::{ClaimedHeader, Height, PeerKey, Time};
 use store::{Simulated, Store};
 
 const BLOCKS: u64 = 6;
@@ -24,12 +24,12 @@ fn start(log: &Log, name: &str, now: Now) -> Node {
     Node::start(now, config, wal, store.block_store(), &mut Effects::default())
 }
 
-fn answer(id: AskId, headers: &[SealedHeader]) -> Message {
+fn answer(id: AskId, headers: &[ClaimedHeader]) -> Message {
     Message::Answer { id, advance: None, answer: Answer::Headers(List::first_of(headers.to_vec())) }
 }
 
-fn ahead(log: &Log, header: &SealedHeader) -> Message {
-    let (header, feed) = (Box::new(header.clone()), Feed::new(&log.tip.table, &Runs::new(), &[]));
+fn ahead(log: &Log, header: &ClaimedHeader) -> Message {
+    let (header, feed) = (Box::new(header.clone()), ShardUpdate::new(&log.tip.table, &Runs::new(), &[]));
     Message::Feed { header, feed, changed: Height(u64::MAX) }
 }
 
@@ -38,7 +38,7 @@ fn step(
     node: &mut Node,
     now: Now,
     inputs: Vec<Input>,
-    all: &[SealedHeader],
+    all: &[ClaimedHeader],
     answers: impl Fn(&PeerKey) -> bool,
 ) -> Vec<Input> {
     let (mut effects, mut next) = (Effects::default(), Vec::new());
@@ -59,7 +59,7 @@ fn step(
 
 /// How far a member gets in five seconds, if each job takes 10 ms. That often, one of three liars in ten members says
 /// that it is ahead, and at once answers with `junk`.
-fn height_beside_liars(junk: fn(&Log) -> Vec<SealedHeader>) -> Height {
+fn height_beside_liars(junk: fn(&Log) -> Vec<ClaimedHeader>) -> Height {
     let mut log = Log::new(found(&[(1, 1); 10], Settings { epoch_blocks: 100, ..settings() }));
     log.idle(BLOCKS);
     let liars = ["b1.0", "b2.0", "b3.0"].map(|name| secret(name).peer_key());
@@ -91,7 +91,7 @@ fn height_beside_liars(junk: fn(&Log) -> Vec<SealedHeader>) -> Height {
 
 #[test]
 fn liars_that_keep_answering_with_false_headers_do_not_keep_a_peer_behind() {
-    let forged = |log: &Log| vec![SealedHeader { votes: log.sealed(2).votes, ..log.sealed(1) }];
+    let forged = |log: &Log| vec![ClaimedHeader { votes: log.sealed(2).votes, ..log.sealed(1) }];
     assert_eq!(height_beside_liars(forged), Height(BLOCKS));
 }
 

@@ -6,7 +6,7 @@ use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::ledger::StateDelta;
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
-use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::keeper::ShardUpdate;
 use harborline_protocol::wire::{Answer, AskId, Message, Query, Rejection, SeatMessage, Submission};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
@@ -66,7 +66,7 @@ impl Batcher {
     /// Shows it the block's header, and returns the member that it asks for the delta.
     fn certify(&mut self, height: u64) -> PeerKey {
         let (header, feed) =
-            (Box::new(self.log.sealed(height)), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
+            (Box::new(self.log.sealed(height)), ShardUpdate::new(&self.log.tip.table, &Runs::new(), &[]));
         let feed = Message::Feed { header, feed, changed: Height(0) };
         self.take(Input::Received(Origin::of(secret("b0.0").peer_key()), feed));
         self.wait().expect("it lacks a delta")

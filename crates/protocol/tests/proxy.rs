@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Now, Origin, Tick};
-use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::keeper::ShardUpdate;
 use harborline_protocol::wire::{Advance, Message, Rejection, Submission};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
@@ -85,7 +85,7 @@ impl Proxy {
 
     fn certify(&mut self, height: u64) -> Vec<(PeerKey, Message)> {
         let (header, feed) =
-            (self.log.sealed(height).into(), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
+            (self.log.sealed(height).into(), ShardUpdate::new(&self.log.tip.table, &Runs::new(), &[]));
         self.receive(
             self.log.genesis.pool().key(MemberId(98)),
             Message::Feed { header, feed, changed: Height(0) },

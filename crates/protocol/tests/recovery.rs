@@ -9,7 +9,7 @@ use harborline_protocol::Stored;
 use harborline_protocol::archive::{Leaves, Part, Trail};
 use harborline_protocol::keeper::{Change, Disk as _, MemoryDisk, Save};
 use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss, Remains, Salvage};
-use harborline_protocol::storage::archive::{Page, Volume};
+use harborline_protocol::storage::archive::{Segment, Volume};
 use harborline_protocol::storage::{BlockStore, Record, archive};
 use harborline_protocol::wire::archive::PreRecoveryBlock;
 use proofs::bundle::{BLANK, Manifest};
@@ -22,7 +22,7 @@ use proofs::registry::{Bundle, Dropped, Predecessor};
 use proofs::run::Link;
 use proofs::seats::SEATS;
 use proofs::succession::BadSuccession;
-use proofs::{BlockId, BrokerId, Epoch, Genesis, Height, Leaf, PeerId, SealedHeader, Shard};
+use proofs::{BlockId, BrokerId, ClaimedHeader, Epoch, Genesis, Height, Leaf, PeerId, Shard};
 
 /// Twelve blocks, the eighth of which closes an epoch.
 struct Stopped {
@@ -31,7 +31,7 @@ struct Stopped {
 }
 
 struct Disk {
-    headers: Vec<SealedHeader>,
+    headers: Vec<ClaimedHeader>,
     rosters: Vec<Roster>,
     shares: Vec<(Leaf, Share)>,
 }
@@ -51,11 +51,11 @@ impl archive::Disk for NoVolumes {
         Vec::new()
     }
 
-    fn read(&self, _: Volume, _: Page) -> Option<Vec<u8>> {
+    fn read(&self, _: Volume, _: Segment) -> Option<Vec<u8>> {
         None
     }
 
-    fn write(&self, _: Volume, _: Page, _: Vec<u8>) -> io::Result<()> {
+    fn write(&self, _: Volume, _: Segment, _: Vec<u8>) -> io::Result<()> {
         unreachable!("a salvage only reads")
     }
 
@@ -528,7 +528,7 @@ struct Unarchived {
     log: Log,
     /// The state after each block.
     states: Vec<Record>,
-    sealed: Vec<SealedHeader>,
+    sealed: Vec<ClaimedHeader>,
 }
 
 static UNARCHIVED: LazyLock<Unarchived> = LazyLock::new(Unarchived::new);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fixtures::{Log, found, secret, settings, votes, voting};
-use harborline_protocol::dissemination::{INSTALMENT_WEIGHT, Sealed, last_portion};
+use harborline_protocol::dissemination::{INSTALMENT_WEIGHT, ShreddedPayload, last_portion};
 use harborline_protocol::ledger::{Block, Late, Opening, Payload, Ran};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Disk, Now, Origin, Tick, ms};
@@ -16,7 +16,7 @@ use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
 use proofs::pool::{MemberId, Pool};
 use proofs::settings::Settings;
-use proofs::transaction::{Admissible, Batch, Transaction};
+use proofs::transaction::{Admissible, DecodedBatch, Transaction};
 use proofs::{BlockId, Epoch, Hash, Nonces, Round};
 use store::{Simulated, Store};
 
@@ -108,22 +108,22 @@ impl Member {
         self.hear(from, SeatMessage::StateDelta(block.step.clone()))
     }
 
-    fn seal(&self, steps: &str, opening: &Opening) -> Sealed {
+    fn seal(&self, steps: &str, opening: &Opening) -> ShreddedPayload {
         let (log, leader) = (&self.log, secret(&self.pool.member(self.leader()).name));
         let (bytes, forecast) = (
             log.payload(&[log.batch(&[log.sign(0, steps)])]),
             Forecast { lot: opening.lot, earliest: opening.time },
         );
-        Sealed::with_forecast(&self.pool.committee(Round(2)), &leader, bytes, Some(forecast))
+        ShreddedPayload::with_forecast(&self.pool.committee(Round(2)), &leader, bytes, Some(forecast))
     }
 
-    fn hear_payload(&mut self, sealed: &Sealed) -> [usize; 2] {
+    fn hear_payload(&mut self, sealed: &ShreddedPayload) -> [usize; 2] {
         self.hear(self.leader(), SeatMessage::Shred { shred: sealed.shred(0), relay: false })
     }
 
     fn hear_proposal(
         &mut self,
-        sealed: &Sealed,
+        sealed: &ShreddedPayload,
         &Opening { round, time, lot, late: Late { nonces, delay_ms } }: &Opening,
     ) -> [usize; 2] {
         let (epoch, parent) = (Epoch(1), (Round(1), self.log.tip.id));
@@ -137,7 +137,7 @@ impl Member {
     }
 
     /// The two blocks that a seat would hold if it did nothing ahead of time.
-    fn expected(&self, sealed: &Sealed, opening: &Opening) -> [BlockId; 2] {
+    fn expected(&self, sealed: &ShreddedPayload, opening: &Opening) -> [BlockId; 2] {
         let payload = Payload::check(sealed.bytes(), &self.pool.committee(Round(2)), Default::default());
         [self.log.tip.id, self.log.tip.decide(&self.pool, opening, &payload.unwrap()).block.state.id]
     }
@@ -252,39 +252,39 @@ fn a_leader_proposes_on_its_parents_true_header_from_a_collector_without_that_bl
 }
 
 impl Member {
-    fn portion(&self, portion: Portion, bytes: Vec<u8>) -> Sealed {
+    fn portion(&self, portion: Portion, bytes: Vec<u8>) -> ShreddedPayload {
         let leader = secret(&self.pool.member(self.leader()).name);
-        Sealed::of_portion((&self.pool.committee(Round(2)), portion), &leader, bytes, None)
+        ShreddedPayload::of_portion((&self.pool.committee(Round(2)), portion), &leader, bytes, None)
     }
 
     /// An instalment with a write of each of `keys`, whose values are so many bytes.
-    fn instalment(&self, number: u8, keys: std::ops::Range<usize>, bytes: usize) -> Sealed {
+    fn instalment(&self, number: u8, keys: std::ops::Range<usize>, bytes: usize) -> ShreddedPayload {
         let write = |key| self.log.sign(0, &format!("dock/{key}={}", "x".repeat(bytes)));
         let bytes = self.log.payload(&[self.log.batch(&Vec::from_iter(keys.map(write)))]);
         self.portion(Portion::Instalment(number), bytes)
     }
 
-    fn last_after(&self, earlier: &[&Sealed]) -> Sealed {
+    fn last_after(&self, earlier: &[&ShreddedPayload]) -> ShreddedPayload {
         let rest = self.log.payload(&[self.log.batch(&[self.log.sign(0, "dock/last=1")])]);
         self.portion(Portion::Last, last_portion(earlier.iter().map(|each| each.id()).collect(), rest))
     }
 
     /// Returns how many portions that made it check.
-    fn hear_portion(&mut self, sealed: &Sealed) -> usize {
+    fn hear_portion(&mut self, sealed: &ShreddedPayload) -> usize {
         let before = self.checked;
         (0..sealed.count()).for_each(|index| _ = self.hear(self.leader(), sealed.message(index, false)));
         self.checked - before
     }
 
     /// It has round 1's block, and a proposal that names `last`.
-    fn hear_proposal_of(&mut self, last: &Sealed) {
+    fn hear_proposal_of(&mut self, last: &ShreddedPayload) {
         let (opening, parent) = (self.log.opening().1, self.log.block(1).clone());
         self.hear_delta(self.crewmate, &parent);
         self.hear_proposal(last, &opening);
     }
 
     /// The block of round 2 that has `earlier` and then what [`Self::last_after`] adds, which is the rest of `last`.
-    fn joined(&self, earlier: &[&Sealed], last: &Sealed) -> Ran {
+    fn joined(&self, earlier: &[&ShreddedPayload], last: &ShreddedPayload) -> Ran {
         let list = last_portion(earlier.iter().map(|each| each.id()).collect(), Vec::new());
         let all = earlier.iter().map(|each| each.bytes()).chain([last.bytes().slice(list.len()..)]);
         let check =
@@ -339,8 +339,12 @@ fn a_leader_can_park_eight_small_instalments_at_a_seat_and_no_one_else_any() {
     let (stranger, committee) =
         (secret(&member.pool.member(member.crewmate).name), member.pool.committee(Round(2)));
     let (true_one, crewmate) = (member.instalment(0, 2..3, 1), member.crewmate);
-    let forged =
-        Sealed::of_portion((&committee, Portion::Instalment(0)), &stranger, true_one.bytes().to_vec(), None);
+    let forged = ShreddedPayload::of_portion(
+        (&committee, Portion::Instalment(0)),
+        &stranger,
+        true_one.bytes().to_vec(),
+        None,
+    );
     member.hear(crewmate, forged.message(0, false));
     member.hear(crewmate, SeatMessage::Instalment { number: 1, shred: true_one.shred(0), relay: false });
     assert_eq!(member.checked, 0);
@@ -367,11 +371,11 @@ fn an_instalment_that_is_too_heavy_or_forged_or_joined_spoils_its_payload() {
     };
     let nested = |member: &Member| {
         let batch = |key| member.instalment(0, key..key + 1, 1).bytes().slice(1..);
-        let joined = Batch::join([batch(2), batch(3)]).unwrap();
-        assert_eq!(Batch::decode_of_block(joined.clone()).unwrap().transactions().len(), 2);
+        let joined = DecodedBatch::join([batch(2), batch(3)]).unwrap();
+        assert_eq!(DecodedBatch::decode_of_block(joined.clone()).unwrap().transactions().len(), 2);
         member.portion(Portion::Instalment(0), [&[0], &joined[..]].concat())
     };
-    let spoils: [fn(&Member) -> Sealed; 3] = [heavy, forged, nested];
+    let spoils: [fn(&Member) -> ShreddedPayload; 3] = [heavy, forged, nested];
     for spoil in spoils {
         let mut member = Member::start();
         let spoiled = spoil(&member);

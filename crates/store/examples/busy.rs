@@ -16,9 +16,9 @@ use proofs::row::Row;
 use proofs::run::Run;
 use proofs::settings::Settings;
 use proofs::{
-    CertifiedHeader, Genesis, Header, Height, Key, Leaf, PeerId, Position, SealedHeader, Shard, Shards, Time,
+    CertifiedHeader, ClaimedHeader, Genesis, Header, Height, Key, Leaf, PeerId, Position, Shard, Shards, Time,
 };
-use protocol::keeper::{Effect, Input, Keeper, Lane, import, in_order};
+use protocol::keeper::{Effect, Input, Keeper, Worker, import, in_order};
 use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire::keeper::At;
 use protocol::wire::{Answer, AskId, Message, Query, SeatMessage, keeper};
@@ -142,7 +142,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let genesis = Genesis::new(Founding { imported: List::first_of(shards.all().map(root)), ..founding })?;
     let me = fixtures::secret("b0.0").peer_key();
     let (keeper, now) =
-        (Keeper::new(&genesis, me, Lane::ONLY, file), Now { tick: Tick::default(), wall: Time(0) });
+        (Keeper::new(&genesis, me, Worker::ONLY, file), Now { tick: Tick::default(), wall: Time(0) });
     let mut bench = Bench { keeper, now, folds: Vec::new(), costs: Costs::default() };
     let assigned = shards.all().take(kept).map(|shard| (shard, Vec::new())).collect();
     bench.give(
@@ -172,7 +172,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         table = table.advance(height, settings.cadence(), &summaries, &std::mem::take(&mut bench.folds));
         let next = Header { height, table: table.root(), ..header.header().clone() };
         let leaf = Leaf { header: next, before: header.leaf().after() };
-        header = CertifiedHeader::trust(SealedHeader { leaf, ..header.sealed().clone() });
+        header = CertifiedHeader::trust(ClaimedHeader { leaf, ..header.sealed().clone() });
         bench.now.tick = Tick(ms(BLOCK_MS * height.0));
         let ran = Input::Ran { height, table: table.clone(), runs: Arc::new(runs) };
         bench.give("write: keeper", vec![Input::Certified(header.clone()), ran]);

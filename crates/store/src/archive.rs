@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::registry::Bundle;
 use proofs::{Epoch, FederationId, Height, Shard};
-use protocol::storage::archive::{Disk, Page, Volume};
+use protocol::storage::archive::{Disk, Segment, Volume};
 
 use crate::Files;
 use crate::checksum::{seal, unseal};
@@ -37,12 +37,12 @@ struct Known {
 }
 
 /// A pre-recovery epoch has two lines for each item, and any other bundle one.
-fn line(volume: Volume, page: Page) -> u64 {
+fn line(volume: Volume, page: Segment) -> u64 {
     let each = if let Bundle::PreRecovery(_) = volume.bundle { 2 } else { 1 };
     let number = match page {
-        Page::Manifest => 0,
-        Page::Stripe(first) => each * u64::from(first) + 1,
-        Page::Block(item) => each * u64::from(item) + 2,
+        Segment::Manifest => 0,
+        Segment::Stripe(first) => each * u64::from(first) + 1,
+        Segment::Block(item) => each * u64::from(item) + 2,
     };
     LINE_BYTES * number
 }
@@ -80,7 +80,7 @@ impl Volumes {
     }
 
     /// The page that `line` of the index leads to.
-    fn read_by(&self, line: &[u8], volume: Volume, page: Page) -> Option<Vec<u8>> {
+    fn read_by(&self, line: &[u8], volume: Volume, page: Segment) -> Option<Vec<u8>> {
         let (offset, len): (u64, u32) = decode(line).ok()?;
         let mut sealed = self.read_file(&self.names(volume)[0], offset, len.min(PAGE_BYTES_MAX).into())?;
         // A length that has grown would pass while its page is the last, and never again.
@@ -144,7 +144,7 @@ impl Disk for Volumes {
         self.known.lock().range(first..).map(|(volume, _)| *volume).take_while(is_wanted).collect()
     }
 
-    fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
+    fn read(&self, volume: Volume, page: Segment) -> Option<Vec<u8>> {
         let line = self.read_file(&self.names(volume)[1], line(volume, page), LINE_BYTES);
         if line.as_ref().is_some_and(|line| line.iter().all(|byte| *byte == 0)) {
             return None;
@@ -173,7 +173,7 @@ impl Disk for Volumes {
         self.failed_reads.load(Ordering::SeqCst)
     }
 
-    fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()> {
+    fn write(&self, volume: Volume, page: Segment, bytes: Vec<u8>) -> io::Result<()> {
         let ([file, index], sealed) =
             (self.names(volume), seal(&encode(&(self.federation, volume, page)), bytes));
         // To write at the old end of a file that has gone would hide the loss.
@@ -219,9 +219,9 @@ mod tests {
         for nth in 0..2 {
             let (dir, federation) = (tempfile::tempdir().unwrap(), FederationId(proofs::Hash::ZERO));
             let volumes = Volumes::open(Arc::new(Directory(dir.path().into())), federation).unwrap();
-            let read = |item| (volumes.read(volume, Page::Block(item)), volumes.failed_reads());
+            let read = |item| (volumes.read(volume, Segment::Block(item)), volumes.failed_reads());
             assert_eq!(read(1), (None, 0));
-            volumes.write(volume, Page::Block(1), vec![7]).unwrap();
+            volumes.write(volume, Segment::Block(1), vec![7]).unwrap();
             assert_eq!([0, 1, 2].map(read), [(None, 0), (Some(vec![7]), 0), (None, 0)]);
             // A link to itself cannot be opened.
             let path = dir.path().join(&volumes.names(volume)[nth]);
@@ -236,13 +236,13 @@ mod tests {
         let volume = Volume { vault: Shard(0), bundle: Bundle::Epoch(Epoch(1)), assignment: Height(9) };
         let finders: [&dyn Fn(&Volumes); 3] = [
             &|volumes| volumes.take_stock(),
-            &|volumes| volumes.write(volume, Page::Stripe(0), vec![7]).unwrap(),
+            &|volumes| volumes.write(volume, Segment::Stripe(0), vec![7]).unwrap(),
             &|volumes| volumes.sync(volume).unwrap(),
         ];
         for (find, nth) in finders.into_iter().flat_map(|find| [(find, 0), (find, 1)]) {
             let disk = Simulated::default();
             let volumes = Volumes::open(Arc::new(disk.clone()), FederationId(proofs::Hash::ZERO)).unwrap();
-            volumes.write(volume, Page::Manifest, vec![7]).unwrap();
+            volumes.write(volume, Segment::Manifest, vec![7]).unwrap();
             disk.remove(&volumes.names(volume)[nth]).unwrap();
             for expected in [vec![volume], Vec::new()] {
                 find(&volumes);
@@ -256,9 +256,9 @@ mod tests {
         let (disk, federation) = (Simulated::default(), FederationId(proofs::Hash::ZERO));
         let volumes = Volumes::open(Arc::new(disk.clone()), federation).unwrap();
         let volume = Volume { vault: Shard(0), bundle: Bundle::Epoch(Epoch(1)), assignment: Height(9) };
-        volumes.write(volume, Page::Manifest, vec![7]).unwrap();
-        assert_eq!(volumes.read(volume, Page::Manifest), Some(vec![7]));
+        volumes.write(volume, Segment::Manifest, vec![7]).unwrap();
+        assert_eq!(volumes.read(volume, Segment::Manifest), Some(vec![7]));
         disk.write(&volumes.names(volume)[1], 9, &[1]).unwrap();
-        assert_eq!(volumes.read(volume, Page::Manifest), None);
+        assert_eq!(volumes.read(volume, Segment::Manifest), None);
     }
 }

@@ -53,7 +53,7 @@ pub struct Found {
 }
 
 /// A note that is in the file that it was first written to.
-pub struct Note {
+pub struct VoteNote {
     files: Arc<dyn Files>,
     stamp: Stamp,
 }
@@ -72,10 +72,10 @@ impl Found {
         Ok(unseal(&self.federation.0.0, &bytes).and_then(|birth| codec::decode(birth).ok()))
     }
 
-    pub fn original(&self) -> io::Result<Option<Note>> {
+    pub fn original(&self) -> io::Result<Option<VoteNote>> {
         let [stamp] = self.stamps[..] else { return Ok(None) };
         let is_original = self.written_birth(stamp)? == Some(self.files.birth(&stamp.name())?);
-        Ok(is_original.then(|| Note { files: self.files.clone(), stamp }))
+        Ok(is_original.then(|| VoteNote { files: self.files.clone(), stamp }))
     }
 
     /// Whether the peer may have voted in this federation.
@@ -85,7 +85,7 @@ impl Found {
     }
 
     /// Writes a new note in place of whatever was found. `stamp` names it, given its birth.
-    pub fn renew(self, stamp: impl FnOnce(Birth) -> io::Result<Stamp>) -> io::Result<Note> {
+    pub fn renew(self, stamp: impl FnOnce(Birth) -> io::Result<Stamp>) -> io::Result<VoteNote> {
         let Self { files, federation, stamps } = self;
         files.remove(NEXT)?;
         files.truncate(NEXT, 0)?;
@@ -102,11 +102,11 @@ impl Found {
             files.remove(&old.name())?;
         }
         files.sync_names()?;
-        Ok(Note { files, stamp })
+        Ok(VoteNote { files, stamp })
     }
 }
 
-impl Note {
+impl VoteNote {
     pub fn stamp(&self) -> Stamp {
         self.stamp
     }

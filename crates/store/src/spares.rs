@@ -6,7 +6,7 @@
 use std::io;
 
 use proofs::{FederationId, Height, codec};
-use protocol::ledger::Snapshot;
+use protocol::ledger::StateTransfer;
 use protocol::storage::Record;
 
 use crate::Files;
@@ -28,7 +28,7 @@ impl Spares {
         &mut self,
         files: &dyn Files,
         federation: FederationId,
-        snapshot: &Snapshot,
+        snapshot: &StateTransfer,
     ) -> io::Result<()> {
         let period = snapshot.height().0 / PERIOD_BLOCKS;
         if Some(period) <= self.0 || snapshot.height() == Height(0) {
@@ -48,7 +48,7 @@ pub fn remove(files: &dyn Files) -> io::Result<()> {
 }
 
 /// The spares that can be read now, and the snapshots that are left in damaged WALs.
-pub fn read(files: &dyn Files, federation: FederationId) -> Vec<Snapshot> {
+pub fn read(files: &dyn Files, federation: FederationId) -> Vec<StateTransfer> {
     let read = |name| codec::decode(unseal(&federation.0.0, &files.read(name, 0, u64::MAX).ok()?)?).ok();
     let mut found = Vec::from_iter(NAMES.into_iter().filter_map(read));
     _ = Wal::visit_damaged(files, |entry| {

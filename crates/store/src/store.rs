@@ -13,13 +13,13 @@ use std::sync::Arc;
 
 use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, Protocol, Rule, codec, version};
 use protocol::Stored;
-use protocol::ledger::Snapshot;
+use protocol::ledger::StateTransfer;
 use protocol::runtime::{Disk, SyncId};
 use protocol::storage::{AbstainReason, BlockStore, BlockStoreItem, Record};
 
 use crate::block_store::{self, Title};
 use crate::entry::{Entry, protocol_of};
-use crate::note::{Found, Note, Stamp};
+use crate::note::{Found, Stamp, VoteNote};
 use crate::spares::{self, Spares};
 use crate::wal::Wal;
 use crate::{CannotOpen, Files};
@@ -28,7 +28,7 @@ const COPIES_BYTES_MAX: usize = 256 << 10;
 
 pub struct Store {
     wal: Wal,
-    note: Note,
+    note: VoteNote,
     /// What the note will say after the next sync.
     stamp: Stamp,
     generation: u64,
@@ -264,7 +264,7 @@ impl Store {
     }
 
     /// The same, with a copy of the `snapshot` that the WAL is about to take, if one is due.
-    fn sync_block_store_with(&mut self, snapshot: Option<&Snapshot>) -> io::Result<()> {
+    fn sync_block_store_with(&mut self, snapshot: Option<&StateTransfer>) -> io::Result<()> {
         let (files, federation) = (self.block_store.reader.files.clone(), self.block_store.reader.federation);
         match snapshot.filter(|snapshot| snapshot.height() > Height(0)) {
             None => self.sync_block_store(),
@@ -312,9 +312,9 @@ fn compare(
     generation: &mut u64,
     wal: &mut Wal,
     records: &mut Vec<Record>,
-) -> io::Result<Note> {
+) -> io::Result<VoteNote> {
     let original = found.original()?;
-    let noted = original.as_ref().map_or(Ok(0), Note::generation)?;
+    let noted = original.as_ref().map_or(Ok(0), VoteNote::generation)?;
     let is_old = *generation < noted || found.stamps.iter().any(|stamp| !stamps.contains(stamp));
     let mut write_down = |stamp| {
         if !records.is_empty() {

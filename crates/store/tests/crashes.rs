@@ -11,7 +11,7 @@ use proofs::certificate::{Aggregate, Statement, VoteKind};
 use proofs::log::Frontier;
 use proofs::pieces::{Coded, Share};
 use proofs::pool::Roster;
-use proofs::{Epoch, FederationId, Hash, Header, Height, Leaf, Round, SealedHeader, Time};
+use proofs::{ClaimedHeader, Epoch, FederationId, Hash, Header, Height, Leaf, Round, Time};
 use protocol::Stored;
 use protocol::keeper::MemoryDisk;
 use protocol::recovery::Salvage;
@@ -60,10 +60,10 @@ fn vote(height: u64) -> Statement {
     }
 }
 
-fn header(height: u64) -> SealedHeader {
+fn header(height: u64) -> ClaimedHeader {
     let votes =
         Aggregate { statement: vote(height), seats: Default::default(), signature: BlsSignature::NONE };
-    SealedHeader { leaf: leaf(height), votes, descendant: None }
+    ClaimedHeader { leaf: leaf(height), votes, descendant: None }
 }
 
 fn persist_header(height: u64) -> Disk {

@@ -10,7 +10,7 @@ use proofs::run::Run;
 use proofs::tree::{self, BadRows, Rows, Tree};
 use proofs::trie::Span;
 use proofs::{BrokerId, Height, Key, PeerId, Position, Shard, Value, Writer};
-use protocol::keeper::{Change, Disk, Mark, MemoryDisk, Save, import, in_order};
+use protocol::keeper::{Change, Disk, MemoryDisk, RowsLabel, Save, import, in_order};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -63,7 +63,7 @@ fn overwrites() -> Change {
         rows: vec![layer(&[5]), layer(&[5, 300])],
         runs,
         forgotten: Height(0),
-        mark: Mark::default(),
+        mark: RowsLabel::default(),
     }))
 }
 
@@ -106,7 +106,13 @@ fn scattered(random: &mut ChaCha12Rng, height: u64, count: usize) -> Change {
     let written: Vec<_> = (0..count).map(any_row).collect();
     let runs = vec![Run::new(SHARD, Height(height), written[..3].to_vec())];
     let rows = vec![Arc::new(in_order(written).into_iter().collect())];
-    Change::Save(Box::new(Save { shard: SHARD, rows, runs, forgotten: Height(0), mark: Mark::default() }))
+    Change::Save(Box::new(Save {
+        shard: SHARD,
+        rows,
+        runs,
+        forgotten: Height(0),
+        mark: RowsLabel::default(),
+    }))
 }
 
 #[test]

@@ -16,4 +16,4 @@ A link drops the repeats of an answer that it has yet to send.
 In the test, the snapshots of 18 MB of rows took about nine minutes, and the peers offered their links 268 MB for them.
 
 **Tests.** `sim`: `snapshots_are_made_and_hold_up_no_booking_among_offices`. A booking was left undecided after 30 s before, and the slowest now takes under half a second. That is with the setting. Without it the slowest takes 15 s, and `snapshots_are_made_and_hold_up_no_booking_among_offices_with_no_upload_limit` was an expected failure.
-`links`: `on_an_office_uplink_a_vote_waits_behind_little_and_no_lane_escapes_the_limit`.
+`links`: `on_an_office_uplink_a_vote_waits_behind_little_and_no_channel_escapes_the_limit`.

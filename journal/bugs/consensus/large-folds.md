@@ -26,4 +26,4 @@ So the first carrier now sends two copies, and the rest only if a seat signs wit
 
 **What is left,** by reading. In a large pool, seven doublings must fit in the 255 blocks for which a busy shard has room, so a copy must take under about ten seconds. And a copy that takes one to three seconds passes the probe, though 70 of them take too long.
 
-**Tests.** `a_broker_that_makes_large_folds_does_not_stop_the_log`, which now also demands that a large fold lands. It lost none of 750 writes. In `links`, `no_lane_waits_for_a_long_message_in_the_background`.
+**Tests.** `a_broker_that_makes_large_folds_does_not_stop_the_log`, which now also demands that a large fold lands. It lost none of 750 writes. In `links`, `no_channel_waits_for_a_long_message_in_the_background`.

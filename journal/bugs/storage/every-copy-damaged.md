@@ -11,7 +11,7 @@
 | where | what it does |
 | --- | --- |
 | `store/rows` | Gives the SSTables that pass their checksums, and what looks like rows in the others. A line starts with a hash of its folder, which shows where lines begin again. A page that gives an error counts as zeros |
-| `keeper/draft.rs`, `holding/mend.rs` | After six rounds of asking in vain, replays runs over that up to the certified tree, rebuilding the blocks that the disk lacks. It then reads up to four fellows' drafts, and keeps only the differences |
+| `keeper/guess.rs`, `holding/mend.rs` | After six rounds of asking in vain, replays runs over that up to the certified tree, rebuilding the blocks that the disk lacks. It then reads up to four fellows' drafts, and keeps only the differences |
 | `proofs/mend/search.rs` | Votes on each key that differs, and tries outcomes against the certified root, likeliest first, for each subset of the fellows. A try hashes only the paths to those keys |
 
 The keeper then copies the tree from itself, in proved chunks, as it would from a fellow. So nothing unproved reaches a disk, and the damaged copy stays until the shard is served.

@@ -6,7 +6,7 @@
 
 **The cause.** An office [keeps precarious shards](laptops-took-the-rows-home.md), but only the whole registry says which those are. Its laptops had taken its seats, so it started outside the pool, knew of no precarious shard, and freed them all.
 
-**The fix.** A voter frees nothing without the whole registry, unless it has a proof that it is a standby voter (`node/place.rs`). Back in the pool, the office brings those shards up to date.
+**The fix.** A voter frees nothing without the whole registry, unless it has a proof that it is a standby voter (`node/own_entry.rs`). Back in the pool, the office brings those shards up to date.
 
 **Test.** `outside_the_pool_a_laptop_frees_shards_and_an_office_that_was_away_does_not`.
 

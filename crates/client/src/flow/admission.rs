@@ -44,7 +44,7 @@ pub struct Admission<L>(Mutex<State<L>>);
 /// Room for one operation, until this is dropped.
 pub struct Permit<'a, L: Ord + Copy> {
     admission: &'a Admission<L>,
-    lane: L,
+    tenant: L,
     /// Until the operation runs.
     waiting: Option<(Ticket<L>, oneshot::Receiver<()>)>,
     is_refused_elsewhere: bool,
@@ -86,11 +86,11 @@ impl<L: Ord + Copy> Admission<L> {
         }
     }
 
-    /// Waits for room, in turn with other lanes. The operation has `waited` for other room already, which counts
+    /// Waits for room, in turn with other tenants. The operation has `waited` for other room already, which counts
     /// against its time unless that time has passed: one that has had its turn on a waitlist is not refused out of hand.
     pub async fn enter(
         &self,
-        lane: L,
+        tenant: L,
         waited: Duration,
         servers: impl Servers,
     ) -> Result<Permit<'_, L>, Error> {
@@ -98,17 +98,17 @@ impl<L: Ord + Copy> Admission<L> {
         let (arrived, may_be_listed, mut is_listed) = (Instant::now(), servers.allow_waitlist(), false);
         self.set_limit(servers.limit());
         let waiting = self.change(|controller| {
-            let (waker, woken) = (!controller.arrive(lane)).then(oneshot::channel)?;
-            Some((controller.wait(lane, waker, may_be_listed), woken))
+            let (waker, woken) = (!controller.arrive(tenant)).then(oneshot::channel)?;
+            Some((controller.wait(tenant, waker, may_be_listed), woken))
         });
-        let mut permit = Permit { admission: self, lane, waiting, is_refused_elsewhere: false };
+        let mut permit = Permit { admission: self, tenant, waiting, is_refused_elsewhere: false };
         if permit.waiting.is_some() {
             servers.refresh();
         }
         while let Some((_, woken)) = &mut permit.waiting {
             match timeout_at(due.min(Instant::now() + POLL), &mut *woken).await {
                 Ok(Ok(())) => permit.waiting = None,
-                Ok(Err(_)) => return Err(self.refuse(lane, &servers)),
+                Ok(Err(_)) => return Err(self.refuse(tenant, &servers)),
                 Err(_) if Instant::now() < due => self.change(|_| ()),
                 Err(_) => {
                     self.set_limit(servers.limit());
@@ -121,7 +121,7 @@ impl<L: Ord + Copy> Admission<L> {
                         if is_listed {
                             self.change(Controller::close_waitlist);
                         }
-                        return Err(self.refuse(lane, &servers));
+                        return Err(self.refuse(tenant, &servers));
                     }
                     if is_listed {
                         // Nothing may be running that would bring word of a wider window.
@@ -134,8 +134,8 @@ impl<L: Ord + Copy> Admission<L> {
         Ok(permit)
     }
 
-    fn refuse(&self, lane: L, servers: &impl Servers) -> Error {
-        let in_turn = self.change(|controller| controller.refuse(lane));
+    fn refuse(&self, tenant: L, servers: &impl Servers) -> Error {
+        let in_turn = self.change(|controller| controller.refuse(tenant));
         if servers.allow_waitlist() {
             self.change(Controller::shorten_waitlist);
         }
@@ -165,7 +165,7 @@ impl<L: Ord + Copy> Drop for Permit<'_, L> {
             if has_run && !self.is_refused_elsewhere {
                 controller.note_served();
             }
-            controller.leave(self.lane, has_run);
+            controller.leave(self.tenant, has_run);
         });
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps a client's operations within what its servers admit. It measures nothing, and goes only by the [`Limit`].
 //!
-//! An operation starts if the window has room, or if its lane (such as a broker) is within an equal part of the window.
-//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`] unless the [`Waitlist`] has a place for it.
+//! An operation starts if the window has room, or if its tenant (such as a broker) is within an equal part of the window.
+//! Otherwise it waits its tenant's turn, and is refused after [`REFUSAL_WAIT`] unless the [`Waitlist`] has a place for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -59,7 +59,7 @@ impl Limit {
 /// Where an operation waits.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Ticket<L> {
-    pub lane: L,
+    pub tenant: L,
     number: u64,
 }
 
@@ -82,18 +82,18 @@ pub struct Controller<L, T> {
     backlog_since: Instant,
     waitlist: Waitlist,
     /// Those with operations that run or wait.
-    lanes: BTreeMap<L, Lane>,
+    tenants: BTreeMap<L, OperationQueue>,
     tickets: u64,
 }
 
 #[derive(Default)]
-struct Lane {
+struct OperationQueue {
     operations: usize,
     refused_at: Option<Instant>,
 }
 
 impl<L: Ord + Copy, T> Controller<L, T> {
-    /// Lanes get turns in proportion to their `weight`.
+    /// Tenants get turns in proportion to their `weight`.
     pub fn new(now: Instant, weight: fn(&L) -> u32) -> Self {
         let queue = fair::Queue::new(OPERATIONS_MAX).with_shares(|()| 1, weight);
         Self {
@@ -109,7 +109,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             queue,
             backlog_since: now,
             waitlist: Waitlist::default(),
-            lanes: BTreeMap::new(),
+            tenants: BTreeMap::new(),
             tickets: 0,
         }
     }
@@ -141,20 +141,20 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         free > 0.0 && self.ended_at.is_none_or(has_rested)
     }
 
-    /// Room comes only with a block's receipts. So a lane within its equal part overdraws the window, and the busy lanes
+    /// Room comes only with a block's receipts. So a tenant within its equal part overdraws the window, and the busy tenants
     /// make up for that.
-    fn may_borrow(&self, lane: L) -> bool {
-        (self.lanes[&lane].operations * self.lanes.len()) as f64 <= self.limit.window
+    fn may_borrow(&self, tenant: L) -> bool {
+        (self.tenants[&tenant].operations * self.tenants.len()) as f64 <= self.limit.window
             && self.running < OPERATIONS_MAX
     }
 
     /// Counts an operation in, until it [leaves](Self::leave). Returns whether it runs at once.
-    pub fn arrive(&mut self, lane: L) -> bool {
-        if self.lanes.is_empty() {
+    pub fn arrive(&mut self, tenant: L) -> bool {
+        if self.tenants.is_empty() {
             self.waitlist.fade_until(self.now);
         }
-        self.lanes.entry(lane).or_default().operations += 1;
-        let starts = self.queue.is_empty() && self.has_room() || self.may_borrow(lane);
+        self.tenants.entry(tenant).or_default().operations += 1;
+        let starts = self.queue.is_empty() && self.has_room() || self.may_borrow(tenant);
         self.running += usize::from(starts);
         starts
     }
@@ -193,18 +193,19 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.waitlist.note_refusal(self.now - self.backlog_since);
     }
 
-    /// Queues an operation that did not run at once. In an overload a queue is only delay, so a lane that is being refused
+    /// Queues an operation that did not run at once. In an overload a queue is only delay, so a tenant that is being refused
     /// keeps a short one, unless the operation `may_be_listed` and finds a place.
-    pub fn wait(&mut self, lane: L, waker: T, may_be_listed: bool) -> Ticket<L> {
+    pub fn wait(&mut self, tenant: L, waker: T, may_be_listed: bool) -> Ticket<L> {
         let now = self.now;
         self.tickets += 1;
-        let short = (self.limit.window as usize / 4 / self.lanes.len()).max(1);
-        let is_refused = self.lanes[&lane].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
+        let short = (self.limit.window as usize / 4 / self.tenants.len()).max(1);
+        let is_refused = self.tenants[&tenant].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
         let has_place = may_be_listed && self.has_places_for(self.queue.len() + 1);
-        if !is_refused || !self.limit.sheds || has_place || self.queue.weight_of_broker(&(), &lane) < short {
-            _ = self.queue.push(((), lane, ()), (self.tickets, waker), 1);
+        if !is_refused || !self.limit.sheds || has_place || self.queue.weight_of_broker(&(), &tenant) < short
+        {
+            _ = self.queue.push(((), tenant, ()), (self.tickets, waker), 1);
         }
-        Ticket { lane, number: self.tickets }
+        Ticket { tenant, number: self.tickets }
     }
 
     /// The next waiting operation that there is room for, which now counts as running.
@@ -216,12 +217,12 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Notes that an operation is refused, and says when its caller should come back: after those refused before it. A
     /// [`BURST`] is soon over, so its callers come back sooner.
-    pub fn refuse(&mut self, lane: L) -> Duration {
+    pub fn refuse(&mut self, tenant: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
             self.overloaded_since = now;
         }
-        self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
+        self.tenants.get_mut(&tenant).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = self.best_rate.at(now, BEST_RATE_SPAN).max(self.limit.window / 2.0);
         let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
@@ -239,21 +240,21 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     }
 
     /// Takes an operation out of the queue, if it is there.
-    pub fn withdraw(&mut self, Ticket { lane, number }: Ticket<L>) {
-        self.queue.remove_first(&((), lane, ()), |(each, _)| *each == number);
+    pub fn withdraw(&mut self, Ticket { tenant, number }: Ticket<L>) {
+        self.queue.remove_first(&((), tenant, ()), |(each, _)| *each == number);
     }
 
     /// Counts an operation out.
-    pub fn leave(&mut self, lane: L, has_run: bool) {
+    pub fn leave(&mut self, tenant: L, has_run: bool) {
         self.running -= usize::from(has_run);
         self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
         self.ended.add(self.now, RATE_SPAN, has_run.into());
         let rate = self.ended.at(self.now, RATE_SPAN) / RATE_SPAN.as_secs_f64();
         self.best_rate.raise_to(self.now, BEST_RATE_SPAN, rate);
-        let operations = &mut self.lanes.get_mut(&lane).expect("the operation has arrived").operations;
+        let operations = &mut self.tenants.get_mut(&tenant).expect("the operation has arrived").operations;
         *operations -= 1;
         if *operations == 0 {
-            self.lanes.remove(&lane);
+            self.tenants.remove(&tenant);
         }
     }
 }
@@ -269,9 +270,9 @@ mod tests {
     }
 
     #[test]
-    fn a_quiet_lane_overdraws_a_full_window_by_its_equal_part_and_a_busy_one_not_at_all() {
+    fn a_quiet_tenant_overdraws_a_full_window_by_its_equal_part_and_a_busy_one_not_at_all() {
         let mut controller = limited_to(20.0, Instant::now());
-        let started = [0, 1].map(|lane| (0..).take_while(|_| controller.arrive(lane)).count());
+        let started = [0, 1].map(|tenant| (0..).take_while(|_| controller.arrive(tenant)).count());
         assert_eq!(started, [20, 10]);
     }
 

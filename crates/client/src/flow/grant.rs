@@ -20,7 +20,7 @@ const REFRESH: Duration = Duration::from_millis(1400);
 const UNEARNED_WINDOWS: [f64; 2] = [1.0, 8.0];
 
 #[derive(Clone, Copy, Default)]
-pub struct Grant {
+pub struct GrantedWindow {
     heard: Option<(Allowance, Instant)>,
     asked_at: Option<Instant>,
     /// When the server last sent an allowance or completed an operation. Either would have brought any new limit.
@@ -28,7 +28,7 @@ pub struct Grant {
     completed: Fading,
 }
 
-impl Grant {
+impl GrantedWindow {
     pub fn receive(&mut self, now: Instant, allowance: Allowance) {
         (self.heard, self.answered_at) = (Some((allowance, now)), Some(now));
     }
@@ -70,7 +70,7 @@ impl Grant {
 }
 
 /// What `servers` admit together. Each comes with whether it has been working.
-pub fn combine(now: Instant, servers: &[(Grant, bool)]) -> Limit {
+pub fn combine(now: Instant, servers: &[(GrantedWindow, bool)]) -> Limit {
     let windows = || servers.iter().filter_map(|(grant, _)| grant.window(now));
     if windows().count() <= servers.iter().filter(|(grant, _)| grant.is_open(now)).count() {
         return Limit::NONE;
@@ -79,8 +79,8 @@ pub fn combine(now: Instant, servers: &[(Grant, bool)]) -> Limit {
     if 2 * windows().count() > servers.len() {
         failing = failing.min(windows().fold(0.0, f64::max));
     }
-    let has_room = |(grant, works): &(Grant, bool)| *works && grant.is_open(now);
-    let window = |server @ (grant, _): &(Grant, bool)| {
+    let has_room = |(grant, works): &(GrantedWindow, bool)| *works && grant.is_open(now);
+    let window = |server @ (grant, _): &(GrantedWindow, bool)| {
         let unearned = if has_room(server) { working } else { failing };
         grant.window(now).unwrap_or_else(|| unearned + 2.0 * grant.completed.at(now, REFRESH))
     };
@@ -93,14 +93,20 @@ mod tests {
 
     use super::*;
 
-    fn shedding(now: Instant, window: f64) -> (Grant, bool) {
-        (Grant { heard: Some((Allowance::Shedding(Window::of(window)), now)), ..Grant::default() }, true)
+    fn shedding(now: Instant, window: f64) -> (GrantedWindow, bool) {
+        (
+            GrantedWindow {
+                heard: Some((Allowance::Shedding(Window::of(window)), now)),
+                ..GrantedWindow::default()
+            },
+            true,
+        )
     }
 
     #[test]
     fn liars_that_admit_nothing_take_away_only_their_own_part() {
         let now = Instant::now();
-        let (liar, mut open) = (shedding(now, 0.0), (Grant::default(), true));
+        let (liar, mut open) = (shedding(now, 0.0), (GrantedWindow::default(), true));
         assert_eq!(combine(now, &[liar, open, open]).window, 2.0);
         open.0.receive(now, Allowance::Unlimited);
         assert_eq!(combine(now, &[liar, open, open]), Limit::NONE);
@@ -111,7 +117,7 @@ mod tests {
 
     #[test]
     fn half_of_the_servers_limit_nothing_once_the_others_have_answered() {
-        let (now, mut open) = (Instant::now(), (Grant::default(), true));
+        let (now, mut open) = (Instant::now(), (GrantedWindow::default(), true));
         open.0.note_success(now);
         assert_eq!(combine(now, &[shedding(now, 0.0), shedding(now, 0.0), open, open]), Limit::NONE);
     }
@@ -119,13 +125,13 @@ mod tests {
     #[test]
     fn a_server_that_swallows_its_work_does_not_lift_the_others_limits() {
         let now = Instant::now();
-        let servers = [shedding(now, 2.0), shedding(now, 3.0), (Grant::default(), false)];
+        let servers = [shedding(now, 2.0), shedding(now, 3.0), (GrantedWindow::default(), false)];
         assert_eq!(combine(now, &servers), Limit { window: 6.0, sheds: true });
     }
 
     #[test]
     fn a_server_that_does_not_say_what_it_admits_does_not_lift_the_others_limits() {
-        let (now, silent) = (Instant::now(), Grant::default());
+        let (now, silent) = (Instant::now(), GrantedWindow::default());
         let servers = [shedding(now, 0.25), shedding(now, 0.25), (silent, true)];
         assert_eq!(combine(now, &servers).window, 0.75);
     }

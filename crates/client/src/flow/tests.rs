@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::admission::{Admission, Permit, Servers};
 use super::controller::Limit;
-use super::grant::{Grant, combine};
+use super::grant::{GrantedWindow, combine};
 use crate::rpc::allowances::ReadKind;
 
 const CAPACITY: u32 = 1000;
@@ -39,7 +39,7 @@ struct Model {
 
 struct ModelClient {
     admission: Admission<u8>,
-    grant: Mutex<Grant>,
+    grant: Mutex<GrantedWindow>,
     in_hand: Mutex<usize>,
 }
 
@@ -119,8 +119,8 @@ impl Model {
         self.tell(client, |gate, now, link| gate.receive(now, (link, payer(link)), operations, wait));
     }
 
-    async fn enter(&self, client: u16, lane: u8) -> Option<Permit<'_, u8>> {
-        self.client(client).admission.enter(lane, Duration::ZERO, (self, client)).await.ok()
+    async fn enter(&self, client: u16, tenant: u8) -> Option<Permit<'_, u8>> {
+        self.client(client).admission.enter(tenant, Duration::ZERO, (self, client)).await.ok()
     }
 
     fn has_room(&self, client: u16) -> bool {

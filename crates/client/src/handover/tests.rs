@@ -4,7 +4,7 @@ use fixtures::{recovered, secret};
 use parking_lot::Mutex;
 use proofs::codec::{List, encode};
 use proofs::{Contact, Time};
-use protocol::storage::archive::Page;
+use protocol::storage::archive::Segment;
 use protocol::wire::Message;
 use store::{Simulated, Store};
 use tokio::sync::mpsc;
@@ -72,7 +72,7 @@ async fn among<T>(
     let (stored, vault) = (Stored::new(&genesis, store.block_store()), Shard(0));
     let (volume, page) =
         (Volume { vault, bundle: EPOCH, assignment: Height(0) }, (leaf, coded.share((0..30).collect())));
-    stored.block_store.archive().write(volume, Page::Block(1), encode(&page)).unwrap();
+    stored.block_store.archive().write(volume, Segment::Block(1), encode(&page)).unwrap();
 
     let (mut successors, mut archivists) = (Vec::new(), BTreeMap::new());
     for (place, kind) in kinds.iter().flat_map(|(count, kind)| vec![*kind; *count]).enumerate() {

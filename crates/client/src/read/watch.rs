@@ -73,11 +73,11 @@ pub struct Displaced {
     pub row: Row,
     /// What `proof` is checked against.
     pub header: CertifiedHeader,
-    pub proof: Witness,
+    pub proof: ChangeProof,
 }
 
 #[derive(Clone, Debug)]
-pub enum Witness {
+pub enum ChangeProof {
     /// A keeper's proof of the changes after this height.
     Changes(Height, Arc<ChangesProof>),
     /// The signed transaction, out of the rebuilt body of the header's own block.
@@ -214,7 +214,7 @@ impl Core {
         let (shard, pace) = (self.shard(&watched.folder_hash()), Pace::Parked(WATCH_PATIENCE));
         let (header, (changes, proof)) =
             self.ask_keepers(shard, At::AtLeast(from), pace, deadline, query, check).await?;
-        let proof = Witness::Changes(from, proof);
+        let proof = ChangeProof::Changes(from, proof);
         let write = |row: &Row| Displaced { row: row.clone(), header: header.clone(), proof: proof.clone() };
         Ok((changes.rows().iter().map(write).collect(), changes.to(), header))
     }
@@ -276,7 +276,8 @@ fn writes_in(watched: &Watched, header: &CertifiedHeader, body: &Body) -> Vec<Di
     let last: BTreeMap<_, _> =
         body.rows(header.height).filter(is_watched).map(|row| (row.key.clone(), row)).collect();
     let write = |row: Row| {
-        let proof = Witness::Transaction(body.transactions[row.position.index as usize].transaction.clone());
+        let proof =
+            ChangeProof::Transaction(body.transactions[row.position.index as usize].transaction.clone());
         Displaced { row, header: header.clone(), proof }
     };
     let mut writes: Vec<_> = last.into_values().map(write).collect();

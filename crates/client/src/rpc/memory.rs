@@ -48,10 +48,10 @@ struct Share {
 /// A message that waits to be checked. To drop this frees its room.
 pub enum Kept<T> {
     Small(T),
-    Large(Place),
+    Large(Reservation),
 }
 
-pub struct Place {
+pub struct Reservation {
     id: MessageId,
     state: Arc<Mutex<State>>,
 }
@@ -71,7 +71,7 @@ impl Room {
         share.messages.insert(id.1, (size, Box::new(message)));
         share.bytes += size;
         state.make_room_beside(id, Instant::now());
-        Kept::Large(Place { id, state: self.state.clone() })
+        Kept::Large(Reservation { id, state: self.state.clone() })
     }
 }
 
@@ -137,13 +137,13 @@ impl<T: 'static> Kept<T> {
     }
 }
 
-impl Place {
+impl Reservation {
     fn leave(&self) -> Option<Box<dyn Any + Send>> {
         self.state.lock().remove(self.id)
     }
 }
 
-impl Drop for Place {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.leave();
     }

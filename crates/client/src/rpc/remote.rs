@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::flow::estimator::Estimator;
-use crate::flow::grant::Grant;
+use crate::flow::grant::GrantedWindow;
 use crate::rpc::memory::{Kept, Room};
 use crate::rpc::score::PeerScore;
 
@@ -47,7 +47,7 @@ pub struct Remote {
     pub standing: PeerScore,
     pub answer_time: Mutex<Estimator>,
     /// By service.
-    grants: [Mutex<Grant>; 2],
+    grants: [Mutex<GrantedWindow>; 2],
     pub queries: Owed<AskId, Kept<Reply>>,
     pub transactions: Owed<TransactionId, Word>,
     /// Held while this peer backs up a claim about the log, so that it is asked only once.
@@ -156,7 +156,7 @@ impl Remote {
         Contact { key: self.key, address: self.address.read().0.clone() }
     }
 
-    pub fn grant(&self, service: Service) -> MutexGuard<'_, Grant> {
+    pub fn grant(&self, service: Service) -> MutexGuard<'_, GrantedWindow> {
         self.grants[service as usize].lock()
     }
 

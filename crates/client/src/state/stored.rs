@@ -16,7 +16,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use proofs::succession::BadSuccession;
-use proofs::{CertifiedHeader, FederationId, Genesis, Hash, Height, SealedHeader, codec};
+use proofs::{CertifiedHeader, ClaimedHeader, FederationId, Genesis, Hash, Height, codec};
 use tokio::sync::Notify;
 
 use crate::Error;
@@ -162,7 +162,7 @@ impl Shared {
         (&self.file).take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
         let slots = [0, SLOT_BYTES as usize].map(|start| {
             let (content, digest) =
-                <((FederationId, SealedHeader), Hash)>::deserialize(&mut bytes.get(start..)?).ok()?;
+                <((FederationId, ClaimedHeader), Hash)>::deserialize(&mut bytes.get(start..)?).ok()?;
             (Hash::of("stored header", &content) == digest).then_some(content)
         });
         for (federation, sealed) in slots.iter().flatten().filter(|(found, _)| *found != genesis.id()) {

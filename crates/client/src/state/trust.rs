@@ -149,7 +149,7 @@ pub fn joins(proof: &ConsistencyProof, a: BlockId, b: BlockId) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use proofs::{SealedHeader, Time};
+    use proofs::{ClaimedHeader, Time};
 
     use super::*;
 
@@ -158,7 +158,7 @@ mod tests {
         let child = |parent: &CertifiedHeader| {
             let mut leaf = Leaf { header: parent.header().clone(), before: parent.leaf().after() };
             (leaf.header.height, leaf.header.time) = (parent.height.next(), Time(time));
-            Some(CertifiedHeader::trust(SealedHeader { leaf, ..parent.sealed().clone() }))
+            Some(CertifiedHeader::trust(ClaimedHeader { leaf, ..parent.sealed().clone() }))
         };
         std::iter::successors(Some(parent.clone()), child).take(12).collect()
     }

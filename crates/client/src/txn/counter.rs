@@ -29,7 +29,7 @@ const SHARED_COUNTERS_MAX: usize = 16;
 const MARKERS_MAX: usize = WRITES_MAX - SHARED_COUNTERS_MAX - 2;
 
 #[derive(Default)]
-struct Batch {
+struct Additions {
     adds: BTreeMap<u64, WaitingAdd>,
     /// The adds that the latest attempt ends, with their results.
     results: BTreeMap<u64, Counts>,
@@ -119,14 +119,14 @@ impl Broker {
                 markers <= MARKERS_MAX
             };
             let Some(adds) = self.adds.next_batch(&keys, left, fits) else { return };
-            let batch = Mutex::new(Batch { adds, ..Batch::default() });
+            let batch = Mutex::new(Additions { adds, ..Additions::default() });
             let (ran, has_sent) = with_has_sent(self.transact(|tx| attempt(&self, tx, &keys, &batch))).await;
             left = batch.into_inner().answer(ran, has_sent);
         }
     }
 }
 
-async fn attempt(broker: &Broker, tx: Tx, keys: &[Key], batch: &Mutex<Batch>) -> Result<(), Error> {
+async fn attempt(broker: &Broker, tx: Tx, keys: &[Key], batch: &Mutex<Additions>) -> Result<(), Error> {
     Box::pin(drop_used_elsewhere(broker, &tx, keys, batch)).await?;
     let mut wanted = keys.to_vec();
     wanted.extend(batch.lock().adds.values().flat_map(|add| add.markers.clone()));
@@ -140,7 +140,7 @@ async fn drop_used_elsewhere(
     broker: &Broker,
     tx: &Tx,
     keys: &[Key],
-    batch: &Mutex<Batch>,
+    batch: &Mutex<Additions>,
 ) -> Result<(), Error> {
     let named = Vec::from_iter(
         batch.lock().adds.iter().filter_map(|(number, add)| Some((*number, add.request_key.clone()?))),
@@ -183,7 +183,7 @@ async fn drop_used_elsewhere(
     Ok(())
 }
 
-impl Batch {
+impl Additions {
     /// Has `tx` end the oldest add, and every other that ends the same way: made, or refused.
     fn write(&mut self, tx: &Tx, keys: &[Key], mut counts: Vec<Option<i64>>) -> Result<(), Error> {
         self.results.clear();

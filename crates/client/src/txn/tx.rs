@@ -52,11 +52,11 @@ struct Shared {
     /// The client's lease when the attempt began. A later one may be of a height above the reads.
     lease: Option<Lease>,
     listings: Arc<Listings>,
-    draft: Mutex<Draft>,
+    draft: Mutex<TxChanges>,
 }
 
 #[derive(Default)]
-struct Draft {
+struct TxChanges {
     /// Fixed by the first read.
     header: Option<CertifiedHeader>,
     /// Whether that header was chosen before any read, so that a keeper may not hold its height.
@@ -97,7 +97,7 @@ struct Draft {
     refusal_guards: Option<List<Guard, GUARDS_MAX>>,
 }
 
-impl Draft {
+impl TxChanges {
     /// Whether it has read a block of that `protocol`, or of a later one.
     fn has(&self, rule: Rule) -> bool {
         self.header.as_ref().is_some_and(|header| header.protocol.has(rule))
@@ -287,7 +287,7 @@ impl Tx {
 
     /// Whether `key` needs no read: it has been fetched, or the transaction's header shows what it holds.
     fn has_or_recalls(&self, key: &Key) -> bool {
-        let (core, Draft { rows, header, .. }) = (&self.0.core, &mut *self.0.draft.lock());
+        let (core, TxChanges { rows, header, .. }) = (&self.0.core, &mut *self.0.draft.lock());
         if rows.contains_key(key) {
             return true;
         }
@@ -430,7 +430,7 @@ impl Tx {
 
     /// Leaves only the best choice. The others' keys are named as read, so the seats check all that was seen of them.
     pub(crate) fn withdraw_fallbacks(&self) {
-        let Draft { choices, checked, .. } = &mut *self.0.draft.lock();
+        let TxChanges { choices, checked, .. } = &mut *self.0.draft.lock();
         checked.extend(choices.drain(1..).flatten().map(|write| Read::Key(write.key)));
         // The best choice names its own keys.
         choices[0].iter().for_each(|write| _ = checked.remove(&Read::Key(write.key.clone())));
@@ -438,7 +438,7 @@ impl Tx {
 
     /// Their keys are named as read, since the answer rests on their being free.
     pub(crate) fn withdraw_choices(&self) {
-        let Draft { choices, checked, .. } = &mut *self.0.draft.lock();
+        let TxChanges { choices, checked, .. } = &mut *self.0.draft.lock();
         checked.extend(choices.drain(..).flatten().map(|write| Read::Key(write.key)));
     }
 
@@ -480,7 +480,7 @@ impl Tx {
 
     /// Waits for the keepers of `folder` to have room, if this is among a request's first reads.
     pub(crate) async fn admit_read(&self, folder: &proofs::Hash) -> Result<Option<ReadPermit<'_>>, Error> {
-        let waited = |draft: &Draft| draft.admission_wait.filter(|_| draft.read_at.is_none());
+        let waited = |draft: &TxChanges| draft.admission_wait.filter(|_| draft.read_at.is_none());
         let Some(waited) = waited(&self.0.draft.lock()) else { return Ok(None) };
         self.0.core.admit_read(folder, ReadKind::OfAWrite, waited).await.map(Some)
     }
@@ -554,7 +554,7 @@ impl Tx {
     }
 
     /// Two first reads at once may come back at different heights. The later to arrive is then made again.
-    fn keep(&self, header: CertifiedHeader, put: impl FnOnce(&mut Draft)) {
+    fn keep(&self, header: CertifiedHeader, put: impl FnOnce(&mut TxChanges)) {
         let (draft, height) = (&mut *self.0.draft.lock(), header.height);
         if draft.header.get_or_insert(header).height == height {
             draft.read_at = Some(Instant::now());
@@ -590,8 +590,16 @@ impl Tx {
         }
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
-            let Draft {
-                named_height, checked, writes, choices, occupied, dropped, restless, overwrites, ..
+            let TxChanges {
+                named_height,
+                checked,
+                writes,
+                choices,
+                occupied,
+                dropped,
+                restless,
+                overwrites,
+                ..
             } = &mut *draft.lock();
             let must_not_change = |key: &&Key| !restless.contains(key) && !dropped.contains(key);
             checked.extend(occupied.keys().filter(must_not_change).cloned().map(Read::Key));

@@ -32,7 +32,7 @@ const DAY_BEGINS: u64 = 4 * 24 * 60;
 const IDLE: &[&str] = &["C"];
 
 /// An appointment's door, its start in minutes after the day's, and its length.
-type Place = (String, u32, u32);
+type Spot = (String, u32, u32);
 
 /// Broker 0 owns the facility, and 1 and 2 are rivals.
 pub struct Dock {
@@ -46,7 +46,7 @@ pub fn time(minute: u32) -> String {
     format!("{DAY}T{:02}:{:02}:00+00:00", minute / 60, minute % 60)
 }
 
-pub fn place(door: &str, start: &str, minutes: u32) -> Place {
+pub fn place(door: &str, start: &str, minutes: u32) -> Spot {
     (
         door.to_uppercase(),
         start[11..13].parse::<u32>().unwrap() * 60 + start[14..16].parse::<u32>().unwrap(),
@@ -66,7 +66,7 @@ pub fn resource() -> Resource {
     Resource { name: Name::new(Kind::Facility, "f").unwrap(), owner: BrokerId(0) }
 }
 
-fn overlap(one: &Place, other: &Place) -> bool {
+fn overlap(one: &Spot, other: &Spot) -> bool {
     one.0 == other.0 && one.1 < other.1 + other.2 && other.1 < one.1 + one.2
 }
 
@@ -126,7 +126,7 @@ impl Dock {
         Ok(saved.value.stranded.into_iter().filter_map(|holding| holding.id).collect())
     }
 
-    pub async fn book(&self, broker: usize, (door, start, minutes): Place) -> Result<Appointment, Error> {
+    pub async fn book(&self, broker: usize, (door, start, minutes): Spot) -> Result<Appointment, Error> {
         // With an earlier call's load, this would find that call's appointment.
         let request =
             AppointmentRequest::new("F", &time(start), minutes, &format!("L{}", self.federation.time().0));
@@ -186,7 +186,7 @@ impl Dock {
     }
 
     /// The day's holdings. An id that is shown twice is an appointment in pieces.
-    pub async fn shown(&self) -> Vec<(String, Place)> {
+    pub async fn shown(&self) -> Vec<(String, Spot)> {
         let holdings = self.desks[0].day("F", DAY).await.unwrap().holdings.into_iter();
         let mut shown =
             Vec::from_iter(holdings.map(|it| (it.id.unwrap(), place(&it.door, &it.start, it.minutes))));
@@ -385,7 +385,7 @@ async fn an_appointment_that_has_ended_holds_nothing_after_the_slots_change_ther
 async fn follow_story(seed: u64, steps: usize) {
     let (mut dock, mut dice) = (Dock::open().await, ChaCha8Rng::seed_from_u64(seed));
     let mut below = move |bound: usize| dice.next_u32() as usize % bound;
-    let (mut model, mut story) = (BTreeMap::<String, (usize, Place)>::new(), format!("seed {seed}"));
+    let (mut model, mut story) = (BTreeMap::<String, (usize, Spot)>::new(), format!("seed {seed}"));
     let (mut doors, mut slot): (&[&str], u32) = (&["A", "B"], 15);
     dock.edit(doors, slot, Stranding::Refuse).await.unwrap();
     for step in 1..=steps {
@@ -445,7 +445,7 @@ async fn follow_story(seed: u64, steps: usize) {
                 }
                 story += &format!("\nedit {new:?} {stranding:?}, anew {is_made_anew}: {saved:?}");
                 let lacks =
-                    |(door, start, minutes): &Place| !new.0.contains(&&**door) && start + minutes > now;
+                    |(door, start, minutes): &Spot| !new.0.contains(&&**door) && start + minutes > now;
                 let stranded =
                     Vec::from_iter(model.iter().filter(|it| lacks(&it.1.1)).map(|it| it.0.clone()));
                 match saved {

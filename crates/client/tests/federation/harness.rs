@@ -14,7 +14,7 @@ use proofs::settings::Settings;
 use proofs::{
     BrokerId, Contact, Genesis, Hash, Height, Key, Leaf, PeerKey, SecretKey, Shards, Time, Value, codec,
 };
-use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
+use protocol::keeper::{self, Keeper, MemoryDisk, Worker};
 use protocol::runtime::{Now, Origin, Tick};
 use protocol::{Effect, Effects, Message, Node, node, runtime};
 use store::{Simulated, Store};
@@ -269,7 +269,7 @@ impl Federation {
         };
         let (mut effects, mut kept) = (Effects::default(), Vec::new());
         let mut node = Node::start(self.now(), config, wal, store.block_store(), &mut effects);
-        let mut keeper = Keeper::new(&self.genesis, key, Lane::ONLY, Arc::new(MemoryDisk::default()));
+        let mut keeper = Keeper::new(&self.genesis, key, Worker::ONLY, Arc::new(MemoryDisk::default()));
         loop {
             let mut inputs = Vec::new();
             for effect in effects.drain() {
@@ -311,7 +311,7 @@ impl Federation {
                     Ok(post) => {
                         let (due, from, message) = post.unwrap();
                         sleep_until(due).await;
-                        match Lane::of(&message, self.genesis.federation().settings.shards, 1) {
+                        match Worker::of(&message, self.genesis.federation().settings.shards, 1) {
                             Some(_) => keeper.handle(
                                 self.now(),
                                 keeper::Input::Received(Origin::of(from), message),

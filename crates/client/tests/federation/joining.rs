@@ -8,7 +8,7 @@ use harborline_client::Config;
 use proofs::codec::List;
 use proofs::log::ConsistencyProof;
 use proofs::provenance::Witnesses;
-use proofs::{Contact, Epoch, Header, Height, Leaf, PeerKey, SealedHeader, codec};
+use proofs::{ClaimedHeader, Contact, Epoch, Header, Height, Leaf, PeerKey, codec};
 use protocol::Message;
 use protocol::wire::{Advance, Answer, Cannot, Query};
 
@@ -343,7 +343,7 @@ async fn no_peer_can_make_up_the_opening_of_an_epoch_that_the_client_has_not_rea
     };
     let branch = Vec::from_iter(std::iter::successors(Some(tip.leaf().clone()), child));
     let forged = Box::new(Advance {
-        header: SealedHeader { leaf: branch.last().unwrap().clone(), ..tip.sealed().clone() },
+        header: ClaimedHeader { leaf: branch.last().unwrap().clone(), ..tip.sealed().clone() },
         consistency: Some((
             tip.height,
             ConsistencyProof::from_leaves(tip.height, Height(12), &branch).unwrap(),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use harborline_client::{Client, Error, Watch, Witness};
+use harborline_client::{ChangeProof, Client, Error, Watch};
 use proofs::read::Watched;
 use proofs::{Height, Value};
 use protocol::Message;
@@ -71,7 +71,7 @@ async fn a_watch_resumes_from_further_back_than_keepers_hold() {
     }
     assert_eq!(seen, ["2", "3"]);
     let displaced = broker.displaced(key("dock/a/0800"), booked_at).await.unwrap().unwrap();
-    assert!(matches!(displaced.proof, Witness::Transaction(_)));
+    assert!(matches!(displaced.proof, ChangeProof::Transaction(_)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,7 +87,7 @@ async fn a_broker_hears_who_displaced_its_booking() {
     let displaced = displaced.unwrap().unwrap();
     assert_eq!(displaced.row.position.height, height);
     assert_eq!(&*broker.client().names(displaced.row.writer).await.unwrap().1.unwrap(), "w1");
-    let Witness::Changes(from, proof) = displaced.proof else { panic!() };
+    let ChangeProof::Changes(from, proof) = displaced.proof else { panic!() };
     let proved = proof.check(displaced.header.table, &Watched::Key(key("dock/a/0800")), from).unwrap();
     assert!(proved.rows().contains(&displaced.row));
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use client::Snapshot;
-use proofs::claims::{Entry, Fact, Page, Sheet};
+use proofs::claims::{Entry, Fact, Page, PageRows};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Height, Position, Time};
 
@@ -11,7 +11,7 @@ use crate::fetch::copies::rows_ever;
 use crate::fetch::survey::{Doors, header_of};
 use crate::model::lineage::Dated;
 use crate::model::name::Name;
-use crate::model::site::{Site, Terms, no_facility};
+use crate::model::site::{Site, SiteRules, no_facility};
 use crate::model::time::Minute;
 use crate::replay::survey::Survey;
 use crate::rules::notes::ahead;
@@ -42,7 +42,7 @@ impl Freight {
     pub(crate) async fn suspects(
         &self,
         id: &Name,
-        terms: &(dyn Fn(&Site, Time) -> Result<Terms, Error> + Sync),
+        terms: &(dyn Fn(&Site, Time) -> Result<SiteRules, Error> + Sync),
     ) -> Result<Suspects, Error> {
         let snapshot = &self.at_least(self.client().tip().height).snapshot().await?;
         if self.title(snapshot, id, None).await?.is_none_or(|title| title.resource.owner != self.broker_id())
@@ -69,7 +69,7 @@ impl Freight {
         snapshot: &Snapshot,
         id: &Name,
         suspects: &Suspects,
-        terms: &Terms,
+        terms: &SiteRules,
         now: Minute,
     ) -> Result<Survey, Error> {
         let Some((_, followed)) = suspects.0.as_ref().filter(|(plan, _)| *plan == terms.schedule.plan) else {
@@ -94,7 +94,7 @@ impl Freight {
         &self,
         id: &Name,
         suspects: &Suspects,
-        terms: &Terms,
+        terms: &SiteRules,
         dated: Option<Dated>,
     ) -> Result<Survey, Error> {
         self.survey_ahead(
@@ -114,7 +114,8 @@ impl Freight {
         dated: Option<Dated>,
         position: Position,
     ) -> Result<Survey, Error> {
-        let moment = |sheets: &[Sheet]| dated.map(|dated| dated.moment(position, sheets)).unwrap_or_default();
+        let moment =
+            |sheets: &[PageRows]| dated.map(|dated| dated.moment(position, sheets)).unwrap_or_default();
         let (edit, resource) = (moment(&survey.sheets), survey.site.resource().clone());
         for sheet in &mut survey.sheets {
             let sweeps = sheet.counted().iter().filter(|it| it.fact == Fact::Eviction && it.moment() > edit);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_recursion::async_recursion as boxed;
 use client::{KeyRange, Snapshot};
 use proofs::claims::{
-    self, Copies, Edit, Entry, Fact, Limits, Old, Page, Party, Position, Resource, Section, Sheet, Target,
+    self, Copies, Edit, Entry, Fact, Limits, Old, Page, PageRows, Party, Position, Resource, Section, Target,
 };
 use proofs::read::Sieve;
 use proofs::row::Row;
@@ -150,7 +150,7 @@ impl Freight {
     pub(crate) async fn retold(
         &self,
         snapshot: &Snapshot,
-        (survey, sheet): (&Survey, &Sheet),
+        (survey, sheet): (&Survey, &PageRows),
         holder: BrokerId,
         old: &[Old],
     ) -> Result<Arc<Retold>, Error> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
-use proofs::claims::{Entry, Party, Resource, Sheet};
+use proofs::claims::{Entry, PageRows, Party, Resource};
 use proofs::{Height, Time};
 use tokio::time::Instant;
 
@@ -100,7 +100,7 @@ impl Freight {
     }
 
     /// `site` with the clocks under which this broker wrote its rows in `sheets`, whatever the plan admits of those.
-    pub(crate) async fn with_proven_clocks(&self, site: &Arc<Site>, sheets: &[Sheet]) -> Arc<Site> {
+    pub(crate) async fn with_proven_clocks(&self, site: &Arc<Site>, sheets: &[PageRows]) -> Arc<Site> {
         let Some(published) = site.published.as_ref().filter(|_| site.resource().owner != self.broker_id())
         else {
             return site.clone();

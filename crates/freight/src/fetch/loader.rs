@@ -18,7 +18,7 @@ use crate::model::name::Id;
 use crate::model::time::Minute;
 use crate::model::title::Title;
 use crate::replay::run::Which;
-use crate::rules::attempt::{self, Asker, Decide, Draft, Facts, Need, Stop};
+use crate::rules::attempt::{self, Asker, Decide, Facts, Intent, Need, Stop};
 use crate::rules::order::Order;
 use crate::rules::room::list;
 use crate::state::known::Upcoming;
@@ -72,7 +72,7 @@ impl Loader<'_> {
         }
     }
 
-    fn apply(&self, draft: Draft, has_answer: bool) {
+    fn apply(&self, draft: Intent, has_answer: bool) {
         let tx = self.tx;
         draft.reads.iter().for_each(|key| tx.depend_on_key(key));
         draft.folder_read.iter().for_each(|folder| tx.depend_on(folder));

@@ -16,7 +16,7 @@ use crate::model::name::Name;
 use crate::model::site::{Published, Site};
 use crate::model::title::{Title, name_of};
 use crate::replay::frozen::Era;
-use crate::replay::run::{Run, RunSurvey, Which};
+use crate::replay::run::{CheckedTrailerRun, RunSurvey, Which};
 use crate::{Error, Freight};
 
 impl Freight {
@@ -172,7 +172,7 @@ impl Freight {
     }
 
     /// The surveyed run, or why it cannot be booked.
-    pub(crate) async fn run(&self, which: &Which, survey: &RunSurvey) -> Result<Run, Error> {
+    pub(crate) async fn run(&self, which: &Which, survey: &RunSurvey) -> Result<CheckedTrailerRun, Error> {
         match survey.usable() {
             Some(run) => Ok(run.clone()),
             None => Err(survey.why_unusable(which, self.parties(&survey.title).await?)),

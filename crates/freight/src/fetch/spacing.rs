@@ -12,7 +12,7 @@ use crate::json::from_row;
 use crate::model::name::Name;
 use crate::model::old_keys;
 use crate::model::site::StoredEntry;
-use crate::replay::run::Run;
+use crate::replay::run::CheckedTrailerRun;
 use crate::{Error, Freight};
 
 const ROWS_A_READ: usize = 4;
@@ -55,7 +55,7 @@ impl Freight {
         let alike = |row: &Row| {
             let other = match run {
                 None => Name::new("facility", &from_row::<StoredEntry>(row)?.id).ok()?,
-                Some(_) => Run::parse(row)?.trailer,
+                Some(_) => CheckedTrailerRun::parse(row)?.trailer,
             };
             id.differs_only_in_spaces(&other).then_some((other, ()))
         };

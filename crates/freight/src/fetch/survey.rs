@@ -9,7 +9,7 @@ use std::sync::Arc;
 use client::{KeyRange, Snapshot};
 use futures::future::{join_all, try_join, try_join3};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use proofs::claims::{Entry, Fact, Kind, Limits, Page, Resource, Sheet, View};
+use proofs::claims::{Entry, Fact, Kind, Limits, Page, PageRows, Resource, View};
 use proofs::read::Sieve;
 use proofs::registry::Topic;
 use proofs::row::Row;
@@ -21,7 +21,7 @@ use crate::model::site::{Site, no_facility};
 use crate::model::time::Span;
 use crate::model::title::Title;
 use crate::replay::frozen::Era;
-use crate::replay::run::{Run, RunSurvey, Which};
+use crate::replay::run::{CheckedTrailerRun, RunSurvey, Which};
 use crate::replay::survey::{Expelled, Survey, counted, no_one, sheets};
 use crate::replay::timeline::lapse;
 use crate::{Error, Freight};
@@ -238,10 +238,10 @@ impl Freight {
         &self,
         header: &Header,
         resource: &Resource,
-        sheets: &[Sheet],
+        sheets: &[PageRows],
     ) -> Result<Expelled, Error> {
         let Some(count) = header.expelled else {
-            let holders = |it: &Sheet| {
+            let holders = |it: &PageRows| {
                 Vec::from_iter(
                     it.old().iter().map(|it| it.holder).chain(it.counted().iter().map(|it| it.holder)),
                 )
@@ -315,9 +315,9 @@ impl Freight {
         let (sheet, header) = (sheets(resource.owner, [page], &[rows], old).remove(0), header_of(snapshot));
         let run = plan
             .as_ref()
-            .and_then(Run::parse)
+            .and_then(CheckedTrailerRun::parse)
             .filter(|run| run.trailer == which.trailer)
-            .map(|run| Run { after, ..run });
+            .map(|run| CheckedTrailerRun { after, ..run });
         let expelled = self.expelled(&header, resource, std::slice::from_ref(&sheet)).await?;
         Ok(RunSurvey { title, plan, run, view: sheet.at(header.time), sheet, header, expelled })
     }

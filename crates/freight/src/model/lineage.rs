@@ -1,6 +1,6 @@
 //! Where a log stands among recoveries and restores, which decides what heights and versions mean.
 
-use proofs::claims::{self, Entry, Moment, Sheet};
+use proofs::claims::{self, Entry, Moment, PageRows};
 use proofs::{Genesis, Header, Height, Position, Protocol, Rule};
 use serde::{Deserialize, Serialize};
 
@@ -23,13 +23,13 @@ impl Dated {
 
     /// The last change to `sheets` before the edit committed at `position`. A restore keeps no marker's position, and the
     /// height that the edit read then stands in for it.
-    pub fn moment<'a>(self, position: Position, sheets: impl IntoIterator<Item = &'a Sheet>) -> Moment {
+    pub fn moment<'a>(self, position: Position, sheets: impl IntoIterator<Item = &'a PageRows>) -> Moment {
         let (height, index) = match position.height {
             Height(0) => (Height(self.read), u32::MAX),
             height => (height, position.index),
         };
         let edit = claims::Position { generation: self.generation, height, index, row: 0 };
-        let earlier = sheets.into_iter().flat_map(Sheet::counted).filter(|entry| entry.position < edit);
+        let earlier = sheets.into_iter().flat_map(PageRows::counted).filter(|entry| entry.position < edit);
         earlier.map(Entry::moment).max().unwrap_or_default()
     }
 }

@@ -79,7 +79,7 @@ pub struct Site {
 
 /// All that an appointment is held to.
 #[derive(Clone)]
-pub struct Terms {
+pub struct SiteRules {
     pub schedule: Arc<Schedule>,
     pub earlier_clocks: Arc<EarlierClocks>,
     pub owner: BrokerId,
@@ -127,9 +127,9 @@ impl Published {
         Self { earlier_clocks: clocks.into(), ..self }
     }
 
-    pub fn terms(&self) -> Terms {
+    pub fn terms(&self) -> SiteRules {
         let (schedule, earlier_clocks) = (self.schedule.clone(), self.earlier_clocks.clone());
-        Terms { schedule, earlier_clocks, owner: self.row.writer.broker }
+        SiteRules { schedule, earlier_clocks, owner: self.row.writer.broker }
     }
 }
 

@@ -10,7 +10,7 @@ use async_recursion::async_recursion as boxed;
 use client::Snapshot;
 use jiff::tz::TimeZone;
 use parking_lot::Mutex;
-use proofs::claims::{Claim, Copies, Edit, Entry, Fact, Kind, Page, Party, Resource, Sheet};
+use proofs::claims::{Claim, Copies, Edit, Entry, Fact, Kind, Page, PageRows, Party, Resource};
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Shard};
 use serde::{Deserialize, Serialize};
@@ -127,12 +127,12 @@ impl Freight {
         snapshot: &Snapshot,
         survey: &RunSurvey,
         mut entries: Vec<Entry>,
-    ) -> Result<Sheet, Error> {
+    ) -> Result<PageRows, Error> {
         let (resource, page) = (&survey.title.resource, survey.sheet.page());
         let copies =
             copies_in(snapshot, Copies(self.broker_id()).at(resource, page).map(unsieved).into()).await?;
         entries.extend(copies.into_iter().map(|(_, entry)| entry));
-        Ok(Sheet::new(resource.owner, page, entries, self.pallets(snapshot, &survey.title, page).await?))
+        Ok(PageRows::new(resource.owner, page, entries, self.pallets(snapshot, &survey.title, page).await?))
     }
 
     /// Whether the owner of the surveyed run took the last pallets of booking `id`.

@@ -14,7 +14,7 @@ use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::Time;
-use proofs::claims::{Copies, Entry, Kind, Label, Limits, Moment, Page, Party, Sheet, State};
+use proofs::claims::{Copies, Entry, Kind, Label, Limits, Moment, Page, PageRows, Party, State};
 use proofs::read::Sieve;
 use proofs::row::Row;
 
@@ -87,7 +87,7 @@ fn live_claims(copies: &[Arc<[Row]>], days: &BTreeSet<Date>, time: Time, has_can
             has_cancelled || entries.len() > Limits::PROTOCOL.counted_rows || entries.iter().any(evicts);
         let limits = Limits { counted_rows: entries.len(), ..Limits::PROTOCOL };
         // These rows lack the owner's, so a request that was approved looks as if it had lapsed.
-        let view = Sheet::within(limits, resource.owner, page, entries, []).at(time);
+        let view = PageRows::within(limits, resource.owner, page, entries, []).at(time);
         let claims = view.claims().iter().filter(|it| has_released || it.state != State::Released);
         let claims = claims.filter_map(|it| Some((Id::in_tag(it.tag)?, Span::of_claim(it.area.span))));
         let claims = claims.filter(|(_, span)| touches(days, *span, None));

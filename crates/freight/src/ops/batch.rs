@@ -37,7 +37,7 @@ use crate::model::site::{Site, no_facility};
 use crate::model::time::Span;
 use crate::model::zone;
 use crate::ops::limited::{AT_ONCE, Limited, Outcome, outwait_overload};
-use crate::rules::order::{Doubt, Forecast, Order, Source, ask_of_row, introduce};
+use crate::rules::order::{Doubt, DryRunSays, Order, Source, ask_of_row, introduce};
 use crate::rules::turns::{limited_reach, neighbours, rank, whole_pages};
 use crate::rules::twin::other_appointment;
 use crate::sheet::columns::Choices;
@@ -289,7 +289,7 @@ fn each_week<'a>(
 }
 
 fn yields(order: &Order) -> bool {
-    matches!(order.forecast, Some(Forecast::Yields(_)))
+    matches!(order.forecast, Some(DryRunSays::Yields(_)))
 }
 
 fn present_zone(zones: &Zones) -> Result<TimeZone, Error> {

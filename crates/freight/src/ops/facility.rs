@@ -18,7 +18,7 @@ use crate::model::name::Name;
 use crate::model::number::set_or_removed;
 use crate::model::old_keys;
 use crate::model::plan::{LoadType, Schedule};
-use crate::model::site::{Site, StoredPlan, Terms};
+use crate::model::site::{Site, SiteRules, StoredPlan};
 use crate::rules::plan::{Edit, Edited, Stranding};
 use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, WholePlan};
 
@@ -250,8 +250,8 @@ impl Freight {
         Ok(saved.with(facility))
     }
 
-    fn terms(&self, id: &Name, stored: StoredPlan) -> Option<Terms> {
+    fn terms(&self, id: &Name, stored: StoredPlan) -> Option<SiteRules> {
         let earlier_clocks = stored.earlier_clocks.clone().into();
-        Some(Terms { schedule: stored.schedule(id)?.into(), earlier_clocks, owner: self.broker_id() })
+        Some(SiteRules { schedule: stored.schedule(id)?.into(), earlier_clocks, owner: self.broker_id() })
     }
 }

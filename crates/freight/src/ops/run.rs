@@ -14,7 +14,7 @@ use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::title::why_abandoned;
 use crate::replay::pallets::{Lots, lanes_of_run, lots, unsold};
-use crate::replay::run::{Run, Which, end_of_run};
+use crate::replay::run::{CheckedTrailerRun, Which, end_of_run};
 use crate::{Error, Freight, Space};
 
 /// A trailer's run on one day, and who has space on it.
@@ -69,7 +69,7 @@ impl Freight {
         &self,
         which: &Which,
         owner: BrokerId,
-        run: &Run,
+        run: &CheckedTrailerRun,
         view: &View,
         height: Height,
     ) -> Result<TrailerRun, Error> {
@@ -136,7 +136,7 @@ impl Freight {
     #[boxed]
     pub async fn trailers(&self, day: &str) -> Result<TrailerRuns, Error> {
         let day = parse_day(day)?;
-        let parse = |row: &Row| Run::parse(row).map(|run| (run.trailer, run.pallets));
+        let parse = |row: &Row| CheckedTrailerRun::parse(row).map(|run| (run.trailer, run.pallets));
         let (runs, height) = self.listed(&old_keys::runs(page_of(day)), Some(page_of(day)), parse).await?;
         let entry = |(trailer, owner, pallets)| TrailerEntry { trailer, owner, pallets };
         Ok(TrailerRuns {

@@ -14,7 +14,7 @@ use crate::json::from_row;
 use crate::model::name::Name;
 use crate::model::old_keys;
 use crate::model::plan::is_title;
-use crate::model::site::{Published, Site, StoredEntry, Terms, no_facility};
+use crate::model::site::{Published, Site, SiteRules, StoredEntry, no_facility};
 use crate::{Closure, Error, Freight, Holding, Hours, Plan};
 
 /// A facility's plan, with its id and its owner.
@@ -60,7 +60,11 @@ pub struct Facilities {
 }
 
 impl Facility {
-    pub(crate) fn new(Terms { schedule, earlier_clocks, .. }: &Terms, owner: String, version: u64) -> Self {
+    pub(crate) fn new(
+        SiteRules { schedule, earlier_clocks, .. }: &SiteRules,
+        owner: String,
+        version: u64,
+    ) -> Self {
         let Plan { name, time_zone, slot_minutes, doors, hours, closures, .. } = schedule.plan.clone();
         let (id, stranded) = (schedule.id.to_string(), Vec::new());
         let earlier_time_zones = earlier_clocks.time_zones();

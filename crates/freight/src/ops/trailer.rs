@@ -18,7 +18,7 @@ use crate::model::{keys, old_keys};
 use crate::ops::abandoned::why_evicted;
 use crate::ops::write::{BY_CLAIMS, Written};
 use crate::replay::pallets::{Lot, sold};
-use crate::replay::run::{PALLETS_MAX, Run, RunSurvey, Which, is_of};
+use crate::replay::run::{CheckedTrailerRun, PALLETS_MAX, RunSurvey, Which, is_of};
 use crate::rules::attempt::Decide;
 use crate::rules::space::Resized;
 use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun};
@@ -65,8 +65,9 @@ impl Freight {
         let ask = &Ask::new(request_key, &request, &request)?;
         let resource = &self.own_resource(&which.trailer, Kind::Trailer);
         let places = [resource.plan_key(Some(which.page)), old_keys::run_key(&which.trailer, which.page)];
-        let is_saved =
-            |row: &Row| places.contains(&row.key) && Run::parse(row).is_some_and(|it| it.pallets == pallets);
+        let is_saved = |row: &Row| {
+            places.contains(&row.key) && CheckedTrailerRun::parse(row).is_some_and(|it| it.pallets == pallets)
+        };
         let evidence = Evidence {
             places: &|_| places.to_vec(),
             is_borne_out: &|_, writes| Some(writes.iter().any(is_saved)),
@@ -96,7 +97,7 @@ impl Freight {
         let view = survey.without_expelled(survey.sheet.replay(moment));
         let after = moment.position.map(|at| claims::Position { row: u16::MAX, ..at });
         let sold = present.sold.filter(|_| is_unchanged);
-        let run = Run { pallets, written: position, after, sold, ..present };
+        let run = CheckedTrailerRun { pallets, written: position, after, sold, ..present };
         let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
         let Some(listed) = &resized.bookings else {
             return if resized.dated.is_some() || is_unchanged {

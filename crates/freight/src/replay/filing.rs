@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{Area, Claim, Entry, Lane, Old, Page, Position, Sheet, Tag, Target, View};
+use proofs::claims::{Area, Claim, Entry, Lane, Old, Page, PageRows, Position, Tag, Target, View};
 use proofs::{BrokerId, Time};
 
 use crate::State;
@@ -43,7 +43,7 @@ pub struct Retold {
 
 impl Retold {
     /// `swept` are the holder's copies in the page of `sheet`, if that has a bulk eviction of the holder.
-    pub fn new(sheet: &Sheet, holder: BrokerId, swept: Vec<Entry>, old: &[Old], time: Time) -> Self {
+    pub fn new(sheet: &PageRows, holder: BrokerId, swept: Vec<Entry>, old: &[Old], time: Time) -> Self {
         let mut entries =
             Vec::from_iter(sheet.counted().iter().filter(|it| it.holder == holder).cloned().chain(swept));
         entries.sort_by_key(|entry| entry.position);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use jiff::civil::Date;
-use proofs::claims::{self, Claim, Page, Sheet, Target, View};
+use proofs::claims::{self, Claim, Page, PageRows, Target, View};
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Position};
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,7 @@ pub struct Space {
 
 /// What is stored as a run's plan, and as its line in the list.
 #[derive(Serialize, Deserialize)]
-pub struct StoredRun {
+pub struct StoredTrailerRun {
     pub trailer: String,
     pub pallets: u16,
     /// The lanes that were sold when it was saved. It is left out unless a modified client had claimed others too.
@@ -51,14 +51,14 @@ pub struct StoredRun {
 
 /// What version 1 stored. A run that shrank gave up whichever positions were unsold.
 #[derive(Deserialize)]
-struct OldRun {
+struct OldTrailerRun {
     trailer: String,
     positions: BTreeSet<u16>,
 }
 
 /// A stored run that has passed every check that its owner's client should have made.
 #[derive(Clone)]
-pub struct Run {
+pub struct CheckedTrailerRun {
     pub trailer: Name,
     pub pallets: u16,
     pub written: Position,
@@ -81,8 +81,8 @@ pub struct RunSurvey {
     pub title: Title,
     /// The row of the run in force. That is version 1's until the owner saves another.
     pub plan: Option<Row>,
-    pub run: Option<Run>,
-    pub sheet: Sheet,
+    pub run: Option<CheckedTrailerRun>,
+    pub sheet: PageRows,
     pub view: View,
     pub header: CertifiedHeader,
     pub expelled: Expelled,
@@ -103,7 +103,7 @@ impl Which {
     }
 }
 
-impl Run {
+impl CheckedTrailerRun {
     pub fn extent(&self) -> Extent<'_> {
         Extent { pallets: self.pallets, after: self.after, sold: self.sold.as_ref() }
     }
@@ -111,11 +111,11 @@ impl Run {
     /// Reads a run of either version. The caller must check that it is of the right trailer.
     pub fn parse(row: &Row) -> Option<Self> {
         let old = || {
-            let OldRun { trailer, positions } = from_row(row)?;
+            let OldTrailerRun { trailer, positions } = from_row(row)?;
             let is_sound = positions.last().is_none_or(|last| *last <= PALLETS_MAX);
-            is_sound.then_some(StoredRun { trailer, pallets: positions.len() as u16, sold: None })
+            is_sound.then_some(StoredTrailerRun { trailer, pallets: positions.len() as u16, sold: None })
         };
-        let StoredRun { trailer, pallets, sold } = old().or_else(|| from_row(row))?;
+        let StoredTrailerRun { trailer, pallets, sold } = old().or_else(|| from_row(row))?;
         let trailer = Name::new("trailer", &trailer).ok().filter(|_| pallets <= PALLETS_MAX)?;
         Some(Self { trailer, pallets, written: row.position, after: None, sold })
     }
@@ -147,7 +147,7 @@ pub struct OwnPallets {
 
 impl RunSurvey {
     /// The run, if that can be booked.
-    pub fn usable(&self) -> Option<&Run> {
+    pub fn usable(&self) -> Option<&CheckedTrailerRun> {
         self.run.as_ref().filter(|_| !self.title.is_contested(self.plan.as_ref()))
     }
 
@@ -171,7 +171,7 @@ impl RunSurvey {
     /// The bookings of `broker`, whether or not the run is usable.
     pub fn lots_of(&self, broker: BrokerId) -> Lots {
         let view = self.without_expelled(self.view.clone());
-        let mut lots = lots(&view, self.run.as_ref().map(Run::extent), broker);
+        let mut lots = lots(&view, self.run.as_ref().map(CheckedTrailerRun::extent), broker);
         lots.retain(|(holder, _), _| *holder == broker);
         lots
     }

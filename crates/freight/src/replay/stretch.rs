@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, Party, Sheet, Target};
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, PageRows, Party, Target};
 use proofs::{BrokerId, Time};
 
 use crate::State;
@@ -12,7 +12,7 @@ use crate::holding::Holding;
 use crate::model::name::{Id, Name};
 use crate::model::notice::Notice;
 use crate::model::remark::Remark;
-use crate::model::site::Terms;
+use crate::model::site::SiteRules;
 use crate::model::time::{Minute, Span};
 use crate::replay::survey::Survey;
 
@@ -110,7 +110,7 @@ pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a En
         return vec![claim.area.clone()];
     }
     let alone = Old { holder: claim.holder, tag: claim.tag, area: claim.area.clone(), is_inherited: false };
-    Sheet::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
+    PageRows::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
 }
 
 /// Whether one id's live `claims` hold anything but one stretch of time at one door, in one state. Version 1's are held to their record.
@@ -183,7 +183,7 @@ impl Stretch {
     }
 
     /// As the broker `reader` is shown it, held to `terms` as of `now`, and without its load. `holder` is its holder's name.
-    pub fn show(&self, holder: String, reader: BrokerId, terms: &Terms, now: Minute) -> Holding {
+    pub fn show(&self, holder: String, reader: BrokerId, terms: &SiteRules, now: Minute) -> Holding {
         let is_party = [terms.owner, self.holder].contains(&reader);
         let mark = mark_of(&self.claims, terms.owner).filter(|_| is_party && self.state == State::Booked);
         Holding {
@@ -243,7 +243,7 @@ impl Survey {
     pub fn late_cancellations(&self) -> Vec<Stretch> {
         let all = self.views.iter().flat_map(|view| view.claims());
         // An owner evicts or moves its own appointment by releases that it signs as the holder.
-        let rulings = self.sheets.iter().flat_map(Sheet::counted).filter(|it| {
+        let rulings = self.sheets.iter().flat_map(PageRows::counted).filter(|it| {
             matches!(Remark::valid_in(it, self.site.resource().owner), Some(Remark::Ruling(..)))
         });
         let evictions = BTreeSet::from_iter(rulings.map(Entry::moment));
@@ -291,7 +291,7 @@ impl Survey {
     }
 }
 
-impl Terms {
+impl SiteRules {
     /// Why they do not allow what is left `now` of an appointment that its holder last `changed` then.
     pub fn strands(
         &self,

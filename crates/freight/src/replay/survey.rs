@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use client::KeyRange;
-use proofs::claims::{Claim, Entry, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, Tag, View};
+use proofs::claims::{Claim, Entry, Label, Lane, Limits, Moment, Old, Page, PageRows, Resource, Tag, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Time};
@@ -24,7 +24,7 @@ pub type Expelled = Arc<BTreeSet<BrokerId>>;
 pub struct Survey {
     pub site: Arc<Site>,
     /// In order. A survey of a long span leaves out the pages that are empty.
-    pub sheets: Vec<Sheet>,
+    pub sheets: Vec<PageRows>,
     /// One for each sheet, at `time`.
     pub views: Vec<View>,
     /// For the first views, or for none.
@@ -54,13 +54,13 @@ pub fn sheets(
     pages: impl IntoIterator<Item = Page>,
     rows: &[Arc<[Row]>],
     old: Vec<Old>,
-) -> Vec<Sheet> {
+) -> Vec<PageRows> {
     let mut all = BTreeMap::from_iter(pages.into_iter().map(|page| (page, (Vec::new(), Vec::new()))));
     for (_, entry) in rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse) {
         all.entry(entry.page).or_default().0.push(entry);
     }
     old.into_iter().for_each(|old| all.entry(Page::of(old.area.span.start())).or_default().1.push(old));
-    all.into_iter().map(|(page, (entries, old))| Sheet::new(owner, page, entries, old)).collect()
+    all.into_iter().map(|(page, (entries, old))| PageRows::new(owner, page, entries, old)).collect()
 }
 
 impl Survey {
@@ -81,7 +81,7 @@ impl Survey {
     pub fn of_replays(
         site: Arc<Site>,
         header: CertifiedHeader,
-        sheets: Vec<Sheet>,
+        sheets: Vec<PageRows>,
         views: Vec<View>,
     ) -> Self {
         Self {
@@ -107,8 +107,8 @@ impl Survey {
         first.through(last).all(|page| self.page(page).is_some())
     }
 
-    pub fn page(&self, page: Page) -> Option<(&Sheet, &View)> {
-        let place = self.sheets.binary_search_by_key(&page, Sheet::page).ok()?;
+    pub fn page(&self, page: Page) -> Option<(&PageRows, &View)> {
+        let place = self.sheets.binary_search_by_key(&page, PageRows::page).ok()?;
         Some((&self.sheets[place], &self.views[place]))
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::Time;
 use proofs::claims::{
-    self, Area, Claim, Edit, Entry, Fact, Hold, Lane, Moment, PAGE_MINUTES, Position, Sheet, Target, View,
+    self, Area, Claim, Edit, Entry, Fact, Hold, Lane, Moment, PAGE_MINUTES, PageRows, Position, Target, View,
 };
 
 use crate::State;
@@ -65,7 +65,7 @@ pub fn first_of(mut pieces: impl Iterator<Item = (Lane, claims::Span)>) -> Optio
 }
 
 /// A claim waits until the last minute that it shares with an earlier claim has been given up by one of the two.
-pub fn waits((sheet, view): (&Sheet, &View)) -> Waits {
+pub fn waits((sheet, view): (&PageRows, &View)) -> Waits {
     // A page is read with one row from before a bulk eviction. If that is a gift, it comes without its release.
     let is_swept =
         |it: &Claim| it.origin.is_some() && Some(it.target) < sheet.evicted(it.holder).map(Target::Claim);

@@ -1,7 +1,7 @@
 //! What a rule has to go on, and what it may ask for.
 //!
 //! A rule reads only [`Facts`]. If those lack something, the rule stops with a [`Need`], and is run again from the start once that has
-//! been fetched. All that it would have its transaction do goes into a [`Draft`], so a run that stops has no effect.
+//! been fetched. All that it would have its transaction do goes into an [`Intent`], so an attempt that stops has no effect.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ use crate::model::keyring::Keyring;
 use crate::model::lineage::{Dated, Lineage};
 use crate::model::load::Load;
 use crate::model::name::{Id, Name};
-use crate::model::site::{Published, Site, Terms};
+use crate::model::site::{Published, Site, SiteRules};
 use crate::model::stop::StopName;
 use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
@@ -93,7 +93,7 @@ pub enum Need {
     /// The pages of a facility that this span touches.
     Pages(Name, Span),
     /// The pages of a facility in which these terms may strand an appointment that has not ended by then, or allow one again.
-    Ahead(Name, Terms, Minute),
+    Ahead(Name, SiteRules, Minute),
     Run(Which),
     Pallets(Which),
     Stories(Vec<Id>),
@@ -145,7 +145,7 @@ pub enum Stop {
 
 /// What a transaction is to do. Of a rule that has failed, only what that rests on counts.
 #[derive(Default)]
-pub struct Draft {
+pub struct Intent {
     /// Any write to one of these is a conflict.
     pub reads: Vec<Key>,
     pub folder_read: Option<Folder>,
@@ -161,14 +161,14 @@ pub struct Attempt<'a> {
     asker: Asker<'a>,
     pub ask: &'a Ask<'a>,
     pub facts: &'a Facts,
-    pub draft: RefCell<Draft>,
+    pub draft: RefCell<Intent>,
 }
 
 /// One request's rule, with that request's fields.
 pub type Decide<'a, T> = &'a (dyn Fn(&Attempt) -> Result<T, Stop> + Sync);
 
 /// Decides the request `ask` by its `rule`. The same arguments always give the same result.
-pub fn decide<T>(asker: Asker, ask: &Ask, facts: &Facts, rule: Decide<T>) -> (Result<T, Stop>, Draft) {
+pub fn decide<T>(asker: Asker, ask: &Ask, facts: &Facts, rule: Decide<T>) -> (Result<T, Stop>, Intent) {
     let attempt = Attempt { asker, ask, facts, draft: RefCell::default() };
     (rule(&attempt), attempt.draft.into_inner())
 }

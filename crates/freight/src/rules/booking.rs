@@ -11,7 +11,7 @@ use crate::replay::survey::Survey;
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
 use crate::rules::doors::{Placing, Spot, Wanted};
 use crate::rules::lock::Lock;
-use crate::rules::order::{Doubt, Forecast, Order, Source, unnamed_ids};
+use crate::rules::order::{Doubt, DryRunSays, Order, Source, unnamed_ids};
 use crate::rules::room::list;
 use crate::rules::twin::Wish;
 use crate::{Appointment, Error, Saved};
@@ -102,14 +102,14 @@ impl Attempt<'_> {
     ) -> Result<Placing, Stop> {
         let mut planned = planned.to_vec();
         match &order.forecast {
-            Some(Forecast::Gets(place)) => {
+            Some(DryRunSays::Gets(place)) => {
                 let aimed = &order.wanting(Wanted::clone(place));
                 let placed = self.place(survey, (id, aimed), &planned, Vec::new());
                 if !placed.as_ref().is_err_and(Stop::is_refusal) {
                     return placed;
                 }
             }
-            Some(Forecast::Yields(reserved)) => planned.extend_from_slice(reserved),
+            Some(DryRunSays::Yields(reserved)) => planned.extend_from_slice(reserved),
             None => {}
         }
         self.place(survey, (id, order), &planned, Vec::new())

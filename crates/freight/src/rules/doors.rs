@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use jiff::civil::Date;
 use proofs::claims::{
-    self, Against, Claim, Claims, Grants, Guard, Hold, Label, Lane, Party, Take, View, Wish,
+    self, Against, Awards, Claim, Claims, Guard, Hold, Label, Lane, Party, Take, View, Wish,
 };
 use proofs::outcome::{Receipt, Verdict};
 use proofs::{BrokerId, Protocol};
@@ -445,7 +445,7 @@ impl Placing {
     }
 
     /// The same by the `grants` of a block of `protocol`.
-    pub fn granted(&self, grants: Grants, protocol: Protocol, nth: usize, load: Option<Load>) -> Appointment {
+    pub fn granted(&self, grants: Awards, protocol: Protocol, nth: usize, load: Option<Load>) -> Appointment {
         let (mut span, mut lane) = self.hoped_for();
         if let Some(won) = self.claims.takes.first().and_then(|take| grants.iter().nth(nth)?.of(take)) {
             lane = won.area.lanes.iter().next().expect("a grant has a lane");

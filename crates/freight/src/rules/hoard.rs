@@ -49,7 +49,7 @@ struct Doomed {
 
 /// One transaction's changes.
 #[derive(Default)]
-pub struct Batch {
+pub struct EvictionStep {
     /// For each page, the claim that gets the ruling too.
     changes: BTreeMap<Page, (Option<Target>, Vec<Change>)>,
     /// The first page that may have more to evict.
@@ -122,8 +122,8 @@ impl Hoard {
     }
 
     /// As much as fits in one transaction, from the page `from` on and before any `horizon`.
-    pub fn batch(&self, from: Page, horizon: Option<Page>) -> Batch {
-        let mut batch = Batch { next: horizon, ..Batch::default() };
+    pub fn batch(&self, from: Page, horizon: Option<Page>) -> EvictionStep {
+        let mut batch = EvictionStep { next: horizon, ..EvictionStep::default() };
         let (mut rows, mut guarded, mut begun) = (0, BTreeSet::new(), BTreeSet::new());
         let has_work = |it: &Doomed| !it.claims.is_empty() || it.is_swept && it.is_littered;
         for (page, doomed) in self.pages.range(from..).filter(|(_, doomed)| has_work(doomed)) {
@@ -163,7 +163,12 @@ impl Hoard {
     }
 
     /// The transaction of `batch`, unless that is empty. It conflicts with what it is `against`, in every page that bears on it.
-    pub fn claims(&self, batch: Batch, ruling: &Edit, against: Against) -> Result<Option<Claims>, Error> {
+    pub fn claims(
+        &self,
+        batch: EvictionStep,
+        ruling: &Edit,
+        against: Against,
+    ) -> Result<Option<Claims>, Error> {
         let (resource, holder) = (&self.resource, self.holder);
         let guarded = BTreeSet::from_iter(batch.changes.keys().copied().flat_map(around));
         let guards =

@@ -11,7 +11,7 @@ use proofs::codec::List;
 use crate::model::ask::Decision;
 use crate::model::name::Id;
 use crate::model::notice::Notice;
-use crate::model::site::Terms;
+use crate::model::site::SiteRules;
 use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::replay::story::{Placed, Story};
 use crate::replay::stretch::{Stretch, page_of};
@@ -115,7 +115,7 @@ impl Attempt<'_> {
 
 impl Survey {
     /// The appointments that `new` strands as of `now`, but for any that `old` had stranded already.
-    pub fn stranded(&self, new: &Terms, old: Option<&Terms>, now: Minute) -> Vec<Stretch> {
+    pub fn stranded(&self, new: &SiteRules, old: Option<&SiteRules>, now: Minute) -> Vec<Stretch> {
         let mut all = self.members_stretches();
         all.retain(|it| {
             new.strands_stretch(it, now).is_some() && !old.is_some_and(|old| old.had_stranded(it, now))
@@ -125,7 +125,7 @@ impl Survey {
 
     /// The owner's notes that bring what each holder has been told into line with `terms`, earliest first. [`first_notes`]
     /// guards them.
-    pub fn notes_due(&self, terms: &Terms, now: Minute) -> Vec<Amendment> {
+    pub fn notes_due(&self, terms: &SiteRules, now: Minute) -> Vec<Amendment> {
         let (resource, mut notes, mut noted) =
             (self.site.resource(), Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
         for stretch in self.members_stretches() {

@@ -83,7 +83,7 @@ pub struct Order {
     /// Whether it is a row that may take no second door.
     pub must_be_first: bool,
     pub doubt: Option<Doubt>,
-    pub forecast: Option<Forecast>,
+    pub forecast: Option<DryRunSays>,
     likeness: OnceLock<Hash>,
 }
 
@@ -99,7 +99,7 @@ pub enum Doubt {
 
 /// What a dry run has just said of a row that competes with others of its batch.
 #[derive(Clone)]
-pub enum Forecast {
+pub enum DryRunSays {
     /// One start and one door. If that is no longer free, the row asks for all that it wants.
     Gets(Box<Wanted>),
     /// It is refused, so it goes last, and leaves these places to the rows of later steps.

@@ -13,7 +13,7 @@ use crate::model::clocks;
 use crate::model::lineage::{Dated, Lineage};
 use crate::model::name::Name;
 use crate::model::plan::Schedule;
-use crate::model::site::{Published, StoredEntry, StoredPlan, Terms};
+use crate::model::site::{Published, SiteRules, StoredEntry, StoredPlan};
 use crate::model::zone::ZoneRules;
 use crate::replay::stretch::Stretch;
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
@@ -152,7 +152,7 @@ impl Edit<'_> {
         (owner, lineage): (BrokerId, Lineage),
         old: Option<&Published>,
         time: Time,
-    ) -> Result<(StoredPlan, Terms), Error> {
+    ) -> Result<(StoredPlan, SiteRules), Error> {
         let id = old.map_or(self.id, |old| &old.schedule.id);
         let mut new = Schedule::new(id.clone(), (self.plan)(old.map(|old| &old.schedule.plan))?)?;
         let now = crate::model::time::Minute::of_block(time);
@@ -179,6 +179,6 @@ impl Edit<'_> {
             earlier_clocks: earlier_clocks.clone(),
             ..StoredPlan::new(id.to_string(), new.plan.clone())
         };
-        Ok((stored, Terms { schedule: Arc::new(new), earlier_clocks: earlier_clocks.into(), owner }))
+        Ok((stored, SiteRules { schedule: Arc::new(new), earlier_clocks: earlier_clocks.into(), owner }))
     }
 }

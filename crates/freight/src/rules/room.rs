@@ -1,9 +1,9 @@
-//! The one check that readers will count all the rows of a transaction. [`Sheet::room_for`] has the arithmetic.
+//! The one check that readers will count all the rows of a transaction. [`PageRows::room_for`] has the arithmetic.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::claims::{
-    Added, Against, Amendment, Change, Claims, Edit, Guard, Party, Resource, Room, Sheet, View,
+    Added, Against, Amendment, Change, Claims, Edit, Guard, PageRows, Party, Resource, Room, View,
 };
 use proofs::codec::List;
 use proofs::transaction::BadTransaction;
@@ -20,7 +20,7 @@ use crate::{Error, State};
 #[derive(Clone, Copy)]
 pub struct PagesRead<'a> {
     pub resource: &'a Resource,
-    pub sheets: &'a [Sheet],
+    pub sheets: &'a [PageRows],
     pub views: &'a [View],
     pub header: &'a Header,
     pub expelled: &'a BTreeSet<BrokerId>,
@@ -64,7 +64,7 @@ impl PagesRead<'_> {
         // A bulk eviction always counts. So does its ruling, unless an inherited booking keeps the count from starting anew.
         for ((page, holder), added) in added.into_iter().filter(|(group, _)| !swept.contains(group)) {
             // A survey may leave out a page that is empty.
-            let Ok(place) = self.sheets.binary_search_by_key(&page, Sheet::page) else { continue };
+            let Ok(place) = self.sheets.binary_search_by_key(&page, PageRows::page) else { continue };
             let party = party_of(signer, holder);
             // An owner could use up the holder's reserve with gifts. Ending those draws on the slack beyond it.
             let view = self.views[place]

@@ -15,7 +15,9 @@ use crate::model::load::Load;
 use crate::model::name::Id;
 use crate::model::time::Span;
 use crate::replay::pallets::{lanes_of_run, sold, sold_on, unsold};
-use crate::replay::run::{OwnPallets, Run, RunSurvey, StoredRun, Which, end_of_run, is_of};
+use crate::replay::run::{
+    CheckedTrailerRun, OwnPallets, RunSurvey, StoredTrailerRun, Which, end_of_run, is_of,
+};
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
 use crate::rules::lock::Lock;
 use crate::rules::room::{PagesRead, list, to_value};
@@ -71,7 +73,7 @@ impl Attempt<'_> {
         replaces.check(survey.plan.as_ref().map(version), &which.title())?;
 
         let view = survey.without_expelled(survey.view.clone());
-        let lanes = sold_on(&view, old.map(Run::extent));
+        let lanes = sold_on(&view, old.map(CheckedTrailerRun::extent));
         let (count, title) = (lanes.len(), which.title());
         if count > pallets.into() {
             return Err(Error::Conflict(format!(
@@ -83,7 +85,7 @@ impl Attempt<'_> {
         claims.guards =
             list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
         let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
-        let stored = |sold| to_value(&StoredRun { trailer: trailer.clone(), pallets, sold });
+        let stored = |sold| to_value(&StoredTrailerRun { trailer: trailer.clone(), pallets, sold });
         let plan = stored((count < sold(&view)).then(|| lanes.iter().map(|lane| lane.number()).collect()))?;
         let (page, listing) = (Some(which.page), Some(stored(None)?));
         claims.plans =

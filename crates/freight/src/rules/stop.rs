@@ -24,7 +24,7 @@ use crate::rules::attempt::{Attempt, Stop};
 use crate::rules::doors::{Placing, Spot};
 use crate::rules::lock::Lock;
 use crate::rules::moving::Revising;
-use crate::rules::order::{Doubt, Forecast, Order};
+use crate::rules::order::{Doubt, DryRunSays, Order};
 use crate::rules::room::list;
 use crate::rules::stop_order::StopOrder;
 use crate::rules::taking::joined;
@@ -382,7 +382,7 @@ impl Attempt<'_> {
         if *moves {
             let to = |wanted| self.relocate(story, (wanted, stop.consent.give_up_approval), revising);
             let aimed = match &order.forecast {
-                Some(Forecast::Gets(place)) => {
+                Some(DryRunSays::Gets(place)) => {
                     Some(to(place)).filter(|it| !it.as_ref().is_err_and(Stop::is_refusal))
                 }
                 _ => None,

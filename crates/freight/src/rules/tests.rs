@@ -18,7 +18,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
-use super::attempt::{self, Asker, Decide, Draft, Facts, Need, OtherDoors, Stop};
+use super::attempt::{self, Asker, Decide, Facts, Intent, Need, OtherDoors, Stop};
 use super::booking::Booking;
 use super::doors::{Placing, Wanted};
 use super::order::Order;
@@ -179,7 +179,7 @@ impl World {
         proved: &Proved,
         (broker, ask): (u32, &Ask),
         rule: Decide<T>,
-    ) -> Result<(T, Draft), Error> {
+    ) -> Result<(T, Intent), Error> {
         let (header, name, mut facts) = (&proved.surveys[0].header, &format!("b{broker}"), Facts::default());
         let keys = Vec::from_iter((0..=self.rekeyings).map(|nth| secret(broker + 10 * nth)));
         let survey = |id: &Name| proved.surveys.iter().find(|it| it.site.id() == id).unwrap();
@@ -240,7 +240,7 @@ impl World {
         panic!("a rule keeps asking for what it has been given")
     }
 
-    fn sign(&self, broker: u32, draft: Draft) -> Option<SignedTransaction> {
+    fn sign(&self, broker: u32, draft: Intent) -> Option<SignedTransaction> {
         let origin = draft.claims.as_ref().and_then(|claims| claims.origin_key());
         let mut signing = match draft.claims {
             Some(claims) => self.log.claim(broker, Arc::unwrap_or_clone(claims)),

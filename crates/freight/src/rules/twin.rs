@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::Hash;
-use proofs::claims::{Area, Claim, Limits, Page, Party, Position, Resource, Sheet, Tag, Target};
+use proofs::claims::{Area, Claim, Limits, Page, PageRows, Party, Position, Resource, Tag, Target};
 
 use crate::model::load::Load;
 use crate::model::name::Id;
@@ -299,7 +299,7 @@ impl Attempt<'_> {
     }
 
     /// This broker's part of a page, if a bulk eviction has swept that. A page is read without the rows that were swept.
-    fn swept(&self, survey: &Survey, sheet: &Sheet) -> Result<Option<&Retold>, Stop> {
+    fn swept(&self, survey: &Survey, sheet: &PageRows) -> Result<Option<&Retold>, Stop> {
         let page = (survey.site.resource().name.label.clone(), sheet.page());
         let need = || Need::Swept(page.0.clone(), page.1);
         sheet

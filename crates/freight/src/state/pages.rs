@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use proofs::Time;
-use proofs::claims::{Entry, Page, Replayed, Resource, Sheet};
+use proofs::claims::{Entry, Page, PageRows, Replayed, Resource};
 use proofs::row::Row;
 
 use crate::cache::Cache;
@@ -47,7 +47,7 @@ impl Pages {
         rows: &Arc<[Row]>,
         time: Time,
     ) -> (Replayed, ByTag) {
-        let afresh = || Replayed::new(Sheet::new(resource.owner, page, entries(rows.iter()), []), time);
+        let afresh = || Replayed::new(PageRows::new(resource.owner, page, entries(rows.iter()), []), time);
         if !(KEPT_ROWS_MIN..HALF_ROWS_MAX).contains(&rows.len()) {
             return (afresh(), ByTag::default());
         }
@@ -109,7 +109,7 @@ mod tests {
                 let (mut rows, time) =
                     (log[..height].to_vec(), Time(height as u64 + random.random_range(0..2)));
                 rows.sort_by(|a, b| a.key.cmp(&b.key));
-                let sheet = Sheet::new(dock().owner, page(0), entries(rows.iter()), []);
+                let sheet = PageRows::new(dock().owner, page(0), entries(rows.iter()), []);
                 let (kept, by_tag) = pages.replay(&dock(), page(0), &rows.into(), time);
                 assert_eq!(
                     by_tag.find(kept.view(), &[Tag::default()].into()).len(),

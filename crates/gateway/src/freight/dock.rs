@@ -17,8 +17,8 @@ use utoipa::IntoParams;
 use super::FreightAnswer;
 use super::appointments::{Telling, follow, placed};
 use crate::body::{Body, Room};
+use crate::credential::{Credential, Scope};
 use crate::cursor::Start;
-use crate::grant::{Grant, Scope};
 use crate::once::Once;
 use crate::reads::Since;
 use crate::refusal::Refusal;
@@ -64,7 +64,7 @@ pub async fn get_visit(
 #[utoipa::path(post, path = "/v1/facilities/{id}/appointments/{appointment}/state", params(Once), request_body = Ruling, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
 pub async fn set_state(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     Path((id, appointment)): Path<(String, String)>,
     headers: HeaderMap,
     Body(ruling): Body<Ruling>,

@@ -1,7 +1,7 @@
 //! Resolutions as people read them, in the console and on the command line.
 
 use proofs::registry::{
-    Applicant, Broker, Budget, GovernanceOp, Namespace, Proposal, ProposalEnd, Registry, Sharing,
+    Applicant, Broker, Budget, GovernanceOp, Namespace, OpenResolution, ProposalEnd, Registry, Sharing,
 };
 use proofs::{BrokerId, Time};
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ pub struct Resolution {
 impl Resolution {
     /// `brokers` must show every broker, since stakes may have changed since the log last counted.
     pub fn new(
-        (number, proposal): (u32, &Proposal),
+        (number, proposal): (u32, &OpenResolution),
         now: Time,
         own: Option<BrokerId>,
         brokers: &Registry,
@@ -39,7 +39,7 @@ impl Resolution {
         if proposal.is_open(now) {
             proposal.recount(brokers);
         }
-        let Proposal { expires, approved_stake, needed_stake, .. } = proposal;
+        let OpenResolution { expires, approved_stake, needed_stake, .. } = proposal;
         let (state, detail) = match proposal.end {
             None if proposal.is_open(now) => ("open", format!(" until {}", home::date(expires))),
             None => ("expired", format!(" at {}", home::date(expires))),

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 
 use super::drop_revoked;
 use crate::Gateway;
-use crate::grant::Grant;
+use crate::credential::Credential;
 use crate::refusal::Refusal;
 
 /// A timer stands still while a laptop sleeps, so the clock is read this often.
@@ -15,7 +15,7 @@ const LOOK_PAUSE: Duration = Duration::from_secs(10);
 const SECONDS_MAX: u64 = 10 * 366 * 24 * 3600;
 
 /// When a token that `maker` makes now expires, if it is to last so many `seconds`. No token outlasts its maker.
-pub fn date(seconds: Option<u64>, maker: &Grant) -> Result<Option<Timestamp>, Refusal> {
+pub fn date(seconds: Option<u64>, maker: &Credential) -> Result<Option<Timestamp>, Refusal> {
     if seconds.is_some_and(|seconds| !(1..=SECONDS_MAX).contains(&seconds)) {
         return Err(Refusal::bad("a token that expires lasts from a second to ten years"));
     }
@@ -24,7 +24,7 @@ pub fn date(seconds: Option<u64>, maker: &Grant) -> Result<Option<Timestamp>, Re
 }
 
 /// Removes the token of `grant` once it has expired, which ends its streams.
-pub fn arrange(gateway: &Arc<Gateway>, grant: &Grant) {
+pub fn arrange(gateway: &Arc<Gateway>, grant: &Credential) {
     let (gateway, grant) = (gateway.clone(), grant.clone());
     let Some(date) = grant.token.expires_at else { return };
     tokio::spawn(grant.revoked.clone().run_until_cancelled_owned(async move {

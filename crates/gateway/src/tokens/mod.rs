@@ -20,8 +20,8 @@ use self::first_digests::FirstDigests;
 use self::revocations::Revocations;
 use self::sessions::Sessions;
 use crate::body::Body;
-use crate::grant::{EXPIRES, Grant, check_name, digest, new_secret};
-pub use crate::grant::{Revoked, Scope, Token};
+use crate::credential::{Credential, EXPIRES, check_name, digest, new_secret};
+pub use crate::credential::{Revoked, Scope, Token};
 use crate::refusal::Refusal;
 use crate::stored::Stored;
 use crate::{Reply, Shared, webhooks};
@@ -82,8 +82,8 @@ pub struct Me {
 
 /// The tokens that a gateway accepts.
 pub struct Tokens {
-    pub(super) owner: Grant,
-    by_digest: Stored<Grant>,
+    pub(super) owner: Credential,
+    by_digest: Stored<Credential>,
     pub(super) revocations: Revocations,
     pub(super) sessions: Sessions,
     first_digests: FirstDigests,
@@ -97,7 +97,7 @@ impl Tokens {
         let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
         let sessions = Sessions::open(file.with_file_name(home::SESSIONS))?;
         let first_digests = FirstDigests::open(file.with_file_name("rotated.toml"))?;
-        let by_digest = Stored::<Grant>::open(file)?;
+        let by_digest = Stored::<Credential>::open(file)?;
         for (digest, grant) in by_digest.rows().iter_mut() {
             (grant.digest, grant.is_from_disk) = (digest.clone(), true);
             grant.token.scope = Scope::of_prefix(digest).unwrap_or(grant.token.scope);
@@ -107,7 +107,7 @@ impl Tokens {
             }
         }
         Ok(Self {
-            owner: Grant::new(token, owner, String::new()),
+            owner: Credential::new(token, owner, String::new()),
             by_digest,
             revocations,
             sessions,
@@ -119,13 +119,13 @@ impl Tokens {
         self.by_digest.rows().keys().cloned().collect()
     }
 
-    pub(super) fn named(&self, name: &str) -> Result<Grant, Refusal> {
+    pub(super) fn named(&self, name: &str) -> Result<Credential, Refusal> {
         let found = self.by_digest.rows().values().find(|grant| grant.token.name == name).cloned();
         let advice = format!("there is no token named {name}: list them to see their names");
         found.ok_or(Refusal(client::Kind::NotFound, advice))
     }
 
-    pub(super) fn with_digest(&self, digest: &str, is_loopback: bool) -> Option<Grant> {
+    pub(super) fn with_digest(&self, digest: &str, is_loopback: bool) -> Option<Credential> {
         if is_loopback && digest == self.owner.digest {
             return Some(self.owner.clone());
         }
@@ -133,7 +133,7 @@ impl Tokens {
     }
 
     /// What `secret`, which is a token or a session, grants.
-    pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Grant> {
+    pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Credential> {
         let session = self.sessions.find(secret, is_loopback);
         self.with_digest(&session.map_or_else(|| digest(secret), |session| session.token), is_loopback)
     }
@@ -141,7 +141,10 @@ impl Tokens {
 
 /// Takes the tokens that pass `is_revoked` out of `all`, with those made with them, in which a thief would outlast its
 /// revocation.
-fn take_with_successors(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&str) -> bool) -> Vec<Grant> {
+fn take_with_successors(
+    all: &mut BTreeMap<String, Credential>,
+    is_revoked: impl Fn(&str) -> bool,
+) -> Vec<Credential> {
     let (mut makers, mut taken) =
         (Vec::from_iter(all.extract_if(.., |digest, _| is_revoked(digest))), Vec::new());
     while let Some((_, maker)) = makers.pop() {
@@ -170,7 +173,7 @@ pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logge
 
 /// Who is asking, and what they may do.
 #[utoipa::path(get, path = "/v1/me", responses((status = 200, description = "The caller", body = Me)))]
-pub async fn me(State(gateway): Shared, Extension(grant): Extension<Grant>) -> Json<Me> {
+pub async fn me(State(gateway): Shared, Extension(grant): Extension<Credential>) -> Json<Me> {
     let (Token { name, scope, .. }, node) = (grant.token, gateway.peer.status().node);
     let peer_may_write = !node.seems_revoked && node.enrolled.is_some_and(|own| own.entry.peer.may_write);
     let may_write = peer_may_write && scope >= Scope::Dispatch;
@@ -193,7 +196,7 @@ pub async fn list_tokens(State(gateway): Shared) -> Json<TokenList> {
 #[utoipa::path(post, path = "/v1/tokens", request_body = NewToken, responses((status = 200, description = "The token", body = Issued)))]
 pub async fn create_token(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     Body(NewToken { name, scope, expires_in_seconds }): Body<NewToken>,
 ) -> Reply<Issued> {
     check_name(&name)?;
@@ -212,7 +215,7 @@ pub async fn create_token(
             return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
         }
         let token = Token { name: name.clone(), scope, created: home::date(home::now()), expires_at };
-        let grant = Grant::new(token, &secret, by.token.name.clone());
+        let grant = Credential::new(token, &secret, by.token.name.clone());
         all.insert(digest(&secret), grant.clone());
         Ok(grant)
     })?;
@@ -225,10 +228,10 @@ pub async fn create_token(
 #[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, description = "The token that was revoked", body = Revoked<Token>)))]
 pub async fn revoke_token(
     State(gateway): Shared,
-    Extension(by): Extension<Grant>,
+    Extension(by): Extension<Credential>,
     Path(name): Path<String>,
 ) -> Reply<Revoked<Token>> {
-    let Grant { token, digest, .. } = gateway.tokens.named(&name)?;
+    let Credential { token, digest, .. } = gateway.tokens.named(&name)?;
     let revocations = &gateway.tokens.revocations;
     let is_noted = revocations.note(std::slice::from_ref(&digest));
     drop_revoked(&gateway.tokens, &gateway.webhooks, &[]);

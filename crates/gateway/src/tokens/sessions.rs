@@ -23,8 +23,8 @@ use tokio_util::sync::CancellationToken;
 use super::Tokens;
 use crate::body::Body;
 use crate::console::EDITION;
-use crate::door::Caller;
-use crate::grant::{Grant, bearer, digest, new_secret};
+use crate::credential::{Credential, bearer, digest, new_secret};
+use crate::listener::Caller;
 use crate::refusal::Refusal;
 use crate::stamp::Stamp;
 use crate::stored::Stored;
@@ -176,7 +176,7 @@ pub async fn make_code(
 pub async fn sign_in(
     State(gateway): Shared,
     Extension(caller): Extension<Caller>,
-    Extension(grant): Extension<Grant>,
+    Extension(grant): Extension<Credential>,
     headers: HeaderMap,
 ) -> Reply<String> {
     // The second would outlast the signing out of the first.

@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
-use links::{Event, Lane, Links};
+use links::{Channel, Event, Links};
 use proofs::codec::{self, List};
 use proofs::transaction::{self, BadTransaction, Offer, Part, Transaction};
 use proofs::{FederationId, Genesis, Hash, Height, PeerId, SecretKey};
@@ -214,7 +214,7 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
         let transactions = List::first_of([Submission { transaction, insist: true }]);
         links.send(
             &gatherer.key,
-            Lane::Urgent,
+            Channel::Urgent,
             codec::encode(&Message::Submit { known, transactions }).into(),
         );
         let answer = tokio::time::timeout(Duration::from_secs(120), answers.recv()).await.unwrap().unwrap();
@@ -222,6 +222,6 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
         assert_eq!(*rejected, [(id, Rejection::Invalid(why))]);
     }
     // Junk inside a sound link gets further than junk on a socket does.
-    (0..=255).for_each(|byte| links.send(&gatherer.key, Lane::Urgent, vec![byte; 100].into()));
+    (0..=255).for_each(|byte| links.send(&gatherer.key, Channel::Urgent, vec![byte; 100].into()));
     is_unharmed(&federation);
 }

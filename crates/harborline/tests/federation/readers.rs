@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use links::{Event, Lane, Links};
+use links::{Channel, Event, Links};
 use proofs::codec::{self, List};
 use proofs::pass::Pass;
 use proofs::read::Watched;
@@ -41,7 +41,7 @@ impl Asker {
     }
 
     fn send(&self, message: &Message) {
-        self.links.send(&self.peer.key, Lane::Urgent, codec::encode(message).into());
+        self.links.send(&self.peer.key, Channel::Urgent, codec::encode(message).into());
     }
 
     /// Whether the answer holds the load's text, or why the peer cannot answer. A busy peer is asked again.

@@ -19,7 +19,7 @@ use proofs::seats::Seats;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BlockId, Folder, Genesis, Hash, Height, Key, PeerId, SecretKey, Shard, Shards};
 use protocol::Stored;
-use protocol::storage::archive::{Disk, Page, Volume};
+use protocol::storage::archive::{Disk, Segment, Volume};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use store::{Directory, Store, Volumes};
@@ -483,7 +483,7 @@ fn write_pages(genesis: &Genesis, holder: &Peer, assignment: &Assignment, old: &
     let (first, last) = genesis.pre_recovery_epochs().heights(0).unwrap().into_inner();
     for (height, page) in pages(old, assignment.places, booked..=last.0) {
         let volume = Volume { vault: Shard(0), bundle: Bundle::PreRecovery(0), assignment: assignment.since };
-        disk.write(volume, Page::Block(height.since(first) as u32), page).unwrap();
+        disk.write(volume, Segment::Block(height.since(first) as u32), page).unwrap();
     }
 }
 

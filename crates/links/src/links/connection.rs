@@ -1,4 +1,4 @@
-//! Carries all lanes, both ways, over any authenticated stream.
+//! Carries all channels, both ways, over any authenticated stream.
 //!
 //! Reading and writing go on independently, so two peers that are slow to listen cannot block each other. A
 //! connection at rest holds no buffer of its own, and one timer that is minutes away.
@@ -20,11 +20,11 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::Shared;
 use crate::frame::{self, Incoming, MARK, Outgoing, PROBE, Signals, TOO_MANY_MARKS, TURN_BYTES};
 use crate::limit::Limit;
-use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
-use crate::spare::{MARKS_MAX, Stamp, Window};
+use crate::queue::{Charge, MemoryPool, OVERHEAD_BYTES};
+use crate::spare::{MARKS_MAX, SendWindow, Stamp};
 use crate::stream::{Stream, in_time};
 use crate::table::Line;
-use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
+use crate::{CHANNELS, Channel, Event, Fault, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
 
 /// Longer than an epoch, so that a link dialled early for the next pool is still there when it is wanted.
 const IDLE_MAX: Duration = Duration::from_secs(600);
@@ -42,7 +42,7 @@ pub struct Connection {
     used: Mutex<Instant>,
     /// When its task last woke, and began to wait for a turn.
     woke: Mutex<std::time::Instant>,
-    window: Mutex<Window>,
+    window: Mutex<SendWindow>,
     /// When it read each mark that it has yet to echo.
     unechoed: Mutex<Vec<Stamp>>,
 }
@@ -116,7 +116,7 @@ impl Connection {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<(), Fault> {
         let mut outgoing = Outgoing::default();
         let limit = self.shared.limit.as_ref().and_then(|share| share.towards(&self.key));
-        let mut charges: [Vec<Charge>; LANES] = Default::default();
+        let mut charges: [Vec<Charge>; CHANNELS] = Default::default();
         let (mut written_bytes, mut rested_at) = (0, Instant::now());
         // A peer that dials attaches on hearing the callee's greeting, so the callee has always attached first.
         let mut greeting =
@@ -166,10 +166,10 @@ impl Connection {
 
     /// A connection that is no longer the `current` one finishes what it has in hand, and waits for no echo.
     fn next_write(&self, outgoing: &mut Outgoing, limit: Option<&Limit>, current: bool) -> Vec<u8> {
-        let (mut window, spare_bytes) = (self.window.lock(), outgoing.bytes_in(Lane::Spare));
+        let (mut window, spare_bytes) = (self.window.lock(), outgoing.bytes_in(Channel::Spare));
         let room = if current { window.room() } else { usize::MAX };
         let mut write = outgoing.next_write(frame::shares(limit.map_or(TURN_BYTES, Limit::turn_bytes), room));
-        if spare_bytes > 0 && window.sent(spare_bytes - outgoing.bytes_in(Lane::Spare), self.now_ms()) {
+        if spare_bytes > 0 && window.sent(spare_bytes - outgoing.bytes_in(Channel::Spare), self.now_ms()) {
             write.extend(MARK);
         }
         write.extend(self.unechoed.lock().drain(..).flat_map(frame::echo));
@@ -189,37 +189,37 @@ impl Connection {
         Ok(())
     }
 
-    /// The lane in which the other end is sent what is queued in `lane`, once that is known. Release 0.2.0 has no spare lane.
-    fn lane_on_the_wire(&self, lane: Lane) -> Option<Lane> {
-        if lane == Lane::Spare && *self.line.version.get()? < version::LINKS_WITH_SPARE_LANE {
-            return Some(Lane::LongBackground);
+    /// The channel in which the other end is sent what is queued in `channel`, once that is known. Release 0.2.0 has no spare channel.
+    fn channel_on_the_wire(&self, channel: Channel) -> Option<Channel> {
+        if channel == Channel::Spare && *self.line.version.get()? < version::LINKS_WITH_SPARE_CHANNEL {
+            return Some(Channel::LongBackground);
         }
-        Some(lane)
+        Some(channel)
     }
 
-    /// Takes more for each lane that has nothing in hand. Says whether the connection is still the current one.
+    /// Takes more for each channel that has nothing in hand. Says whether the connection is still the current one.
     fn refill(
         &self,
         outgoing: &mut Outgoing,
-        charges: &mut [Vec<Charge>; LANES],
+        charges: &mut [Vec<Charge>; CHANNELS],
         written_bytes: usize,
     ) -> bool {
         let mut table = self.shared.table.lock();
         table.counters.sent_bytes += written_bytes as u64;
-        let is_between_messages = outgoing.lane(Lane::Urgent).is_empty();
+        let is_between_messages = outgoing.channel(Channel::Urgent).is_empty();
         let credentials = is_between_messages.then(|| table.credentials_due(&self.key, &self.line)).flatten();
         let Some(queues) = table.queues(&self.key, &self.line) else { return false };
         let mut taken = 0;
-        for lane in Lane::ALL {
-            let Some(on_the_wire) = self.lane_on_the_wire(lane) else { continue };
-            let hand = outgoing.lane(on_the_wire);
+        for channel in Channel::ALL {
+            let Some(on_the_wire) = self.channel_on_the_wire(channel) else { continue };
+            let hand = outgoing.channel(on_the_wire);
             if hand.is_empty() {
-                charges[on_the_wire as usize] = queues[lane as usize].take_turn(hand);
+                charges[on_the_wire as usize] = queues[channel as usize].take_turn(hand);
                 taken += hand.len();
             }
         }
         for message in credentials.into_iter().flatten().rev() {
-            outgoing.lane(Lane::Urgent).push_front(message);
+            outgoing.channel(Channel::Urgent).push_front(message);
             taken += 1;
         }
         table.counters.sent_messages += taken as u64;
@@ -281,7 +281,7 @@ impl Connection {
     fn hold(&self, charge: &mut Charge, since: std::time::Instant, bytes: usize) -> Result<(), Fault> {
         *charge = Charge::default();
         *self.line.unread.lock() = (bytes > 0).then_some((since, bytes));
-        if bytes > Budget::FREE_BYTES {
+        if bytes > MemoryPool::FREE_BYTES {
             let paid = self.shared.table.lock().budget_of(&self.key).charge(0, bytes);
             *charge = paid.ok_or_else(|| Fault::Broken("too many long messages at once".into()))?;
         }

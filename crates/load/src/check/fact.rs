@@ -21,7 +21,7 @@ pub struct Path {
 
 /// A place in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
+pub struct Position {
     pub height: u32,
     pub index: u32,
 }
@@ -46,7 +46,7 @@ pub enum What {
     },
     /// `takes` says that the key had to be free; `holder`, that it had to be free or this broker's.
     Wrote {
-        at: Place,
+        at: Position,
         value: u64,
         takes: bool,
         is_shared: bool,
@@ -55,12 +55,12 @@ pub enum What {
     /// The key or folder was not written between the read and the commit.
     Checked {
         read_height: u32,
-        at: Place,
+        at: Position,
     },
     /// One of this choice's `keys` was occupied between the read and the outcome.
     Passed {
         read_height: u32,
-        at: Place,
+        at: Position,
         choice: u8,
         keys: u32,
     },
@@ -76,7 +76,7 @@ pub enum What {
     },
     /// The block has this root, and this attempt in it.
     Certified {
-        at: Place,
+        at: Position,
         root: u64,
         committed: bool,
     },
@@ -113,7 +113,7 @@ struct Gatherer<'a> {
 pub fn gather(op: &Op, record: &Record, rules: &Rules) -> (Vec<Fact>, Vec<Doubt>) {
     let mut gatherer = Gatherer { op, rules, facts: Vec::with_capacity(16), doubts: Vec::new() };
     for (attempt, number) in record.attempts.iter().zip(0..) {
-        let at = attempt.height.map(|height| Place { height, index: attempt.index.unwrap_or(u32::MAX) });
+        let at = attempt.height.map(|height| Position { height, index: attempt.index.unwrap_or(u32::MAX) });
         let committed = attempt.outcome == Outcome::Committed;
         if let Some(at) = at {
             let root = value(attempt.root.as_ref().map(|root| root.to_ascii_lowercase()));
@@ -179,7 +179,7 @@ impl Gatherer<'_> {
         }
     }
 
-    fn commit(&mut self, attempt: &Attempt, read_height: u32, at: Place) {
+    fn commit(&mut self, attempt: &Attempt, read_height: u32, at: Position) {
         let mut checked: Vec<_> = attempt.checked.iter().collect();
         for (key, written) in &attempt.writes {
             let takes = matches!(self.op.ask, Ask::Book(_)) && written.is_some() && !self.is_also(key);
@@ -229,8 +229,10 @@ impl Gatherer<'_> {
     /// The first `count` choices were passed over. Those that its reads show occupied need no more proof.
     fn passed(&mut self, book: &Book, attempt: &Attempt, count: usize) {
         let Some(read_height) = attempt.read_height else { return };
-        let at =
-            Place { height: attempt.height.unwrap_or(read_height), index: attempt.index.unwrap_or(u32::MAX) };
+        let at = Position {
+            height: attempt.height.unwrap_or(read_height),
+            index: attempt.index.unwrap_or(u32::MAX),
+        };
         for (keys, choice) in book.any_of.iter().take(count).zip(0..u8::MAX) {
             if !keys.iter().any(|key| attempt.saw(key).flatten().is_some()) {
                 for key in keys {

@@ -4,13 +4,13 @@
 use std::ops::RangeInclusive;
 
 use super::doubt::Doubt;
-use super::fact::{Fact, NOTHING, Path, Place, What};
+use super::fact::{Fact, NOTHING, Path, Position, What};
 use super::rules::WINDOW_BLOCKS;
 use super::violation::{Kind, Violations};
 
 struct Write {
     op: u64,
-    at: Place,
+    at: Position,
     value: u64,
     takes: bool,
     is_shared: bool,

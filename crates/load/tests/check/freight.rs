@@ -7,7 +7,7 @@ use harborline_load::freight::{Ask, Op, What, Wish};
 use harborline_load::workload::{self, Name};
 use serde_json::{Value, json};
 
-type Run = super::Run<Ask, Value>;
+type Trial = super::Trial<Ask, Value>;
 
 const FIRST_DAY: u32 = 20_000;
 
@@ -85,7 +85,7 @@ impl Place {
 }
 
 /// Of every `doubt_every` writes, one is made and one is not, and both stay unknown.
-fn serve(trace: Vec<Op>, doubt_every: u64) -> Run {
+fn serve(trace: Vec<Op>, doubt_every: u64) -> Trial {
     let (mut places, mut history) = (BTreeMap::<&str, Place>::new(), Vec::new());
     for (op, turn) in trace.iter().zip(2u64..) {
         let place = places.entry(&op.ask.place).or_default();
@@ -115,7 +115,7 @@ fn serve(trace: Vec<Op>, doubt_every: u64) -> Run {
             history.push(json!({"read_back": {"place": name, "holder": holder, "day": FIRST_DAY + day, "bookings": bookings}}));
         }
     }
-    Run { trace, history }
+    Trial { trace, history }
 }
 
 fn trace(name: Name, rate: f64, seconds: f64, seed: u64) -> Vec<Op> {
@@ -124,7 +124,7 @@ fn trace(name: Name, rate: f64, seconds: f64, seed: u64) -> Vec<Op> {
     serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect()
 }
 
-fn count(run: &Run, op: &str, result: &str) -> usize {
+fn count(run: &Trial, op: &str, result: &str) -> usize {
     run.history.iter().filter(|line| line["op"] == op && line["result"] == result).count()
 }
 
@@ -185,7 +185,7 @@ const RUN: usize = 9;
 const SPACE: usize = 10;
 const NO_SPACE: usize = 11;
 
-fn story() -> Run {
+fn story() -> Trial {
     let wish = |hour: u32, door: Option<u32>| Wish { day: 0, minute: hour * 60, minutes: 90, door };
     let appoint = |load: &str, door| What::Appoint {
         wish: wish(8, door),
@@ -214,7 +214,7 @@ fn story() -> Run {
     serve(asks.into_iter().enumerate().map(op).collect(), u64::MAX)
 }
 
-impl Run {
+impl Trial {
     fn held(&mut self, holder: usize) -> &mut Vec<Value> {
         let line = self.history.iter_mut().find(|line| line["read_back"]["holder"] == holder).unwrap();
         line["read_back"]["bookings"].as_array_mut().unwrap()
@@ -229,7 +229,7 @@ impl Run {
 }
 
 #[track_caller]
-fn caught(kinds: &[Kind], plant: impl FnOnce(&mut Run)) {
+fn caught(kinds: &[Kind], plant: impl FnOnce(&mut Trial)) {
     let mut run = story();
     plant(&mut run);
     let verdict = run.check();
@@ -339,7 +339,7 @@ fn a_request_key_that_booked_twice_is_caught() {
 fn taken_is_caught_only_if_there_was_room_for_the_whole_call() {
     let passed = &[Kind::FreeChoicePassed];
     caught(passed, |run| run.trace[RUN].ask.what = What::Run { day: 0, pallets: 8 });
-    let call_during = |run: &mut Run, op: usize, first: usize, last: usize| {
+    let call_during = |run: &mut Trial, op: usize, first: usize, last: usize| {
         run.history[op]["attempts"][0]["start_us"] = run.history[first]["due_us"].clone();
         run.history[op]["end_us"] = run.history[last]["end_us"].clone();
     };

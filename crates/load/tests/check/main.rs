@@ -17,12 +17,12 @@ use serial::Store;
 use tempfile::tempdir;
 
 #[derive(Clone)]
-struct Run<A = Ask, Line = Record> {
+struct Trial<A = Ask, Line = Record> {
     trace: Vec<Op<A>>,
     history: Vec<Line>,
 }
 
-impl Default for Run {
+impl Default for Trial {
     fn default() -> Self {
         Self { trace: Vec::new(), history: Vec::new() }
     }
@@ -44,7 +44,7 @@ fn join(into: PathBuf, files: impl Iterator<Item = PathBuf>) -> PathBuf {
     into
 }
 
-impl<A: Serialize, Line: Serialize> Run<A, Line> {
+impl<A: Serialize, Line: Serialize> Trial<A, Line> {
     fn check(&self) -> Verdict {
         let dir = tempdir().unwrap();
         let trace = save(dir.path().join("trace"), &self.trace);
@@ -82,7 +82,7 @@ impl<A: Serialize, Line: Serialize> Run<A, Line> {
     }
 }
 
-impl Run {
+impl Trial {
     fn read_back(&self) -> Vec<Op> {
         let dir = tempdir().unwrap();
         workload::read_back(&[save(dir.path().join("history"), &self.history)], 100.0, false).unwrap()
@@ -93,7 +93,7 @@ fn ops(name: Name, rate: f64, seconds: f64, seed: u64) -> Vec<Op> {
     workload::ops(&workload::Args::new(name, rate, seconds, 40, seed)).unwrap().collect()
 }
 
-fn count(run: &Run, result: Ending) -> usize {
+fn count(run: &Trial, result: Ending) -> usize {
     run.history.iter().filter(|record| record.result == result).count()
 }
 

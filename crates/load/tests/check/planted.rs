@@ -8,7 +8,7 @@ use harborline_load::history::{Attempt, Ending, LookedUp, Outcome, Record};
 use harborline_load::trace::Ask;
 use serde_json::{Value, from_value, json};
 
-use crate::Run;
+use crate::Trial;
 
 const A: &str = "dock/d/0800";
 const B: &str = "dock/d/0830";
@@ -35,7 +35,7 @@ fn unknown(read_height: u32, reads: Value, writes: Value) -> Value {
     merged(read(read_height, reads), json!({"outcome": "unknown", "writes": writes}))
 }
 
-impl Run {
+impl Trial {
     /// Adds an op of broker b0, with a client of its own. Its id is its place in the story.
     fn then(mut self, ask: Value, result: &str, attempt: Value) -> Self {
         let id = self.trace.len();
@@ -109,8 +109,8 @@ impl Run {
 }
 
 /// Op 0 books A at height 12.
-fn story() -> Run {
-    Run::default().book(A, "first", 10, 12)
+fn story() -> Trial {
+    Trial::default().book(A, "first", 10, 12)
 }
 
 #[test]
@@ -241,7 +241,7 @@ fn free_choices_passed_over() {
     };
     second(12).shows(&[]);
     second(11).shows(&[FreeChoicePassed]);
-    let taken = |run: Run| run.then(ask(), "taken", read(12, json!({A: "first"})));
+    let taken = |run: Trial| run.then(ask(), "taken", read(12, json!({A: "first"})));
     taken(story().book(B, "second", 10, 12)).shows(&[]);
     taken(story()).shows(&[FreeChoicePassed]);
 }

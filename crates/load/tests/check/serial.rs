@@ -8,11 +8,11 @@ use harborline_load::trace::{Ask, Follows, Op, Rows};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Run;
+use crate::Trial;
 
 #[derive(Clone)]
 pub struct Store {
-    pub run: Run,
+    pub run: Trial,
     random: ChaCha8Rng,
     unknown_odds: f64,
     /// Each key's writes, with their heights.
@@ -29,7 +29,7 @@ type Choice = (usize, Rows);
 impl Store {
     pub fn new(seed: u64, unknown_odds: f64) -> Self {
         let (random, rows, won) = (ChaCha8Rng::seed_from_u64(seed), BTreeMap::new(), BTreeMap::new());
-        Self { run: Run::default(), random, unknown_odds, rows, height: 10, index: 0, won }
+        Self { run: Trial::default(), random, unknown_odds, rows, height: 10, index: 0, won }
     }
 
     pub fn forget(&mut self, key: &str) {

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use proofs::BlockId;
 use proofs::codec::{self, List};
-use proofs::registry::{BrokerOp, Invitation, ListedInvitation, Refusal, Rollout, Terms};
+use proofs::registry::{BrokerOp, Invitation, InvitationRights, ListedInvitation, Refusal, Rollout};
 use proofs::{Contact, FederationId, Hash, SecretKey};
 
 use super::root::Root;
@@ -48,7 +48,7 @@ impl Root {
         let pin = self.client.opening(tip.epoch).await?;
         let seed = rand::random();
         let key = SecretKey::from_seed(seed).peer_key();
-        let terms = Terms {
+        let terms = InvitationRights {
             broker: self.broker,
             key,
             // It expires by the log's clock, which may be behind this machine's.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use client::Client;
-use links::{Event, Lane};
+use links::{Channel, Event};
 use proofs::{Contact, FederationId, Height, PeerKey, Time, codec};
 use protocol::consensus::CLOCK_SKEW_MAX;
 use protocol::wire::{Answer, AskId, Cannot, Message, Query};
@@ -70,7 +70,7 @@ async fn call(
         // A voter answers the second with its height, and not before the first.
         for query in [Query::Fitness, Query::Header(Height(u64::MAX))] {
             let ask = Message::Ask { id: AskId(0), known: Height(0), query };
-            links.send(voter, Lane::Urgent, codec::encode(&ask).into());
+            links.send(voter, Channel::Urgent, codec::encode(&ask).into());
         }
     };
     let (mut awaited, mut behind) = (BTreeMap::new(), BTreeSet::new());
@@ -147,7 +147,7 @@ mod tests {
                         }
                     };
                     let answer = Message::Answer { id, advance: None, answer };
-                    links.reply(&from, Lane::Urgent, codec::encode(&answer).into());
+                    links.reply(&from, Channel::Urgent, codec::encode(&answer).into());
                 }
             }
         });

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Client;
 use home::{Home, Secrets, Settings};
-use links::{Event, Lane};
+use links::{Channel, Event};
 use proofs::bls::VotingSecret;
 use proofs::registry::{Bundle, Card, Name, Voter};
 use proofs::{
@@ -359,7 +359,7 @@ async fn fetch<T>(
     let ask = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), query });
     for contact in contacts {
         links.learn(contact.clone());
-        links.send(&contact.key, Lane::Urgent, ask.clone().into());
+        links.send(&contact.key, Channel::Urgent, ask.clone().into());
         let reply = async {
             loop {
                 match events.recv().await? {

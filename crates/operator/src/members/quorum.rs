@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofs::registry::{Forecast, Peer, Presence, Registry, SeatChange, Stake, Topic};
+use proofs::registry::{Peer, Presence, QuorumOutlook, Registry, SeatChange, Stake, Topic};
 use proofs::seats::{QUORUM, SEATS};
 use proofs::{BrokerId, PeerKey};
 
@@ -170,10 +170,10 @@ impl Roll {
         &mut self,
         client: &Client,
         brokers: impl IntoIterator<Item = BrokerId>,
-    ) -> Result<Forecast> {
+    ) -> Result<QuorumOutlook> {
         let ask = async |id| anyhow::Ok((id, client.known_registry(Topic::Broker(id)).await?));
         self.brokers = stream::iter(brokers).map(ask).buffered(ASKED_AT_ONCE).try_collect().await?;
-        Ok(Forecast::new(self.brokers.clone()))
+        Ok(QuorumOutlook::new(self.brokers.clone()))
     }
 
     /// The peers that `changes` would leave with no relay. Few changes need more than their own brokers' rows for that.

@@ -1,7 +1,7 @@
 //! Claims: reservations of numbered lanes for ranges of minutes. docs/reference/claims.md says what they promise.
 //!
 //! A transaction carries [`Claims`]. Seats grant each take lanes that no take since its read height overlaps, and write
-//! the rows. No row of a page is ever changed, and every reader works out who holds what with one [`Sheet`]: a claim
+//! the rows. No row of a page is ever changed, and every reader works out who holds what with one [`PageRows`]: a claim
 //! stands if no earlier claim's live part overlaps its own.
 
 mod area;
@@ -11,12 +11,12 @@ mod grid;
 mod keys;
 mod lanes;
 mod naming;
+mod page_rows;
 mod parts;
 mod replayed;
 mod request;
 mod room;
 mod rows;
-mod sheet;
 mod tenure;
 mod verdict;
 mod view;
@@ -32,6 +32,7 @@ pub use self::keys::{
 };
 pub use self::lanes::{Lane, Lanes};
 pub use self::naming::{Deed, LaneNames, Listing};
+pub use self::page_rows::{Limits, Old, PageRows};
 pub use self::replayed::Replayed;
 pub use self::request::{
     AMENDMENTS_MAX, Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Hold, NAMINGS_MAX, Namings,
@@ -39,7 +40,6 @@ pub use self::request::{
 };
 pub use self::room::{Added, Room};
 pub use self::rows::Commit;
-pub use self::sheet::{Limits, Old, Sheet};
 pub use self::tenure::{Moment, Shown, Tenure};
-pub use self::verdict::{Cause, Grant, Granted, Grants, Refusal};
+pub use self::verdict::{Award, Awards, Cause, Granted, Refusal};
 pub use self::view::{Claim, State, View};

@@ -1,11 +1,11 @@
 //! A page's sheet and view, kept so that a later read replays only its new rows.
 
-use super::{Entry, Fact, Sheet, View};
+use super::{Entry, Fact, PageRows, View};
 use crate::Time;
 
 #[derive(Clone, Debug)]
 pub struct Replayed {
-    sheet: Sheet,
+    sheet: PageRows,
     /// Always `sheet.at(time)`.
     view: View,
     time: Time,
@@ -17,7 +17,7 @@ fn is_hold(entry: &Entry) -> bool {
 }
 
 impl Replayed {
-    pub fn new(sheet: Sheet, time: Time) -> Self {
+    pub fn new(sheet: PageRows, time: Time) -> Self {
         Self { view: sheet.at(time), has_holds: sheet.counted().iter().any(is_hold), sheet, time }
     }
 
@@ -38,7 +38,7 @@ impl Replayed {
         Some(Self { time, ..self })
     }
 
-    pub fn sheet(&self) -> &Sheet {
+    pub fn sheet(&self) -> &PageRows {
         &self.sheet
     }
 

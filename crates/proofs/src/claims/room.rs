@@ -4,7 +4,7 @@
 //! Each party keeps one row in reserve for each claim that is live or that the holder may yet make, so every claim can be ended.
 
 use super::keys::Party;
-use super::{Claim, Sheet, View};
+use super::{Claim, PageRows, View};
 use crate::BrokerId;
 
 /// The rows that one transaction adds to one page, about one holder.
@@ -28,7 +28,7 @@ pub enum Room {
     Lacking,
 }
 
-impl Sheet {
+impl PageRows {
     /// Whether `party` may sign the `added` rows about `holder`. `view` is this sheet's at the read height.
     pub fn room_for(&self, view: &View, holder: BrokerId, party: Party, added: Added) -> Room {
         let (counted, window) = (self.limits.counted_rows, self.limits.window_rows);

@@ -2,7 +2,7 @@
 
 use super::keys::{COUNTED_LANES, LANES, Party, Position, Section};
 use super::{
-    Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, LaneNames, Listing, Namings, Resource,
+    Amendment, Area, Awards, Change, Claims, Entry, Fact, Granted, LaneNames, Listing, Namings, Resource,
     Stamp,
 };
 use crate::codec::encode;
@@ -12,7 +12,7 @@ use crate::{BrokerId, Key, Rule};
 #[derive(Clone, Copy, Debug)]
 pub struct Commit<'a> {
     pub claims: &'a Claims,
-    pub grants: Grants,
+    pub grants: Awards,
     pub signer: BrokerId,
     pub position: crate::Position,
     pub stamp: Stamp,

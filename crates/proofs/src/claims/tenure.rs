@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::keys::Position;
-use super::{Area, Entry, Fact, Sheet, State, Target, View};
+use super::{Area, Entry, Fact, PageRows, State, Target, View};
 use crate::{BrokerId, Time};
 
 /// A point in a page's history: just after a transaction, or at a lapse, which has no position. The default is the
@@ -38,7 +38,7 @@ impl Entry {
     }
 }
 
-impl Sheet {
+impl PageRows {
     /// The page as it was. See [`Shown`] for how far back that is true.
     pub fn replay(&self, moment: Moment) -> View {
         self.view(

@@ -10,12 +10,12 @@ use crate::codec::List;
 
 /// What one take won: its wish, and where its lanes start in that wish's list. They follow each other there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Grant(u16);
+pub struct Award(u16);
 
 /// One grant for each of a transaction's takes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Grants {
-    grants: [Grant; TAKES_MAX],
+pub struct Awards {
+    grants: [Award; TAKES_MAX],
     count: u8,
 }
 
@@ -58,7 +58,7 @@ pub enum Refusal {
 
 const _: () = assert!(WISHES_MAX * Lanes::COUNT_MAX <= 1 << u16::BITS);
 
-impl Grant {
+impl Award {
     pub fn new(wish: usize, first: usize) -> Self {
         assert!(wish < WISHES_MAX && first < Lanes::COUNT_MAX, "a grant lies within its take");
         Self((wish * Lanes::COUNT_MAX + first) as u16)
@@ -81,15 +81,15 @@ impl Grant {
     }
 }
 
-impl Grants {
-    pub fn iter(self) -> impl Iterator<Item = Grant> + Clone {
+impl Awards {
+    pub fn iter(self) -> impl Iterator<Item = Award> + Clone {
         self.grants.into_iter().take(self.count.into())
     }
 }
 
-impl FromIterator<Grant> for Grants {
-    fn from_iter<I: IntoIterator<Item = Grant>>(all: I) -> Self {
-        let mut grants = [Grant::default(); TAKES_MAX];
+impl FromIterator<Award> for Awards {
+    fn from_iter<I: IntoIterator<Item = Award>>(all: I) -> Self {
+        let mut grants = [Award::default(); TAKES_MAX];
         let count = grants.iter_mut().zip(all).fold(0, |count, (place, grant)| {
             *place = grant;
             count + 1
@@ -100,7 +100,7 @@ impl FromIterator<Grant> for Grants {
 
 impl Claims {
     /// What each take won, in order.
-    pub fn granted(&self, grants: Grants) -> impl Iterator<Item = Granted<'_>> {
+    pub fn granted(&self, grants: Awards) -> impl Iterator<Item = Granted<'_>> {
         self.takes.iter().zip(grants.iter()).filter_map(|(take, grant)| grant.of(take))
     }
 
@@ -116,21 +116,21 @@ impl Claims {
     }
 }
 
-impl fmt::Debug for Grants {
+impl fmt::Debug for Awards {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.iter().map(|grant| (grant.wish(), grant.first()))).finish()
     }
 }
 
-impl BorshSerialize for Grants {
+impl BorshSerialize for Awards {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.count.serialize(writer)?;
         self.iter().try_for_each(|grant| grant.serialize(writer))
     }
 }
 
-impl BorshDeserialize for Grants {
+impl BorshDeserialize for Awards {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        List::<Grant, TAKES_MAX>::deserialize_reader(reader).map(Self::from_iter)
+        List::<Award, TAKES_MAX>::deserialize_reader(reader).map(Self::from_iter)
     }
 }

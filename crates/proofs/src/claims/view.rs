@@ -8,7 +8,7 @@ use super::grid::Grid;
 use super::keys::Party;
 use super::lanes::LaneSet;
 use super::parts::deal;
-use super::{Area, Edit, Entry, Fact, Hold, Lane, Note, Old, Page, Sheet, Span, Tag, Target};
+use super::{Area, Edit, Entry, Fact, Hold, Lane, Note, Old, Page, PageRows, Span, Tag, Target};
 use crate::{BrokerId, Protocol, Rule, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -177,7 +177,7 @@ impl Claim {
     }
 }
 
-impl Sheet {
+impl PageRows {
     /// `time` is that of the header at which the rows were read. A reader's own clock must never decide a lapse.
     pub fn at(&self, time: Time) -> View {
         self.view(&self.counted, time)

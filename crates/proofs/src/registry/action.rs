@@ -9,7 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    BROKERS_MAX, Broker, Budget, ListedInvitation, Name, Namespace, Report, Rollout, Sharing, Terms, Voter,
+    BROKERS_MAX, Broker, Budget, InvitationRights, ListedInvitation, Name, Namespace, Report, Rollout,
+    Sharing, Voter,
 };
 use crate::bls::BlsSignature;
 use crate::codec::{List, invalid};
@@ -134,7 +135,7 @@ pub struct Card {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Invitation {
-    pub terms: Terms,
+    pub terms: InvitationRights,
     /// With none, it enrols one peer, which is no standby voter.
     pub rollout: Option<Rollout>,
     pub root: PeerKey,
@@ -144,7 +145,7 @@ pub struct Invitation {
 /// Version 1 wrote `may_vote` as 0 or 1. That byte's second bit says that a rollout follows.
 impl BorshSerialize for Invitation {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Terms { broker, key, expires, may_write, may_vote } = self.terms;
+        let InvitationRights { broker, key, expires, may_write, may_vote } = self.terms;
         let flags = u8::from(may_vote) | u8::from(self.rollout.is_some()) << 1;
         (broker, key, expires, may_write, flags).serialize(writer)?;
         self.rollout.iter().try_for_each(|rollout| rollout.serialize(writer))?;
@@ -162,7 +163,7 @@ impl BorshDeserialize for Invitation {
         let rollout = (flags & 2 != 0).then(|| Rollout::deserialize_reader(reader)).transpose()?;
         let (root, signature) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
-            terms: Terms { broker, key, expires, may_write, may_vote: flags & 1 != 0 },
+            terms: InvitationRights { broker, key, expires, may_write, may_vote: flags & 1 != 0 },
             rollout,
             root,
             signature,
@@ -323,7 +324,7 @@ impl Applicant {
     }
 }
 
-impl Terms {
+impl InvitationRights {
     pub fn sign(self, federation: FederationId, root: &SecretKey) -> Invitation {
         self.sign_for(None, federation, root)
     }

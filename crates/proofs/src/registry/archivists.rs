@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::bundle::Bundle;
 use super::places::Places;
 use super::vault::{PANEL, WEAK_PLACES_MAX, places};
-use super::{Assignment, Draft, Entry, Health, Refusal, Renewal, Report, Vault, VaultDuty, panel};
+use super::{Assignment, Entry, Health, NextRegistry, Refusal, Renewal, Report, Vault, VaultDuty, panel};
 use crate::codec::List;
 use crate::pieces::PIECES_NEEDED;
 use crate::seats::{QUORUM, SEATS, Seats};
@@ -95,7 +95,7 @@ impl Vault {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     pub(super) fn handle_report(
         &mut self,
         id: PeerId,
@@ -433,7 +433,7 @@ impl Draft<'_> {
 
     /// Whether the vault's next epoch has long been waiting for a quorum.
     pub(super) fn is_overdue(&self, number: Shard, vault: &Vault) -> bool {
-        let Draft { settings, height, .. } = self;
+        let NextRegistry { settings, height, .. } = self;
         matches!(vault.epoch(number, vault.safe, settings.shards),
             Bundle::Epoch(next) if height.since(settings.closing(next)) > settings.archive_patience())
     }

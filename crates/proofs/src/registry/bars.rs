@@ -1,6 +1,6 @@
 //! Whom each owner has barred. Seats deny a barred broker's takes and amendments at all of that owner's resources.
 
-use super::{Account, Draft, Refusal};
+use super::{Account, NextRegistry, Refusal};
 use crate::codec::List;
 use crate::settings::WINDOW_BLOCKS;
 use crate::{BrokerId, Height, PeerKey};
@@ -11,7 +11,7 @@ impl Account {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// Refuses an action that was decided on before the last one about `broker`, so one that is held up undoes no later one.
     /// To bar a broker that is barred already, or to lift no bar, succeeds and counts as that last one.
     pub(super) fn bar(

@@ -4,10 +4,10 @@
 //! restore would carry. So every export of a closed log has every confirmed write. There is no way to open it again.
 
 use super::enact::unless;
-use super::{Account, Action, BrokerOp, Draft, GovernanceOp, Refusal, Registry};
+use super::{Account, Action, BrokerOp, GovernanceOp, NextRegistry, Refusal, Registry};
 use crate::{BrokerId, FederationId, Height};
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     pub(super) fn name_successor(&mut self, successor: FederationId) -> Result<(), Refusal> {
         self.parent.check_may_name_successor()?;
         unless(self.registry.rows.head.v2.successor.replace(successor).is_none(), Refusal::HasSuccessor)

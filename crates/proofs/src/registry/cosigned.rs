@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Action, BROKERS_MAX, Broker, Column, CommittedAction, Draft, Refusal, Voter};
+use super::{Action, BROKERS_MAX, Broker, Column, CommittedAction, NextRegistry, Refusal, Voter};
 use crate::bls::{BlsSignature, VotingKey};
 use crate::codec::List;
 use crate::{BlockId, BrokerId, FederationId, Hash, Height};
@@ -172,15 +172,15 @@ impl Checkpoints {
     }
 }
 
-impl Draft<'_> {
-    /// The places among `deeds` of the cosignatures that must not be taken. Only the sum of each broker's first
+impl NextRegistry<'_> {
+    /// The places among `actions` of the cosignatures that must not be taken. Only the sum of each broker's first
     /// is kept, so they are checked one by one only if that is wrong.
-    pub fn forged_cosignatures(&self, federation: FederationId, deeds: &[CommittedAction]) -> Vec<usize> {
+    pub fn forged_cosignatures(&self, federation: FederationId, actions: &[CommittedAction]) -> Vec<usize> {
         let Some(last) = self.registry.checkpoints().last() else { return Vec::new() };
         let mut claims = BTreeMap::<BrokerId, Vec<(usize, &VotingKey, &BlsSignature)>>::new();
-        for (place, deed) in deeds.iter().enumerate() {
-            if let Action::Cosign(height, signature) = &*deed.action
-                && let Ok(id) = self.cosigner(&deed.signer, *height)
+        for (place, committed) in actions.iter().enumerate() {
+            if let Action::Cosign(height, signature) = &*committed.action
+                && let Ok(id) = self.cosigner(&committed.signer, *height)
                 && let Some(witness) = self.parent.broker(id).and_then(|broker| broker.witness.as_ref())
             {
                 claims.entry(id).or_default().push((place, &witness.key, signature));

@@ -2,7 +2,7 @@
 
 use std::cell::RefMut;
 
-use super::{Draft, Entry, Peer, Registry};
+use super::{Entry, NextRegistry, Peer, Registry};
 use crate::{BrokerId, PeerId, Rule, Shard};
 
 /// So many keepers that stay on are enough for a shard to do without its standby voters and kiosks.
@@ -43,7 +43,7 @@ impl Registry {
 
 /// Kiosks lose power together, as laptops are switched off together. So from version 3 a broker's regular voters are its
 /// anchors in the shards while it has a kiosk present, too.
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// The present regular voters of `broker`, if they are anchors because of a kiosk.
     fn beside_kiosks(&self, broker: BrokerId) -> RefMut<'_, Vec<PeerId>> {
         let present = || self.registry.present_of(broker);

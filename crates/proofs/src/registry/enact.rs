@@ -20,7 +20,7 @@ pub(super) const REKEYS_MAX: u64 = 8;
 const REKEY_CHECKPOINTS: u64 = 64;
 
 /// The registry as the block after `parent` has changed it so far.
-pub struct Draft<'a> {
+pub struct NextRegistry<'a> {
     pub(crate) parent: &'a Registry,
     pub(crate) registry: Registry,
     pub(crate) settings: Settings,
@@ -60,14 +60,14 @@ fn with<T: Clone, const MAX: usize>(list: &[T], item: T) -> Result<List<T, MAX>,
 
 impl Registry {
     /// Starts on the block that is made at `time`, after `last`. This must be the registry that `last` left.
-    pub fn draft(&self, settings: Settings, last: &Leaf, time: Time) -> Draft<'_> {
+    pub fn draft(&self, settings: Settings, last: &Leaf, time: Time) -> NextRegistry<'_> {
         let Header { height, brokers, .. } = last.header;
         let mut registry = self.clone();
         registry.switch_at(height.next());
         if settings.is_checkpoint(height) {
             registry.rows.checkpoints.open(last.id(), brokers, &self.rows.brokers);
         }
-        Draft {
+        NextRegistry {
             parent: self,
             registry,
             settings,
@@ -87,20 +87,20 @@ impl Registry {
         }
     }
 
-    /// The registry after a block that committed `deeds`. `last` left the `stalled` shards with no room and no folds.
+    /// The registry after a block that committed `actions`. `last` left the `stalled` shards with no room and no folds.
     pub fn next(
         &self,
         settings: Settings,
         last: &Leaf,
         time: Time,
-        deeds: &[CommittedAction],
+        actions: &[CommittedAction],
         stalled: &[Shard],
     ) -> Self {
         let mut draft = self.draft(settings, last, time);
         if last.header.epoch == Epoch(0) {
             draft.open_archive(&last.header);
         }
-        deeds.iter().for_each(|deed| _ = draft.enact(deed));
+        actions.iter().for_each(|committed| _ = draft.enact(committed));
         draft.expire();
         draft.end_roll_calls();
         draft.replace_absent_witness();
@@ -156,10 +156,10 @@ impl Registry {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// A cosignature is taken on trust here. [`Self::forged_cosignatures`] finds the bad ones.
-    pub fn enact(&mut self, deed: &CommittedAction) -> Result<(), Refusal> {
-        self.atomically(|draft| draft.attempt(deed))
+    pub fn enact(&mut self, committed: &CommittedAction) -> Result<(), Refusal> {
+        self.atomically(|draft| draft.attempt(committed))
     }
 
     /// Whether an action so far has expelled a broker, or let one leave.

@@ -23,13 +23,13 @@ pub enum SeatChange {
 }
 
 #[derive(Clone, Debug)]
-pub struct Forecast {
+pub struct QuorumOutlook {
     /// For each broker, a registry that shows its account and all of its peers.
     brokers: BTreeMap<BrokerId, Registry>,
     resigned_stake: u64,
 }
 
-impl Forecast {
+impl QuorumOutlook {
     pub fn new(brokers: BTreeMap<BrokerId, Registry>) -> Self {
         let resigned = brokers.values().map(|registry| registry.rows.head.v2.resigned_stake);
         Self { resigned_stake: resigned.max().unwrap_or(0), brokers }

@@ -12,7 +12,7 @@ const OPEN_MAX: usize = 1024;
 
 /// Whoever holds `key` may enrol a peer, with these rights, until then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
+pub struct InvitationRights {
     pub broker: BrokerId,
     pub key: PeerKey,
     pub expires: Time,
@@ -39,7 +39,7 @@ pub struct Invitations {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ListedInvitation {
-    pub terms: Terms,
+    pub terms: InvitationRights,
     pub rollout: Option<Rollout>,
 }
 

@@ -5,7 +5,7 @@
 //! any, only those on its list work**.
 
 use super::enact::unless;
-use super::{Account, Draft, Invitations, ListedInvitation, Refusal, Registry};
+use super::{Account, Invitations, ListedInvitation, NextRegistry, Refusal, Registry};
 use crate::codec::List;
 use crate::{BrokerId, PeerId, PeerKey, Time};
 
@@ -37,7 +37,7 @@ impl Registry {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     pub(super) fn list_invitation(&mut self, broker: BrokerId, new: ListedInvitation) -> Result<(), Refusal> {
         // A root key that was replaced earlier in this block must leave nothing on the list.
         self.check_root_stands(broker)?;

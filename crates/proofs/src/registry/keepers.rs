@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::index::ANYONE;
 use super::stake_line::owner_of;
-use super::{Account, Draft, Entry, Keepers, Peer, Refusal};
+use super::{Account, Entry, Keepers, NextRegistry, Peer, Refusal};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Height, PeerId, Rule, Shard, Shards};
 
@@ -71,7 +71,7 @@ fn strain(hand: &Hand, keepers: &[Hand]) -> Option<(usize, Reverse<Height>, u32)
     can_be_spared.then_some((places, Reverse(hand.tenure), hand.load))
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     fn hand(&self, id: PeerId, entry: &Entry) -> Hand {
         let (broker, load, filling) = (entry.peer.broker, entry.load(), entry.filling.len());
         Hand { id, broker, load, filling, tenure: Height(0), is_anchor: self.is_shard_anchor(broker, id) }

@@ -56,18 +56,18 @@ pub(crate) use self::bundle::pre_recovery_digest;
 pub(crate) use self::column::Column;
 pub(crate) use self::cosigned::{Checkpoint, Checkpoints, Drift, Table};
 pub use self::cosigned::{Cosigner, cosigned_digest};
-pub use self::enact::Draft;
+pub use self::enact::NextRegistry;
 pub use self::enrolment::{EnrolmentClaim, EnrolmentProof};
 pub use self::epoch_set::EpochSet;
-pub use self::forecast::{Forecast, SeatChange};
+pub use self::forecast::{QuorumOutlook, SeatChange};
 use self::index::Index;
-pub use self::invitation_terms::{Invitations, ListedInvitation, Rollout, Terms};
+pub use self::invitation_terms::{InvitationRights, Invitations, ListedInvitation, Rollout};
 pub use self::lacks::{Lacks, Missing};
 pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::parts::Gap;
 pub use self::predecessor::{Beginning, Handed, LAST_BLOCKS_MAX, PreRecoveryEpochs, Predecessor};
 pub use self::presence::{Attendance, Stake};
-pub use self::proposals::{Proposal, ProposalEnd, ProposalPage};
+pub use self::proposals::{OpenResolution, ProposalEnd, ProposalPage};
 pub use self::readiness::{Readiness, ReadyVoters};
 pub use self::recover::Dropped;
 pub use self::registry_proof::{RegistryProof, Topic};
@@ -158,7 +158,7 @@ extended! {
 struct Governance {
     /// During an upgrade, one row: the last closing block's count, for peers that hold no registry.
     readiness: Column<(Height, Readiness)>,
-    proposals: Column<Proposal>,
+    proposals: Column<OpenResolution>,
 }
 
 impl Rows {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use super::stake_line::{Line, Lines, owner_of};
 use super::vault::{ASSIGNMENTS_MAX, WEAK_PLACES_MAX, places};
-use super::{Assignment, AssignmentId, Broker, Draft, Vault};
+use super::{Assignment, AssignmentId, Broker, NextRegistry, Vault};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Protocol, Rule, Shard};
@@ -31,7 +31,7 @@ const DEPUTIES: u8 = 8;
 
 /// One vault's places, as the brokers stand in this block.
 pub(super) struct Places<'a> {
-    pub draft: &'a Draft<'a>,
+    pub draft: &'a NextRegistry<'a>,
     pub number: Shard,
 }
 
@@ -53,7 +53,7 @@ struct Repair {
     vacant: Vec<(usize, BrokerId, Vec<PeerId>)>,
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// Forgets outdated lines. A block calls this after its last change to a broker or to who is present.
     pub(super) fn renew_lines(&mut self) {
         let brokers = Some(self.registry.brokers_root());
@@ -322,7 +322,7 @@ impl Places<'_> {
     /// Whether an assignment's peer has over twice its share of all the places, as the first peers do once others have
     /// joined.
     fn is_overloaded(&self, assignment: &Assignment) -> bool {
-        let Draft { registry, settings, .. } = self.draft;
+        let NextRegistry { registry, settings, .. } = self.draft;
         let duties = registry.entry(assignment.peer).into_iter().flat_map(|entry| &entry.duties);
         let load: usize = duties.map(|duty| usize::from(duty.places)).sum();
         load > EXTRA_PLACES_MAX && {

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::ANYONE;
 use super::rows::Presence;
-use super::{Account, Draft, Peer, Refusal, Registry};
+use super::{Account, NextRegistry, Peer, Refusal, Registry};
 use crate::seats::{QUORUM, SEATS};
 use crate::{BrokerId, Epoch, Height, PeerId, Rule};
 
@@ -100,7 +100,7 @@ impl Presence {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// A voter's presence, as a change that relies on that voter must count it. Version 2 relied on one that was leaving.
     fn reliable(&self, presence: Presence) -> Presence {
         if self.protocol().has(Rule::QuorumGuards) { presence.settled() } else { presence }

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::enact::unless;
 use super::{
-    Applicant, BROKERS_MAX, Broker, Draft, GovernanceOp, Namespace, PROPOSED_OPS_MAX, Refusal, Registry,
-    is_plain,
+    Applicant, BROKERS_MAX, Broker, GovernanceOp, Namespace, NextRegistry, PROPOSED_OPS_MAX, Refusal,
+    Registry, is_plain,
 };
 use crate::codec::{List, encode, encoded_len};
 use crate::{BrokerId, Height, Rule, Time};
@@ -23,7 +23,7 @@ const VOIDED_APPROVALS_MAX: usize = 32;
 const PAGE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
+pub struct OpenResolution {
     pub proposer: BrokerId,
     pub governance_ops: List<GovernanceOp, PROPOSED_OPS_MAX>,
     pub expires: Time,
@@ -43,7 +43,7 @@ pub enum ProposalEnd {
     Withdrawn,
 }
 
-impl Proposal {
+impl OpenResolution {
     pub const DAYS_MAX: u16 = 180;
 
     pub fn is_open(&self, now: Time) -> bool {
@@ -75,13 +75,13 @@ impl Proposal {
 /// The newest proposals that are numbered below some bound.
 pub struct ProposalPage<'a> {
     /// Newest first, with their numbers.
-    pub proposals: Vec<(u32, &'a Proposal)>,
+    pub proposals: Vec<(u32, &'a OpenResolution)>,
     /// The page has every proposal from this number on. It is 0 on the last page.
     pub first: u32,
 }
 
 impl Registry {
-    pub fn proposal(&self, number: u32) -> Option<&Proposal> {
+    pub fn proposal(&self, number: u32) -> Option<&OpenResolution> {
         self.rows.governance.proposals.get(number)
     }
 
@@ -134,7 +134,7 @@ fn why_precluded(own: &GovernanceOp, done: &GovernanceOp) -> Option<Refusal> {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// The proposer's approval is the first.
     pub(super) fn propose(
         &mut self,
@@ -153,8 +153,8 @@ impl Draft<'_> {
         let mut named = governance_ops.iter().filter_map(GovernanceOp::broker);
         unless(named.all(|broker| self.registry.broker(broker).is_some()), Refusal::NoSuch)?;
         self.make_room(proposer, governance_ops)?;
-        let lasts = Duration::from_secs(24 * 60 * 60) * days.clamp(1, Proposal::DAYS_MAX).into();
-        let number = self.registry.rows.governance.proposals.push(Proposal {
+        let lasts = Duration::from_secs(24 * 60 * 60) * days.clamp(1, OpenResolution::DAYS_MAX).into();
+        let number = self.registry.rows.governance.proposals.push(OpenResolution {
             proposer,
             governance_ops: governance_ops.clone(),
             expires: self.time + lasts,
@@ -193,7 +193,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn open_proposal(&self, number: u32) -> Result<Proposal, Refusal> {
+    fn open_proposal(&self, number: u32) -> Result<OpenResolution, Refusal> {
         self.registry.proposal(number).filter(|it| it.is_open(self.time)).cloned().ok_or(Refusal::NotOpen)
     }
 
@@ -246,7 +246,7 @@ impl Draft<'_> {
         for (number, proposal) in all.iter().filter(|(_, it)| it.is_open(self.time)) {
             let mut own = proposal.governance_ops.iter();
             if let Some(why) = own.find_map(|own| done.iter().find_map(|done| why_ended(own, done))) {
-                let ended = Proposal { end: Some(ProposalEnd::Failed(why)), ..proposal.clone() };
+                let ended = OpenResolution { end: Some(ProposalEnd::Failed(why)), ..proposal.clone() };
                 self.registry.rows.governance.proposals.set(number, Some(ended));
             }
         }

@@ -5,10 +5,10 @@
 
 use super::enact::unless;
 use super::presence::has_quorum;
-use super::{Draft, GovernanceOp, Refusal};
+use super::{GovernanceOp, NextRegistry, Refusal};
 use crate::BrokerId;
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     pub(super) fn resign(&mut self, broker: BrokerId) -> Result<(), Refusal> {
         self.check_root_stands(broker)?;
         self.check_first_resolution()?;

@@ -8,7 +8,7 @@
 
 use super::enact::unless;
 use super::rows::RollCall;
-use super::{Account, Draft, Keepers, Refusal, Registry};
+use super::{Account, Keepers, NextRegistry, Refusal, Registry};
 use crate::codec::List;
 use crate::{Height, PeerId, PeerKey, Shard};
 
@@ -58,7 +58,7 @@ impl Registry {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     pub(super) fn call_roll(&mut self, signer: &PeerKey, shard: Shard) -> Result<(), Refusal> {
         let broker = self.parent.find(signer).ok_or(Refusal::NotEnrolled)?.1.broker;
         let call = self.registry.roll_call(shard).ok_or(Refusal::NoSuch)?;

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::stake_line::owner_of;
-use super::{Draft, Registry};
+use super::{NextRegistry, Registry};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Header, Height, PeerId, Rule, Shard};
 
@@ -26,7 +26,7 @@ impl Registry {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// Makes the draws of the shard whose turn it is, if any, and of the `stalled`, which cannot wait for theirs.
     pub(super) fn rotate(&mut self, last: &Header, stalled: &[Shard]) {
         let (gap, age) = (self.settings.keeper_draw_blocks(), self.height.since(self.settings.origin));

@@ -3,7 +3,7 @@
 //! They are all switched off each evening. So from version 3 their broker's regular voters are its *anchors*, which have its
 //! first place in each shard, and all of its places in the archive.
 
-use super::{Account, Draft, Refusal, Registry};
+use super::{Account, NextRegistry, Refusal, Registry};
 use crate::codec::List;
 use crate::{BrokerId, PeerId, Rule};
 
@@ -29,7 +29,7 @@ impl Account {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     fn has_anchors(&self, broker: BrokerId) -> bool {
         self.protocol().has(Rule::OfficesKeepData)
             && self.registry.account(broker).is_some_and(|it| !it.standby.is_empty())

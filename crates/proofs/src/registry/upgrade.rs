@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::presence::has_quorum;
 use super::readiness::{Readiness, ReadyVoters, fractions};
-use super::{Column, Draft, Entry, Presence, Refusal, Registry, has_ready_mark};
+use super::{Column, Entry, NextRegistry, Presence, Refusal, Registry, has_ready_mark};
 #[cfg(doc)]
 use crate::settings::Settings;
 use crate::{BrokerId, Height, PeerId, Protocol, Rule, Time};
@@ -178,7 +178,7 @@ impl Registry {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// The version of the block that is being decided.
     pub fn protocol(&self) -> Protocol {
         self.registry.protocol()

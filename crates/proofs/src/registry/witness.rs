@@ -4,7 +4,7 @@
 //! that machine. No invitation carries it, and it is withdrawn in the block that retires the peer.
 
 use super::enact::REKEYS_MAX;
-use super::{Account, Draft, Refusal, Registry, Voter};
+use super::{Account, NextRegistry, Refusal, Registry, Voter};
 use crate::{BrokerId, Height, PeerId};
 
 impl Registry {
@@ -20,7 +20,7 @@ impl Registry {
     }
 }
 
-impl Draft<'_> {
+impl NextRegistry<'_> {
     /// Gives `id` a witness if it has none, or if that was the key which has just been `retired`. Each change stays on
     /// record, so they are rationed, but a retired key is withdrawn in any case.
     pub(super) fn tend_witness(&mut self, id: BrokerId, retired: Option<Voter>) -> Result<(), Refusal> {

@@ -21,7 +21,7 @@ use super::signed::climb;
 use super::{Admissible, BLOCK_TRANSACTIONS_MAX, CORE_TRANSACTIONS_MIN, Transaction, TransactionId};
 use crate::codec::{List, encode};
 use crate::identity::Signature;
-use crate::lanes::Digests;
+use crate::multihash::Digests;
 use crate::{FederationId, Hash, PeerKey, Protocol, Rule, cores};
 
 /// A bound on a batch's offers once they are decompressed.
@@ -44,7 +44,7 @@ type Identified = (TransactionId, Transaction);
 
 /// A batch whose bytes have been decoded. Its signatures may be forged.
 #[derive(Clone, Debug, Default)]
-pub struct Batch {
+pub struct DecodedBatch {
     pub(super) bytes: Bytes,
     /// An empty batch has no bytes, and so names no federation.
     pub(super) federation: Option<FederationId>,
@@ -266,7 +266,7 @@ fn decompressed(compressed: &[u8], len: usize) -> Option<Vec<u8>> {
     (lz4_flex::block::decompress_into(compressed, &mut bytes).ok()? == len).then_some(bytes)
 }
 
-impl Batch {
+impl DecodedBatch {
     /// Encodes `transactions`, which must be within a block's limits. Those that share a signature come out together.
     pub fn encode_under<'a>(
         protocol: Protocol,

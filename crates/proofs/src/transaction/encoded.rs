@@ -16,7 +16,7 @@ use super::{
 use crate::claims::Claims;
 use crate::codec::{decode, encode, invalid};
 use crate::identity::Signature;
-use crate::lanes::Digests;
+use crate::multihash::Digests;
 use crate::read::HolderProof;
 use crate::registry::{Action, CommittedAction};
 use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Protocol, Value};
@@ -366,7 +366,7 @@ impl Transaction {
         self.rare.as_ref()?.claims.as_ref()
     }
 
-    pub fn deed(&self) -> Option<CommittedAction> {
+    pub fn committed_action(&self) -> Option<CommittedAction> {
         let action = self.action()?.clone();
         Some(CommittedAction { signer: self.signer(), read_height: self.read_height(), action })
     }

@@ -1,8 +1,8 @@
-//! A block's batch, if its payload came in instalments: a mark, and then each instalment's [`Batch`] as it was sent.
+//! A block's batch, if its payload came in instalments: a mark, and then each instalment's [`DecodedBatch`] as it was sent.
 
 use bytes::Bytes;
 
-use super::{BLOCK_TRANSACTIONS_MAX, Batch};
+use super::{BLOCK_TRANSACTIONS_MAX, DecodedBatch};
 use crate::Rule;
 use crate::codec::{List, decode, encode};
 
@@ -11,7 +11,7 @@ pub const JOINED_BATCHES_MAX: usize = 9;
 /// No single batch that a seat accepts begins with this.
 const MARK: &[u8; 32] = b"harborline: a batch of batches.\n";
 
-impl Batch {
+impl DecodedBatch {
     pub fn is_joined(bytes: &[u8]) -> bool {
         bytes.starts_with(MARK)
     }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use self::batch::{BATCH_OFFER_BYTES_MAX, Batch, Signed};
+pub use self::batch::{BATCH_OFFER_BYTES_MAX, DecodedBatch, Signed};
 pub use self::encoded::{BorrowedHolders, BorrowedPart, BorrowedWrite, Transaction};
 pub use self::joined::JOINED_BATCHES_MAX;
 pub use self::path::Path;

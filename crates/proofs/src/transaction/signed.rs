@@ -8,7 +8,7 @@ use super::path::{LEVELS_MAX, PURPOSE};
 use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
 use crate::claims::Name;
 use crate::identity::all_signed;
-use crate::lanes::Digests;
+use crate::multihash::Digests;
 use crate::{FederationId, Hash, Protocol};
 
 /// A transaction of this federation that is within the limits, so that it can be judged. It may be forged.

@@ -12,7 +12,7 @@ use borsh::BorshSerialize;
 use super::Prefix;
 use crate::Hash;
 use crate::hash::with_scratch;
-use crate::lanes::Digests;
+use crate::multihash::Digests;
 
 const PADDED_BYTES: usize = 128;
 const KEY: [u8; 32] = *b"Harborline: trie nodes and rows.";

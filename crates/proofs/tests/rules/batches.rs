@@ -6,7 +6,9 @@ use harborline_proofs::claims::{Claims, Hold, Party, Tag, Take};
 use harborline_proofs::codec::List;
 use harborline_proofs::codec::encode;
 use harborline_proofs::identity::all_signed;
-use harborline_proofs::transaction::{Admissible, Batch, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned};
+use harborline_proofs::transaction::{
+    Admissible, DecodedBatch, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned,
+};
 use harborline_proofs::transaction::{Basis, Offer};
 use harborline_proofs::{Height, Protocol, Time};
 
@@ -32,7 +34,7 @@ fn any_part_of_any_sheaf_comes_back_whole_under_one_signature() {
         for chosen in 1..1usize << count {
             let some = (0..count).filter(|nth| chosen >> nth & 1 == 1).map(|nth| &signature_batch[nth]);
             let sent = some.chain([&alone]).map(|each| &**each);
-            let batch = Batch::decode(Batch::encode(federation, sent.clone())).unwrap();
+            let batch = DecodedBatch::decode(DecodedBatch::encode(federation, sent.clone())).unwrap();
             assert!(batch.signatures().len() == 2 && all_signed(batch.signatures()));
             assert_eq!(sorted_encodings(batch.admit(federation).unwrap().iter()), sorted_encodings(sent));
         }
@@ -43,7 +45,7 @@ fn any_part_of_any_sheaf_comes_back_whole_under_one_signature() {
 fn a_sheaf_of_bookings_takes_under_a_quarter_of_its_own_bytes() {
     let log = Log::default();
     let signature_batch = signature_batch(&log, SIGNATURE_BATCH_MAX);
-    let bytes = Batch::encode(log.genesis.id(), signature_batch.iter().map(|each| &**each));
+    let bytes = DecodedBatch::encode(log.genesis.id(), signature_batch.iter().map(|each| &**each));
     assert!(4 * bytes.len() < signature_batch.iter().map(|each| each.encoded_len()).sum());
 }
 
@@ -52,11 +54,11 @@ fn no_changed_byte_gives_a_transaction_that_was_not_signed() {
     let log = Log::default();
     let (federation, signature_batch) = (log.genesis.id(), signature_batch(&log, 5));
     let signed = sorted_encodings(signature_batch.iter().map(|each| &**each));
-    let bytes = Batch::encode(federation, signature_batch[..3].iter().map(|each| &**each));
+    let bytes = DecodedBatch::encode(federation, signature_batch[..3].iter().map(|each| &**each));
     for bit in 0..8 * bytes.len() {
         let mut changed = bytes.to_vec();
         changed[bit / 8] ^= 1 << (bit % 8);
-        let batch = Batch::decode(changed.into()).filter(|batch| all_signed(batch.signatures()));
+        let batch = DecodedBatch::decode(changed.into()).filter(|batch| all_signed(batch.signatures()));
         let accepted = batch.and_then(|batch| batch.admit(federation)).unwrap_or_default();
         assert!(sorted_encodings(accepted.iter()).iter().all(|each| signed.contains(each)));
     }
@@ -116,9 +118,9 @@ fn the_short_form_gives_back_every_offer_byte_for_byte_and_needs_version_4() {
     for (some, is_short) in sets {
         let some = some.iter().map(|each| &**each);
         let [old, new] =
-            [Protocol::V3, Protocol::V4].map(|it| Batch::encode_under(it, federation, some.clone()));
-        assert_eq!((old == Batch::encode(federation, some.clone()), new != old), (true, is_short));
-        let [old, new] = [old, new].map(|bytes| Batch::decode(bytes).unwrap());
+            [Protocol::V3, Protocol::V4].map(|it| DecodedBatch::encode_under(it, federation, some.clone()));
+        assert_eq!((old == DecodedBatch::encode(federation, some.clone()), new != old), (true, is_short));
+        let [old, new] = [old, new].map(|bytes| DecodedBatch::decode(bytes).unwrap());
         assert!(old.protocol() <= Protocol::V3 && (new.protocol() == Protocol::V4) == is_short);
         assert_eq!(sorted_encodings(new.admit(federation).unwrap().iter()), sorted_encodings(some));
     }
@@ -129,11 +131,11 @@ fn no_byte_of_a_shortened_batch_makes_another_signed_transaction() {
     let log = Log::default();
     let (federation, all) = (log.genesis.id(), bookings(&log));
     let all = [&all[0], &all[1], &all[all.len() - 1]].map(|each| &**each);
-    let bytes = Batch::encode_under(Protocol::V4, federation, all);
+    let bytes = DecodedBatch::encode_under(Protocol::V4, federation, all);
     for (index, bit) in (0..bytes.len()).flat_map(|index| (0..8).map(move |bit| (index, bit))) {
         let mut changed = bytes.to_vec();
         changed[index] ^= 1 << bit;
-        let batch = Batch::decode(changed.into()).filter(|batch| all_signed(batch.signatures()));
+        let batch = DecodedBatch::decode(changed.into()).filter(|batch| all_signed(batch.signatures()));
         if let Some(taken) = batch.and_then(|batch| batch.admit(federation)) {
             assert_eq!(sorted_encodings(taken.iter()), sorted_encodings(all.into_iter()), "byte {index}");
         }
@@ -154,7 +156,11 @@ fn offers_that_would_shrink_further_than_a_decoder_allows_keep_the_long_form() {
         Offer { claims: Some(claims.into()), ..offer }.sign(federation, &secret("b0.0")).unwrap()
     };
     let all = Vec::from_iter((0..20).map(swollen));
-    let batch = Batch::decode(Batch::encode_under(Protocol::V4, federation, all.iter().map(|each| &**each)));
+    let batch = DecodedBatch::decode(DecodedBatch::encode_under(
+        Protocol::V4,
+        federation,
+        all.iter().map(|each| &**each),
+    ));
     assert_eq!(batch.map(|batch| batch.transactions().len()), Some(20));
 }
 
@@ -166,7 +172,11 @@ fn a_batch_with_a_lower_limit_unpacks_to_no_more_bytes_or_transactions_than_that
     let short = log.sign(0, "dock/a=1");
     let many = Vec::from_iter((0..64).map(|nth| log.sign(0, &format!("dock/{nth}=1"))));
     let decodes = |limit, all: &[SignedTransaction]| {
-        Batch::decode_within(limit, Batch::encode(log.genesis.id(), all.iter().map(|each| &**each))).is_some()
+        DecodedBatch::decode_within(
+            limit,
+            DecodedBatch::encode(log.genesis.id(), all.iter().map(|each| &**each)),
+        )
+        .is_some()
     };
     assert_eq!([16_000, 17_000].map(|limit| decodes(limit, std::slice::from_ref(&long))), [false, true]);
     assert_eq!([255, 256].map(|limit| decodes(limit, std::slice::from_ref(&short))), [false, true]);

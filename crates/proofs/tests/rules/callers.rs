@@ -3,7 +3,7 @@
 use fixtures::{Log, secret};
 use harborline_proofs::caller::{Caller, Class};
 use harborline_proofs::pass::Pass;
-use harborline_proofs::registry::{BrokerOp, EnrolmentClaim, Terms};
+use harborline_proofs::registry::{BrokerOp, EnrolmentClaim, InvitationRights};
 use harborline_proofs::{BrokerId, PeerKey, Time};
 
 const LINK: PeerKey = PeerKey([7; 32]);
@@ -52,7 +52,7 @@ fn a_members_pass_makes_no_member_and_a_root_key_may_not_read() {
 #[test]
 fn an_invitation_counts_only_for_its_holder_if_the_brokers_root_key_signed_it_and_until_it_expires() {
     let (log, key, expires) = (Log::default(), secret("code").peer_key(), Time(10));
-    let terms = Terms { broker: BrokerId(1), key, expires, may_write: true, may_vote: false };
+    let terms = InvitationRights { broker: BrokerId(1), key, expires, may_write: true, may_vote: false };
     let class = |root, holder, now| {
         let invitation = terms.sign(log.genesis.id(), &secret(root));
         let invited = Caller::stranger(LINK).invited_by(log.genesis.id(), invitation, &pass(&log, holder))?;

@@ -4,7 +4,7 @@ use fixtures::{Log, broker, damaged, found, peer, settings, votes, voting};
 use harborline_proofs::bls::{BlsSignature, VotingKey};
 use harborline_proofs::certificate::{Aggregate, Evidence, Statement, VoteKind};
 use harborline_proofs::registry::{BadRegistry, Peer, Registry, Voter};
-use harborline_proofs::{BadProof, Epoch, Hash, Round, SealedHeader, codec};
+use harborline_proofs::{BadProof, ClaimedHeader, Epoch, Hash, Round, codec};
 
 const SKIP: Statement = Statement { epoch: Epoch(1), round: Round(1), vote_kind: VoteKind::Skip };
 
@@ -74,7 +74,7 @@ fn a_notarization_alone_seals_no_header() {
     let log = log(3);
     let (pool, saved) = (log.pool(1), log.sealed_by(1, 3));
     assert_eq!(saved.clone().verify(pool).unwrap().id(), log.block(1).state.id);
-    let alone = SealedHeader { descendant: None, ..saved.clone() };
+    let alone = ClaimedHeader { descendant: None, ..saved.clone() };
     assert_eq!(alone.verify(pool).unwrap_err(), BadProof("the block is not certified"));
 
     let mut twice = saved;

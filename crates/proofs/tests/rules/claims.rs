@@ -2,8 +2,8 @@
 
 use fixtures::claims::{area, dock, page};
 use harborline_proofs::claims::{
-    Area, Claim, Edit, Entry, Fact, Lanes, Limits, Old, Party, Position, RowName, Sheet, Shown, State, Tag,
-    Target,
+    Area, Claim, Edit, Entry, Fact, Lanes, Limits, Old, PageRows, Party, Position, RowName, Shown, State,
+    Tag, Target,
 };
 use harborline_proofs::{BrokerId, Height, Time};
 use proptest::collection::vec;
@@ -38,13 +38,13 @@ fn old(number: u8, lane: u16) -> Old {
 }
 
 /// One row a block, of which two count.
-fn sheet(facts: &[Fact], old: &[Old]) -> Sheet {
+fn sheet(facts: &[Fact], old: &[Old]) -> PageRows {
     let (limits, entries) =
         (Limits { counted_rows: 2, window_rows: 1 }, (1..).zip(facts.to_vec()).map(entry));
-    Sheet::within(limits, dock().owner, page(0), entries, old.to_vec())
+    PageRows::within(limits, dock().owner, page(0), entries, old.to_vec())
 }
 
-fn states(sheet: &Sheet) -> Vec<State> {
+fn states(sheet: &PageRows) -> Vec<State> {
     sheet.at(Time(99)).claims().iter().map(|claim| claim.state).collect()
 }
 
@@ -87,7 +87,7 @@ fn amendments_to_many_cells_under_one_id_are_not_repeated_for_each_cell() {
     let mut facts = Vec::from_iter(edits.map(amend));
     let view = |facts: &[Fact]| {
         let entries = (1..).zip(facts.to_vec()).map(entry);
-        Sheet::new(dock().owner, page(0), entries, (0..400).map(cell)).at(Time(999))
+        PageRows::new(dock().owner, page(0), entries, (0..400).map(cell)).at(Time(999))
     };
     let cut = view(&facts);
     let kept: usize = cut.claims().iter().map(|claim| claim.amendments.len()).sum();
@@ -118,7 +118,7 @@ proptest::proptest! {
         let amend = |cut: &Option<_>| Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(cut.map(spread)) };
         let ends = |cells: &[Old]| {
             let entries = (1..).zip(releases.iter().map(amend)).map(entry);
-            let view = Sheet::new(dock().owner, page(0), entries, cells.to_vec()).at(Time(99));
+            let view = PageRows::new(dock().owner, page(0), entries, cells.to_vec()).at(Time(99));
             let end = |it: &Claim| (minutes_of(&it.live), it.ending().map(|end| end.position));
             Vec::from_iter(view.claims().iter().map(end))
         };

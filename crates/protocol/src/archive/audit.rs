@@ -23,7 +23,7 @@ use crate::wire::{Answer, AskId, Cannot};
 const TRIES: u8 = 3;
 const PATIENCE: Duration = ms(3000);
 
-/// No peer has this bundle. Its refusal comes by way of the same disk jobs as pieces do, and in no background lane.
+/// No peer has this bundle. Its refusal comes by way of the same disk jobs as pieces do, and in no background channel.
 const PING: Query =
     Query::Pieces { bundle: Bundle::Snapshot(Shard(0), Height(u64::MAX)), first: 0, count: 0 };
 

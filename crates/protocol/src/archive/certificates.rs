@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use proofs::pool::Pool;
 use proofs::registry::Bundle;
-use proofs::{CertifiedHeader, Epoch, Height, PeerKey, SealedHeader};
+use proofs::{CertifiedHeader, ClaimedHeader, Epoch, Height, PeerKey};
 
 use super::{Done, Host};
 use crate::Stored;
@@ -48,10 +48,10 @@ fn survey(stored: &Stored, epoch: Epoch) -> Option<Checked> {
     Some(Checked { sealed, lacking: Some((pool, lacking)) })
 }
 
-fn check(stored: &Stored, epoch: Epoch, headers: Vec<SealedHeader>) -> Option<Checked> {
+fn check(stored: &Stored, epoch: Epoch, headers: Vec<ClaimedHeader>) -> Option<Checked> {
     let pool = stored.pool(epoch)?;
     let is_lacking =
-        |claim: &SealedHeader| stored.header(claim.leaf.header.height).is_none_or(|own| !own.is_sealed());
+        |claim: &ClaimedHeader| stored.header(claim.leaf.header.height).is_none_or(|own| !own.is_sealed());
     let sealed = headers.into_iter().filter(is_lacking).map_while(|claim| claim.verify(&pool).ok());
     Some(Checked { sealed: sealed.collect(), lacking: None })
 }
@@ -81,7 +81,7 @@ impl Certificates {
         cx: &mut Context<impl Host>,
         epoch: Epoch,
         from: PeerKey,
-        headers: Vec<SealedHeader>,
+        headers: Vec<ClaimedHeader>,
     ) {
         if headers.first().is_some_and(|first| self.awaited.remove(&(from, first.leaf.header.height))) {
             self.work(cx, epoch, move |stored| check(stored, epoch, headers));

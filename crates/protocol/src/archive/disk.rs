@@ -8,7 +8,7 @@ use proofs::registry::Bundle;
 
 use super::packing::read_manifest;
 use crate::Stored;
-use crate::storage::archive::{Disk, Page, Volume};
+use crate::storage::archive::{Disk, Segment, Volume};
 
 pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = Volume> + use<> {
     stored
@@ -20,10 +20,10 @@ pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = V
 
 /// The share is empty if the block is, or if only its header could be had.
 pub(super) fn partly_repaired(disk: &dyn Disk, volume: Volume, item: u32) -> Option<(Leaf, Share)> {
-    decode(&disk.read(volume, Page::Block(item))?).ok()
+    decode(&disk.read(volume, Segment::Block(item))?).ok()
 }
 
 pub(super) fn kept_manifest(stored: &Stored, bundle: Bundle) -> Option<Manifest> {
-    let page = |volume| stored.block_store.archive().read(volume, Page::Manifest);
+    let page = |volume| stored.block_store.archive().read(volume, Segment::Manifest);
     volumes(stored, bundle).find_map(|volume| read_manifest(stored.federation, &page(volume)?))
 }

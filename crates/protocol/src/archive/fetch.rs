@@ -486,7 +486,7 @@ impl Fetcher {
 
 /// Votes that this peer has checked before are not checked again.
 fn has_true_votes(stored: &Stored, catalog: &Catalog) -> bool {
-    let has_checked = |claim: &proofs::SealedHeader| {
+    let has_checked = |claim: &proofs::ClaimedHeader| {
         stored.header(claim.leaf.header.height).is_some_and(|own| own.is_sealed() && own.sealed() == claim)
     };
     catalog.check_votes(has_checked).is_ok()
@@ -543,7 +543,7 @@ mod tests {
     use crate::runtime::Me;
     use crate::runtime::Now;
     use crate::runtime::{self, Chain};
-    use crate::storage::archive::{Disk, Page, Pieces, Volume};
+    use crate::storage::archive::{Disk, Pieces, Segment, Volume};
     use crate::storage::{BlockStore, BlockStoreItem};
     use crate::wire::archive::Parcel;
 
@@ -657,12 +657,12 @@ mod tests {
             vec![Volume { vault, bundle: FIRST, assignment: Height(9) }]
         }
 
-        fn read(&self, _: Volume, page: Page) -> Option<Vec<u8>> {
+        fn read(&self, _: Volume, page: Segment) -> Option<Vec<u8>> {
             let shares = self.blocks.iter().map(|(_, coded)| coded.share(self.places));
-            (page == Page::Stripe(0)).then(|| encode(&Pieces::first_of((0..).zip(shares))))
+            (page == Segment::Stripe(0)).then(|| encode(&Pieces::first_of((0..).zip(shares))))
         }
 
-        fn write(&self, _: Volume, _: Page, _: Vec<u8>) -> io::Result<()> {
+        fn write(&self, _: Volume, _: Segment, _: Vec<u8>) -> io::Result<()> {
             unreachable!("it only answers")
         }
 

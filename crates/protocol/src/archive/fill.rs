@@ -32,7 +32,7 @@ use super::{Host, Tools, fetch, pace};
 use crate::consensus::BLOCK_GAP;
 use crate::ledger::Preimage;
 use crate::runtime::{Context, Tick, ms};
-use crate::storage::archive::{Disk, Page, Pieces, Volume, check_room};
+use crate::storage::archive::{Disk, Pieces, Segment, Volume, check_room};
 use crate::wire::Message;
 use crate::wire::archive::Parcel;
 
@@ -109,7 +109,7 @@ fn quiet(cx: &Context<impl Host>, bytes: usize, leisure: Duration) -> Duration {
 fn write(disk: &dyn Disk, catalog: &Catalog, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
     let bytes = stripe_page(catalog, pieces);
     let is_large = bytes.len() > UNSYNCED_BYTES_MAX;
-    disk.write(volume, Page::Stripe(first), bytes)?;
+    disk.write(volume, Segment::Stripe(first), bytes)?;
     if is_large { disk.sync(volume) } else { Ok(()) }
 }
 
@@ -457,14 +457,16 @@ fn survey(
     mut next: usize,
     bytes_max: u64,
 ) -> io::Result<Step> {
-    for volume in volumes.iter().filter(|volume| next == 0 && disk.read(**volume, Page::Manifest).is_none()) {
+    for volume in
+        volumes.iter().filter(|volume| next == 0 && disk.read(**volume, Segment::Manifest).is_none())
+    {
         check_room(disk, bytes_max)?;
-        disk.write(*volume, Page::Manifest, manifest_page(catalog, preimages))?;
+        disk.write(*volume, Segment::Manifest, manifest_page(catalog, preimages))?;
     }
     let (mut lacking, mut bytes) = (Vec::new(), 0);
     while let Some(items) = catalog.stripes().get(next).filter(|_| bytes < SURVEY_BYTES) {
         for volume in volumes {
-            match disk.read(*volume, Page::Stripe(items.start)) {
+            match disk.read(*volume, Segment::Stripe(items.start)) {
                 Some(found) => bytes += found.len(),
                 None => lacking.push((items.start, *volume)),
             }

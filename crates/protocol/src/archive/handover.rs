@@ -20,7 +20,7 @@ use proofs::{CertifiedHeader, Genesis, Height, Leaf};
 
 use super::disk::partly_repaired;
 use super::pre_recovery::{Leaves, Part, Trail};
-use crate::storage::archive::{Disk, Page, Volume, check_room};
+use crate::storage::archive::{Disk, Segment, Volume, check_room};
 use crate::wire::archive::{Handover, Remnant, Wants};
 use crate::wire::{Answer, Cannot};
 
@@ -167,7 +167,7 @@ impl Receiver<'_> {
             check_room(disk, self.bytes_max.saturating_sub(page.len() as u64))?;
             let layer = volume.layers().find(|layer| !pages.contains_key(layer));
             let layer = layer.ok_or_else(|| io::Error::other("every volume of remnants has a page of it"))?;
-            disk.write(layer, Page::Block(item), page)?;
+            disk.write(layer, Segment::Block(item), page)?;
             pages.insert(layer, share.seats());
         }
         // The pages that were there may be from a job that failed before its sync.
@@ -212,8 +212,8 @@ mod tests {
             self.pages.lock().unwrap().keys().copied().collect()
         }
 
-        fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
-            assert_eq!(page, Page::Block(1));
+        fn read(&self, volume: Volume, page: Segment) -> Option<Vec<u8>> {
+            assert_eq!(page, Segment::Block(1));
             let fails = self.fails_to_read.load(SeqCst);
             self.failed_reads.fetch_add(fails.into(), SeqCst);
             Some(self.pages.lock().unwrap().get(&volume).filter(|_| !fails)?.0.clone())
@@ -223,7 +223,7 @@ mod tests {
             self.failed_reads.load(SeqCst)
         }
 
-        fn write(&self, volume: Volume, _: Page, bytes: Vec<u8>) -> io::Result<()> {
+        fn write(&self, volume: Volume, _: Segment, bytes: Vec<u8>) -> io::Result<()> {
             assert!(self.pages.lock().unwrap().insert(volume, (bytes, false)).is_none(), "a page is lost");
             Ok(())
         }

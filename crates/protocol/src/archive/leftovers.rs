@@ -11,7 +11,7 @@ use proofs::codec::decode;
 use proofs::seats::Seats;
 
 use super::disk::partly_repaired;
-use crate::storage::archive::{Disk, Page, Pieces, Volume};
+use crate::storage::archive::{Disk, Pieces, Segment, Volume};
 
 /// The pieces that a volume has of each item, and whether they are in a stripe. Those stand in for no repaired ones,
 /// since a stripe has a blank for a block that was given up as lost. An item with none has its header alone.
@@ -21,7 +21,7 @@ type Stock = BTreeMap<(u32, bool), Seats>;
 pub(super) fn thin(disk: &dyn Disk, volumes: &[Volume], items: u32) -> io::Result<()> {
     let failed_before = disk.failed_reads();
     let mut stocks = BTreeMap::from_iter(volumes.iter().map(|it| (*it, stock(disk, *it, items))));
-    let has_manifest = |volume: &&Volume| disk.read(**volume, Page::Manifest).is_some();
+    let has_manifest = |volume: &&Volume| disk.read(**volume, Segment::Manifest).is_some();
     let catalogued = BTreeSet::from_iter(volumes.iter().filter(has_manifest));
     if disk.failed_reads() != failed_before {
         return Err(io::Error::other("a read of the disk has failed"));
@@ -48,9 +48,9 @@ pub(super) fn thin(disk: &dyn Disk, volumes: &[Volume], items: u32) -> io::Resul
 }
 
 fn stock(disk: &dyn Disk, volume: Volume, items: u32) -> Stock {
-    let (mut stock, has_manifest) = (Stock::new(), disk.read(volume, Page::Manifest).is_some());
+    let (mut stock, has_manifest) = (Stock::new(), disk.read(volume, Segment::Manifest).is_some());
     for item in 0..items {
-        let stripe = disk.read(volume, Page::Stripe(item));
+        let stripe = disk.read(volume, Segment::Stripe(item));
         // Those pieces have no headers, so they stand in for no others.
         if stripe.is_some() && !has_manifest {
             return Stock::new();
@@ -101,13 +101,13 @@ mod tests {
             self.0.lock().unwrap().keys().copied().collect()
         }
 
-        fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
+        fn read(&self, volume: Volume, page: Segment) -> Option<Vec<u8>> {
             let kept = self.0.lock().unwrap()[&volume].clone();
             if let Some((_, places)) = kept.iter().find(|(item, _)| *item == FILED) {
                 let stripe = encode(&Pieces::first_of([(0, BLANK.share(places.clone().collect()))]));
-                return matches!(page, Page::Manifest | Page::Stripe(0)).then_some(stripe);
+                return matches!(page, Segment::Manifest | Segment::Stripe(0)).then_some(stripe);
             }
-            let (item, places) = kept.into_iter().find(|(item, _)| page == Page::Block(*item))?;
+            let (item, places) = kept.into_iter().find(|(item, _)| page == Segment::Block(*item))?;
             self.1.fetch_add((item == 3).into(), Ordering::SeqCst);
             let header = CertifiedHeader::genesis(&found(&[(1, 1)], settings()));
             (item != 3).then(|| encode(&(header.leaf(), Coded::new(vec![7; 99]).share(places.collect()))))
@@ -117,7 +117,7 @@ mod tests {
             self.1.load(Ordering::SeqCst)
         }
 
-        fn write(&self, _: Volume, _: Page, _: Vec<u8>) -> io::Result<()> {
+        fn write(&self, _: Volume, _: Segment, _: Vec<u8>) -> io::Result<()> {
             unreachable!("nothing is moved")
         }
 

@@ -24,7 +24,7 @@ use super::pre_recovery::Part;
 use super::view::Forerunner;
 use super::{Host, Tools};
 use crate::runtime::{Context, Tick, ms};
-use crate::storage::archive::{Disk, Page, Volume, check_room};
+use crate::storage::archive::{Disk, Segment, Volume, check_room};
 
 const BLOCKS_AT_ONCE: usize = 8;
 /// Before those that were missed are sought again.
@@ -177,7 +177,7 @@ fn keep(
     }
     lacking.into_iter().try_for_each(|(volume, places)| {
         let share = coded.as_ref().map_or_else(Share::default, |coded| coded.share(*places));
-        disk.write(*volume, Page::Block(item), encode(&(header.leaf(), share)))
+        disk.write(*volume, Segment::Block(item), encode(&(header.leaf(), share)))
     })
 }
 
@@ -238,8 +238,8 @@ pub(super) mod tests {
             vec![VOLUME]
         }
 
-        fn read(&self, _: Volume, page: Page) -> Option<Vec<u8>> {
-            matches!(page, Page::Block(_)).then_some(())?;
+        fn read(&self, _: Volume, page: Segment) -> Option<Vec<u8>> {
+            matches!(page, Segment::Block(_)).then_some(())?;
             match &mut *self.good_reads.lock().unwrap() {
                 Some(0) => {
                     self.failed_reads.fetch_add(1, Ordering::SeqCst);
@@ -255,7 +255,7 @@ pub(super) mod tests {
             self.failed_reads.load(Ordering::SeqCst)
         }
 
-        fn write(&self, _: Volume, _: Page, bytes: Vec<u8>) -> io::Result<()> {
+        fn write(&self, _: Volume, _: Segment, bytes: Vec<u8>) -> io::Result<()> {
             *self.page.lock().unwrap() = Some(bytes);
             Ok(())
         }

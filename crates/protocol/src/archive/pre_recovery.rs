@@ -21,7 +21,7 @@ use proofs::{BadProof, BlockId, CertifiedHeader, Contact, Genesis, Height, Leaf,
 use super::disk::{kept_manifest, partly_repaired, volumes};
 use super::packing::read_stripe;
 use crate::Stored;
-use crate::storage::archive::{Page, Pieces, Volume};
+use crate::storage::archive::{Pieces, Segment, Volume};
 use crate::wire::archive::{PreRecoveryBlock, Query};
 use crate::wire::{Answer, Cannot};
 
@@ -311,7 +311,7 @@ fn catalog(disk: &Stored, bundle: Bundle) -> Option<Catalog> {
 }
 
 fn stripe(disk: &Stored, volume: Volume, first: u32) -> Pieces {
-    let page = disk.block_store.archive().read(volume, Page::Stripe(first));
+    let page = disk.block_store.archive().read(volume, Segment::Stripe(first));
     page.and_then(|page| read_stripe(&page)).unwrap_or_default()
 }
 

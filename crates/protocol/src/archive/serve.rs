@@ -11,7 +11,7 @@ use super::disk::{kept_manifest, volumes};
 use super::packing::read_stripe;
 use super::pre_recovery;
 use crate::Stored;
-use crate::storage::archive::Page;
+use crate::storage::archive::Segment;
 use crate::wire::Answer;
 use crate::wire::archive::Query;
 
@@ -52,7 +52,7 @@ pub fn answer(stored: &Stored, query: Query) -> Option<Answer> {
         Query::Manifest(bundle) => contents(stored, bundle, CertifiedHeader::is_sealed)
             .map(|contents| Answer::Manifest(contents.into())),
         Query::Pieces { bundle, first, count } => {
-            let read = |volume| read_stripe(&disk.read(volume, Page::Stripe(first))?);
+            let read = |volume| read_stripe(&disk.read(volume, Segment::Stripe(first))?);
             let mut pieces: Vec<_> = volumes(stored, bundle).filter_map(read).flatten().collect();
             if let Bundle::PreRecovery(number) = bundle {
                 pre_recovery::add_to_stripe(stored, number, (first, count), &mut pieces);

@@ -550,7 +550,7 @@ mod tests {
         let mut registry = (**genesis.registry()).clone();
         registry.inherit_archive(genesis.registry(), settings, &old, &BTreeSet::new());
         let mut after = |actions: Vec<Action>| {
-            let deed = |action: Action| {
+            let committed = |action: Action| {
                 let signer = secret(if matches!(action, Action::BrokerOp { .. }) { "b0" } else { "b0.0" });
                 CommittedAction {
                     signer: signer.peer_key(),
@@ -558,13 +558,13 @@ mod tests {
                     action: action.into(),
                 }
             };
-            let deeds = Vec::from_iter(actions.into_iter().map(deed));
+            let actions = Vec::from_iter(actions.into_iter().map(committed));
             for nth in 0..40 {
                 registry = registry.next(
                     settings,
                     &last,
                     last.header.time,
-                    if nth == 0 { &deeds } else { &[] },
+                    if nth == 0 { &actions } else { &[] },
                     &[],
                 );
                 last.before = last.after();

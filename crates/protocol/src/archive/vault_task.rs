@@ -23,7 +23,7 @@ use crate::keeper;
 use crate::keeper::Commission;
 use crate::ledger::State;
 use crate::runtime::{Context, Effect, Tick, Urgency, ms};
-use crate::storage::archive::{Disk, Page, Volume};
+use crate::storage::archive::{Disk, Segment, Volume};
 
 /// How long a report gets to reach the log.
 const REPORT_BLOCKS: u64 = 4;
@@ -203,7 +203,7 @@ impl VaultTask {
             let volume = Volume::own_snapshot(self.number, since);
             self.work(cx, move |disk| {
                 let contents =
-                    disk.read(volume, Page::Manifest).and_then(|bytes| decode::<Manifest>(&bytes).ok());
+                    disk.read(volume, Segment::Manifest).and_then(|bytes| decode::<Manifest>(&bytes).ok());
                 Outcome::Looked(since, contents.map(|contents| contents.digest()))
             });
         }

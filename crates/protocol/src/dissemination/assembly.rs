@@ -11,7 +11,7 @@ use proofs::pool::MemberId;
 use proofs::seats::Seats;
 use proofs::{Hash, Round};
 
-use super::shred::{self, Routes, Sealed, WAVES};
+use super::shred::{self, Routes, ShreddedPayload, WAVES};
 use super::{Host, Made, Rebuilt, instalment};
 use crate::consensus::Pacemaker;
 use crate::ledger::Payload;
@@ -108,7 +108,7 @@ impl Assembly {
     }
 
     /// Takes the payload that we sealed ourselves, whose signatures we checked before it was sealed.
-    pub fn take_own(&mut self, cx: &mut Context<impl Host>, sealed: &Sealed) {
+    pub fn take_own(&mut self, cx: &mut Context<impl Host>, sealed: &ShreddedPayload) {
         let (id, bytes) = (sealed.id(), sealed.bytes());
         self.start_on(id);
         self.forecast = sealed.forecast();

@@ -91,7 +91,7 @@ struct Carried {
     /// The round in which to ask more seats, or to give the certificate to another leader.
     next_try: Round,
     probe: Option<Probe>,
-    relay: Option<Relay>,
+    relay: Option<Repeater>,
 }
 
 struct Probe {
@@ -101,7 +101,7 @@ struct Probe {
 }
 
 #[derive(Clone, Copy)]
-struct Relay {
+struct Repeater {
     /// About how long one copy takes.
     copy_time: Duration,
     /// Who is being sent a copy, and when the next may go though that one has not signed.
@@ -157,7 +157,7 @@ impl Carrier {
         copy_time: Option<Duration>,
     ) {
         // A liar can name any round, and must not make us wait for a silent seat without end.
-        let relay = copy_time.map(|time| Relay { copy_time: time.min(RELAY_WAIT_MAX), awaited: None });
+        let relay = copy_time.map(|time| Repeater { copy_time: time.min(RELAY_WAIT_MAX), awaited: None });
         if !self.has(fold.shard)
             && self.carried.values().map(|each| each.fold.memory_bytes()).sum::<usize>() < BYTES_MAX
         {
@@ -311,7 +311,7 @@ impl Carried {
             Some(probe) if is_answered => self.unsent = probe.held_back,
             Some(Probe { last, .. }) => {
                 self.relay =
-                    Some(Relay { copy_time: RELAY_WAIT_MAX, awaited: Some((last, now + RELAY_WAIT_MAX)) })
+                    Some(Repeater { copy_time: RELAY_WAIT_MAX, awaited: Some((last, now + RELAY_WAIT_MAX)) })
             }
             None => {}
         }
@@ -319,7 +319,7 @@ impl Carried {
 
     /// Asks every seat that has not signed, since another carrier may have reached it. One that did not answer last time is sent
     /// the next copy, once the last has arrived.
-    fn poll(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, relay: Relay) {
+    fn poll(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, relay: Repeater) {
         let (pool, round, FoldResult { shard, to, .. }) =
             (self.committee.pool().clone(), self.committee.round(), self.result);
         let mut lacking = self.committee.members();
@@ -338,7 +338,7 @@ impl Carried {
             self.sign(schedule.me, cx.me.secret.sign(&FoldCertificate::digest(&pool, round, &self.result)));
         } else if !is_sending && let Some(&next) = cx.pick(&lacking) {
             self.relay =
-                Some(Relay { awaited: Some((pool.key(next), cx.now.tick + relay.copy_time)), ..relay });
+                Some(Repeater { awaited: Some((pool.key(next), cx.now.tick + relay.copy_time)), ..relay });
             self.unsent = vec![next];
         }
     }

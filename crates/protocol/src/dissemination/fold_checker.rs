@@ -207,8 +207,9 @@ mod tests {
             (0..7).for_each(|_| {
                 _ = log.add(&Vec::from_iter((0..9).map(|nth| log.sign(0, &format!("dock/{nth}=1")))))
             });
-            let tip =
-                proofs::codec::decode::<crate::ledger::Snapshot>(&proofs::codec::encode(&log.tip.snapshot()));
+            let tip = proofs::codec::decode::<crate::ledger::StateTransfer>(&proofs::codec::encode(
+                &log.tip.snapshot(),
+            ));
             let tip = tip.unwrap().verify(log.genesis.pool().federation(), &log.certified(7)).unwrap();
             let [old, dense] = [proofs::Protocol::V3, proofs::Protocol::V4]
                 .map(|form| is_pending(&tip, &CompressedFold::under(form, log.fold("dock/1", 7))));

@@ -29,7 +29,7 @@ pub use self::assembly::Supply;
 pub(crate) use self::carrier::{Carrier, SLOW_BYTES_A_SECOND};
 pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
 pub use self::instalment::{INSTALMENT_WEIGHT, last_portion};
-pub use self::shred::Sealed;
+pub use self::shred::ShreddedPayload;
 use self::spread::Spread;
 use self::stream::Stream;
 pub use self::stream::Unproposed;
@@ -103,7 +103,7 @@ impl Payloads {
     }
 
     /// Sends out a portion that we have sealed.
-    pub fn sealed(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, sealed: Sealed) {
+    pub fn sealed(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, sealed: ShreddedPayload) {
         let (round, portion) = (sealed.round(), sealed.portion());
         if round >= schedule.round() {
             if let Some(stream) = self.stream(schedule, round) {

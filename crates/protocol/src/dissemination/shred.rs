@@ -26,7 +26,7 @@ const INSTALMENT_RELAYS: usize = 21;
 pub const WAVES: usize = 4;
 
 /// A payload as its leader holds it, with all of its shreds.
-pub struct Sealed {
+pub struct ShreddedPayload {
     seal: Seal,
     portion: Portion,
     bytes: Bytes,
@@ -120,7 +120,7 @@ impl Routes {
     }
 }
 
-impl Sealed {
+impl ShreddedPayload {
     /// Codes and signs the payload of `committee`'s round.
     pub fn new(committee: &Committee, secret: &SecretKey, bytes: Vec<u8>) -> Self {
         Self::with_forecast(committee, secret, bytes, None)

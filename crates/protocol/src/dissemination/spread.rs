@@ -15,7 +15,7 @@ use proofs::pool::MemberId;
 use proofs::seats::{ONE_HONEST, Seats};
 
 use super::Host;
-use super::shred::{self, Routes, Sealed, WAVES};
+use super::shred::{self, Routes, ShreddedPayload, WAVES};
 use crate::runtime::Context;
 use crate::wire::{PayloadId, Portion, Shred};
 
@@ -28,7 +28,7 @@ const FAILURE_ASKERS: usize = shred::GROUP_MEMBERS_MIN / 2;
 
 pub struct Spread {
     committee: Committee,
-    pub sealed: Sealed,
+    pub sealed: ShreddedPayload,
     routes: Routes,
     /// How many shreds rebuild the payload.
     needed: usize,
@@ -48,7 +48,7 @@ impl Spread {
     pub fn start(
         cx: &mut Context<impl Host>,
         committee: Committee,
-        sealed: Sealed,
+        sealed: ShreddedPayload,
         is_grouped: bool,
     ) -> Self {
         let Code { needed, count } = shred::code(&committee, sealed.portion(), sealed.id().len as usize);

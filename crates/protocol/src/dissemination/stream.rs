@@ -9,7 +9,7 @@ use proofs::pool::MemberId;
 use proofs::{Round, Rule};
 
 use super::assembly::{Assembly, Supply};
-use super::shred::Sealed;
+use super::shred::ShreddedPayload;
 use super::{Host, Made, Rebuilt};
 use crate::consensus::Pacemaker;
 use crate::ledger::Payload;
@@ -96,7 +96,7 @@ impl Stream {
         (usize::from(number) < count).then(|| instalment(&mut self.instalments, &self.last, number))
     }
 
-    pub fn take_own(&mut self, cx: &mut Context<impl Host>, sealed: &Sealed) {
+    pub fn take_own(&mut self, cx: &mut Context<impl Host>, sealed: &ShreddedPayload) {
         self.whole = None;
         self.assembly(sealed.portion()).into_iter().for_each(|assembly| assembly.take_own(cx, sealed));
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proofs::fresh::{NoncePath, NonceTree};
 use proofs::read_index::ReadIndex;
-use proofs::{CertifiedHeader, Epoch, Hash, Header, Height, PeerKey, Round, SealedHeader};
+use proofs::{CertifiedHeader, ClaimedHeader, Epoch, Hash, Header, Height, PeerKey, Round};
 
 use crate::mempool::Client;
 use crate::runtime::{Context, RoleHost};
@@ -26,7 +26,7 @@ impl Request {
     }
 }
 
-pub struct Batch {
+pub struct GatheredNonces {
     requests: Vec<Request>,
     tree: NonceTree,
     pub root: Hash,
@@ -50,10 +50,10 @@ pub struct Forwarded {
     /// Our tip at the time.
     pub since: Height,
     /// The answer waits for our own chain to reach its block, since a client needs that block tied to its own.
-    pub answer: Option<(SealedHeader, Proof)>,
+    pub answer: Option<(ClaimedHeader, Proof)>,
 }
 
-impl Batch {
+impl GatheredNonces {
     pub fn new(requests: Vec<Request>) -> Self {
         let tree = NonceTree::new(requests.iter().map(|each| each.nonce).collect());
         let (root, is_urgent) = (tree.root(), requests.iter().any(|each| each.is_urgent));

@@ -14,7 +14,7 @@ use proofs::pool::MemberId;
 use proofs::read_index::ReadIndex;
 use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Rule};
 
-use super::batch::{Batch, Forwarded, Request};
+use super::batch::{Forwarded, GatheredNonces, Request};
 use super::route::Route;
 use crate::consensus::{BLOCK_GAP, Schedule};
 use crate::mempool::{BEHIND_BLOCKS_MAX, Host, Mempool};
@@ -40,7 +40,7 @@ pub struct Prover {
     /// Whether an urgent nonce has come since the queue was last empty.
     is_urgent: bool,
     sealed_at: Tick,
-    batches: Vec<Batch>,
+    batches: Vec<GatheredNonces>,
     /// Whom we have lately sent roots to, as a batcher.
     leaders: BTreeMap<(Epoch, Round), MemberId>,
     /// Whom we hand roots to otherwise.
@@ -146,7 +146,7 @@ impl Prover {
         let gap = if self.is_urgent || self.queue.len() >= BATCH_NONCES_MAX { BATCH_GAP } else { BLOCK_GAP };
         if !self.queue.is_empty() && self.batches.len() < NONCE_ROOTS_MAX && cx.is_time(self.sealed_at + gap)
         {
-            self.batches.push(Batch::new(self.queue.take(BATCH_NONCES_MAX)));
+            self.batches.push(GatheredNonces::new(self.queue.take(BATCH_NONCES_MAX)));
             self.sealed_at = cx.now.tick;
             match self.queue.is_empty() {
                 true => self.is_urgent = false,

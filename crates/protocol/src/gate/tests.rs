@@ -7,12 +7,12 @@ const LATE: Duration = ms(1000);
 type Received = (u8, u32, Duration);
 
 #[derive(Default)]
-struct Run {
+struct Trial {
     gate: Gate,
     now: Tick,
 }
 
-impl Run {
+impl Trial {
     /// Each link brings ten operations a second. Returns their allowances afterwards.
     fn spend(&mut self, time: Duration, links: &[Received]) -> Vec<Allowance> {
         for _ in 0..time.as_millis() / 100 {
@@ -41,7 +41,7 @@ fn brokers(count: u8, wait: Duration) -> Vec<Received> {
 
 #[test]
 fn a_backlog_keeps_out_a_surge_and_then_more_and_the_limit_is_lifted_after_it() {
-    let mut run = Run::default();
+    let mut run = Trial::default();
     assert_eq!(run.spend(ms(10_000), &brokers(5, ms(50)))[0], Allowance::Unlimited);
     assert!((25.0..35.0).contains(&run.spend(ms(600), &brokers(5, LATE))[0].window().unwrap()));
     let [first, shed] = [600, 1400].map(|time| run.spend(ms(time), &brokers(5, LATE))[0]);
@@ -53,7 +53,7 @@ fn a_backlog_keeps_out_a_surge_and_then_more_and_the_limit_is_lifted_after_it() 
 #[test]
 fn a_link_whose_work_does_not_wait_is_limited_neither_for_most_brokers_nor_for_its_own() {
     let links = [brokers(9, LATE), vec![(100, 100, ms(0)), (101, 0, ms(0))]].concat();
-    let allowances = Run::default().spend(ms(10_000), &links);
+    let allowances = Trial::default().spend(ms(10_000), &links);
     assert!(allowances[..9].iter().all(|each| matches!(each, Allowance::Shedding(_))));
     assert_eq!(allowances[9..], [Allowance::Unlimited; 2]);
 }
@@ -61,7 +61,8 @@ fn a_link_whose_work_does_not_wait_is_limited_neither_for_most_brokers_nor_for_i
 #[test]
 fn a_brokers_links_divide_its_window() {
     let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..10).map(|link| (link, 4, LATE))));
-    let windows = Vec::from_iter(Run::default().spend(ms(10_000), &links).iter().flat_map(|it| it.window()));
+    let windows =
+        Vec::from_iter(Trial::default().spend(ms(10_000), &links).iter().flat_map(|it| it.window()));
     assert!(
         windows[4..].iter().sum::<f64>() <= 3.0 * windows[0] && windows[4] < windows[0] / 3.0,
         "{windows:?}"
@@ -71,7 +72,7 @@ fn a_brokers_links_divide_its_window() {
 #[test]
 fn reads_that_lag_limit_their_own_links_and_a_newcomer_only_if_most_brokers_report_so() {
     for (reporters, is_common) in [(4, false), (5, true)] {
-        let (mut run, mut allowances) = (Run::default(), Vec::new());
+        let (mut run, mut allowances) = (Trial::default(), Vec::new());
         for _ in 0..30 {
             let report = LoadReport { read_lag_ms: u16::MAX, is_refusing: true };
             (0..reporters).for_each(|link| run.gate.report(run.now, &PeerKey([link; 32]), report));
@@ -84,7 +85,7 @@ fn reads_that_lag_limit_their_own_links_and_a_newcomer_only_if_most_brokers_repo
 
 #[test]
 fn while_a_block_is_overdue_no_limit_is_set_for_that_alone_and_none_is_eased() {
-    let mut run = Run::default();
+    let mut run = Trial::default();
     run.gate.set_silence(ms(700), ms(200));
     assert_eq!(run.spend(ms(20_000), &brokers(1, ms(0)))[0], Allowance::Unlimited);
     run.spend(ms(2000), &brokers(1, LATE));
@@ -95,7 +96,7 @@ fn while_a_block_is_overdue_no_limit_is_set_for_that_alone_and_none_is_eased() {
 #[test]
 #[should_panic(expected = "a light broker was limited")]
 fn rounds_that_another_makes_long_and_heavy_limit_no_light_broker() {
-    let (mut run, mut allowances) = (Run::default(), Vec::new());
+    let (mut run, mut allowances) = (Trial::default(), Vec::new());
     for _ in 0..10 {
         run.gate.note_block(1 << 20, Some(ms(700)));
         allowances = run.spend(ms(700), &brokers(5, ms(0)));
@@ -106,7 +107,7 @@ fn rounds_that_another_makes_long_and_heavy_limit_no_light_broker() {
 #[test]
 #[should_panic(expected = "the honest broker is still limited")]
 fn false_reports_keep_no_broker_limited_whose_work_has_long_been_prompt() {
-    let (mut run, mut allowances) = (Run::default(), Vec::new());
+    let (mut run, mut allowances) = (Trial::default(), Vec::new());
     for tenth in 0..600 {
         let report = LoadReport { read_lag_ms: u16::MAX, is_refusing: true };
         (1..3).for_each(|link| run.gate.report(run.now, &PeerKey([link; 32]), report));
@@ -117,7 +118,7 @@ fn false_reports_keep_no_broker_limited_whose_work_has_long_been_prompt() {
 
 #[test]
 fn stalls_that_keep_coming_excuse_no_wait_that_is_longer_than_they_are() {
-    let (mut run, mut allowances) = (Run::default(), Vec::new());
+    let (mut run, mut allowances) = (Trial::default(), Vec::new());
     for _ in 0..3 {
         [STALL + ms(400), ms(0)].into_iter().for_each(|silence| run.gate.set_silence(silence, ms(200)));
         allowances = run.spend(ms(1000), &brokers(5, 3 * LATE));
@@ -127,7 +128,7 @@ fn stalls_that_keep_coming_excuse_no_wait_that_is_longer_than_they_are() {
 
 #[test]
 fn the_backlog_of_a_stall_is_not_shed_until_it_should_have_drained() {
-    let mut run = Run::default();
+    let mut run = Trial::default();
     run.gate.set_silence(STALL + ms(1000), ms(200));
     run.spend(ms(300), &brokers(5, ms(0)));
     run.gate.set_silence(ms(0), ms(200));
@@ -138,7 +139,7 @@ fn the_backlog_of_a_stall_is_not_shed_until_it_should_have_drained() {
 #[test]
 fn beside_a_flood_only_the_flood_is_shed() {
     let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..24).map(|link| (link, 4, LATE))));
-    let allowances = Run::default().spend(ms(10_000), &links);
+    let allowances = Trial::default().spend(ms(10_000), &links);
     assert!(matches!((allowances[0], allowances[4]), (Allowance::Unlimited, Allowance::Shedding(_))));
 }
 

@@ -15,7 +15,7 @@ use self::downloads::Downloads;
 pub use self::feeds::{FEED_BLOCKS, FEED_PATIENCE, FETCHED_BLOCKS, Feeds, REMINDER_GAP};
 use super::disk::Disk;
 use super::job::Spell;
-use super::{Effect, Lane};
+use super::{Effect, Worker};
 use crate::recent::Recent;
 use crate::runtime::{Origin, Tick};
 use crate::wire;
@@ -45,7 +45,7 @@ pub struct Request {
 
 pub struct Context {
     pub shards: Shards,
-    pub lane: Lane,
+    pub worker: Worker,
     pub disk: Arc<dyn Disk>,
     pub key: PeerKey,
     pub id: PeerId,
@@ -80,7 +80,7 @@ impl Context {
 
     pub fn query(&mut self, query: wire::Query) -> (AskId, Message) {
         self.serial += 1;
-        let id = self.lane.ask_id(self.serial);
+        let id = self.worker.ask_id(self.serial);
         (id, Message::Ask { id, known: self.tip(), query })
     }
 
@@ -98,7 +98,7 @@ impl Context {
     /// The answer is to take only what the fellow's line has left.
     pub fn ask_unhurried(&mut self, fellow: &Contact, query: Query) -> AskId {
         self.serial += 1;
-        let id = AskId(self.lane.ask_id(self.serial).0 + AskId::UNHURRIED);
+        let id = AskId(self.worker.ask_id(self.serial).0 + AskId::UNHURRIED);
         self.send(fellow.clone(), Message::Ask { id, known: self.tip(), query: wire::Query::Keeper(query) });
         id
     }

@@ -17,7 +17,7 @@ use proofs::{Height, Key, Shard};
 /// They need not all be of one height. Each row carries the height that wrote it, so replaying the runs after
 /// `start` brings them all to the same one, and a shard can be copied while it changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
+pub struct RowsLabel {
     /// Every row is here, and is at least as new as this link.
     pub(super) whole: Option<Link>,
     /// A copy is under way: every row up to this key is here, and is at least as new as this link.
@@ -29,7 +29,7 @@ pub struct Mark {
     pub(super) through: Height,
 }
 
-impl Mark {
+impl RowsLabel {
     pub(super) fn genesis() -> Self {
         Self { whole: Some(Link::default()), ..Self::default() }
     }
@@ -63,13 +63,13 @@ pub struct Save {
     /// These are added, and those up to `forgotten` are dropped. That is never past the mark's start.
     pub runs: Vec<Run>,
     pub forgotten: Height,
-    pub mark: Mark,
+    pub mark: RowsLabel,
 }
 
 /// All that can still be read of a damaged shard. No later write changes it.
 #[derive(Clone)]
 pub struct Remains {
-    pub mark: Mark,
+    pub mark: RowsLabel,
     /// Oldest first.
     pub runs: Vec<Run>,
     /// The rows that passed the disk's own checks.
@@ -85,7 +85,7 @@ pub trait Disk: Send + Sync {
     fn shards(&self) -> Result<Vec<Shard>, BadRows>;
 
     /// A shard's mark and its runs, oldest first.
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows>;
+    fn marked(&self, shard: Shard) -> Result<Option<(RowsLabel, Vec<Run>)>, BadRows>;
 
     fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows>;
 
@@ -114,7 +114,7 @@ pub struct MemoryDisk(Mutex<BTreeMap<Shard, Stored>>);
 
 #[derive(Clone, Default)]
 struct Stored {
-    mark: Mark,
+    mark: RowsLabel,
     runs: BTreeMap<Height, Run>,
     rows: Arc<BTreeMap<Path, Kept>>,
 }
@@ -145,7 +145,7 @@ impl Disk for MemoryDisk {
         Ok(self.lock().keys().copied().collect())
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows> {
+    fn marked(&self, shard: Shard) -> Result<Option<(RowsLabel, Vec<Run>)>, BadRows> {
         Ok(self
             .lock()
             .get(&shard)

@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 
 use proofs::{Height, Shard, Shards};
 
-use super::disk::{Change, Disk, Mark, Save};
+use super::disk::{Change, Disk, RowsLabel, Save};
 
 const NOTE_BIT: u16 = 1 << 14;
 const _: () = assert!(Shards::COUNT_MAX <= NOTE_BIT as usize);
 
 /// Notes that the fold of `shard`'s runs up to height `fold` is forged.
 pub fn note(shard: Shard, fold: Height) -> Change {
-    let (shard, mark) = (Shard(shard.0 | NOTE_BIT), Mark { newest: fold, ..Mark::default() });
+    let (shard, mark) = (Shard(shard.0 | NOTE_BIT), RowsLabel { newest: fold, ..RowsLabel::default() });
     Change::Save(Save { shard, rows: Vec::new(), runs: Vec::new(), forgotten: Height(0), mark }.into())
 }
 

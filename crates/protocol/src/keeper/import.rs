@@ -10,7 +10,7 @@ use proofs::trie::{Span, start_of};
 use proofs::{Genesis, Hash, Height, Shard};
 
 use super::aside;
-use super::disk::{Change, Disk, Mark, Save};
+use super::disk::{Change, Disk, RowsLabel, Save};
 
 /// Each write costs two syncs, and its rows are all that is in memory.
 const WRITE_BYTES: usize = 4 << 20;
@@ -31,7 +31,7 @@ pub fn import(disks: &[&dyn Disk], shard: Shard, rows: impl IntoIterator<Item = 
             }
         }
         let is_last = rows.peek().is_none();
-        let mark = if is_last { Mark::genesis() } else { Mark::default() };
+        let mark = if is_last { RowsLabel::genesis() } else { RowsLabel::default() };
         let save = Save { shard, rows: vec![Arc::new(taken)], runs: Vec::new(), forgotten: Height(0), mark };
         let changes = Vec::from_iter(clear.take().into_iter().chain([Change::Save(save.into())]));
         disks.iter().try_for_each(|disk| disk.write(&changes))?;

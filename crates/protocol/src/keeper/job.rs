@@ -13,8 +13,8 @@ use proofs::tree::{self, BadRows, Changed, Tree};
 use proofs::trie::Span;
 use proofs::{Hash, Height, Protocol, Shard};
 
-use super::disk::{Change, Disk, Mark, Save};
-use super::draft::Mended;
+use super::disk::{Change, Disk, RowsLabel, Save};
+use super::guess::Mended;
 use super::import::{Imported, import_again};
 use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
@@ -49,7 +49,7 @@ pub enum Outcome {
 #[derive(Clone)]
 pub enum Finding {
     Opened {
-        marked: Option<(Mark, Vec<Run>)>,
+        marked: Option<(RowsLabel, Vec<Run>)>,
         has_aside: bool,
         is_in_place: bool,
         is_from_import: bool,

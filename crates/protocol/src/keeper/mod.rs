@@ -8,14 +8,14 @@ mod aside;
 mod chain;
 mod context;
 mod disk;
-mod draft;
 mod forgery;
+mod guess;
 mod holding;
 mod import;
 mod job;
-mod lane;
 mod snapshot;
 mod versions;
+mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,7 +32,7 @@ use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 pub use self::aside::numbers_of;
 pub(crate) use self::context::{CARRIER_CREWS, FEED_BLOCKS, FETCHED_BLOCKS, REMINDER_GAP, crew_of};
 use self::context::{Context, FEED_PATIENCE, Request};
-pub use self::disk::{Change, Disk, Mark, MemoryDisk, Remains, Save};
+pub use self::disk::{Change, Disk, MemoryDisk, Remains, RowsLabel, Save};
 pub use self::forgery::note as forgery_note;
 pub use self::holding::is_ample;
 use self::holding::{Holding, Stage};
@@ -40,13 +40,13 @@ use self::import::Imported;
 pub use self::import::{import, in_order};
 pub use self::job::{Done, Job};
 use self::job::{Finding, Opening, Outcome, Spell};
-pub use self::lane::Lane;
 pub use self::snapshot::{Commission, Restored};
+pub use self::worker::Worker;
 use crate::gate::{Gate, Wait};
 use crate::recent::Recent;
 use crate::runtime::{Now, Origin, Tick, ms};
 use crate::wire;
-use crate::wire::keeper::{At, Feed, Query, Segment};
+use crate::wire::keeper::{At, Query, Segment, ShardUpdate};
 use crate::wire::{Cannot, Message};
 
 /// How far below the tip a read may be.
@@ -89,7 +89,7 @@ pub enum Input {
     Fed {
         from: PeerKey,
         height: Height,
-        feed: Feed,
+        feed: ShardUpdate,
     },
     /// Answers [`Effect::Open`].
     Opened,
@@ -104,7 +104,7 @@ pub enum Input {
     Restored(Box<Restored>),
     /// The archive wants a snapshot. A keeper that cannot make one now ignores this.
     Snapshot(Arc<Commission>),
-    /// A message that [`Lane::of`] gives to this keeper.
+    /// A message that [`Worker::of`] gives to this keeper.
     Received(Origin, Message),
     LinkDown(PeerKey),
     Done(Done),
@@ -137,7 +137,7 @@ pub struct Keeper {
     imported: Arc<BTreeMap<Shard, Imported>>,
     /// `None` until the first assignment.
     holdings: Option<BTreeMap<Shard, Holding>>,
-    early_feeds: BTreeMap<(Height, PeerKey), Feed>,
+    early_feeds: BTreeMap<(Height, PeerKey), ShardUpdate>,
     /// The queries that wait for the node to check those feeds' headers.
     put_off: Vec<Request>,
     /// When to ask for the tip's feed, and how often that has been tried.
@@ -153,11 +153,11 @@ pub struct Keeper {
 
 impl Keeper {
     /// `key` is this peer's own.
-    pub fn new(genesis: &Genesis, key: PeerKey, lane: Lane, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(genesis: &Genesis, key: PeerKey, worker: Worker, disk: Arc<dyn Disk>) -> Self {
         let table = genesis.table();
         let context = Context {
             shards: table.shards(),
-            lane,
+            worker,
             disk,
             key,
             id: PeerId::default(),
@@ -290,7 +290,7 @@ impl Keeper {
         }
     }
 
-    fn take_feed(&mut self, from: PeerKey, height: Height, feed: Feed, is_fed: bool) {
+    fn take_feed(&mut self, from: PeerKey, height: Height, feed: ShardUpdate, is_fed: bool) {
         let is_awaited = self.holdings.iter().flatten().any(|(_, holding)| !holding.waiting.is_empty());
         self.context.was_fed(height);
         self.fed(from, height, feed, is_fed);
@@ -416,13 +416,13 @@ impl Keeper {
         }
     }
 
-    fn fed(&mut self, from: PeerKey, height: Height, feed: Feed, is_fed: bool) {
+    fn fed(&mut self, from: PeerKey, height: Height, feed: ShardUpdate, is_fed: bool) {
         if height > self.context.tip() {
             self.early_feeds.insert((height, from), feed);
             if self.early_feeds.len() > EARLY_FEEDS_MAX {
                 self.early_feeds.pop_last();
             }
-            while self.early_feeds.values().map(Feed::bytes).sum::<usize>() > EARLY_FEEDS_BYTES_MAX {
+            while self.early_feeds.values().map(ShardUpdate::bytes).sum::<usize>() > EARLY_FEEDS_BYTES_MAX {
                 let largest = self.early_feeds.iter().max_by_key(|(_, feed)| feed.bytes());
                 largest.map(|(place, _)| *place).and_then(|place| self.early_feeds.remove(&place));
             }
@@ -453,7 +453,7 @@ impl Keeper {
         self.must_free |= before.is_none();
         let forged = || {
             let noted =
-                forgery::noted(&*context.disk).into_iter().filter(|(shard, _)| context.lane.holds(*shard));
+                forgery::noted(&*context.disk).into_iter().filter(|(shard, _)| context.worker.holds(*shard));
             let holding = |(shard, fold)| {
                 let mut holding = Holding::new(Spell { shard, number: 0 }, false);
                 holding.stage = Stage::Forged { fold, note_at: None };
@@ -463,7 +463,7 @@ impl Keeper {
         };
         let (mut before, holdings) = (before.unwrap_or_else(forged), self.holdings.insert(BTreeMap::new()));
         for (shard, mut keepers) in shards {
-            if context.lane.holds(shard) {
+            if context.worker.holds(shard) {
                 let new = || Holding::new(context.spell(shard), !self.imported.contains_key(&shard));
                 let holding = holdings.entry(shard).or_insert(before.remove(&shard).unwrap_or_else(new));
                 holding.place =
@@ -549,9 +549,9 @@ impl Keeper {
             }
         }
         let is_freed = (self.is_current && std::mem::take(&mut self.must_free)).then(|| {
-            let (lane, kept) = (context.lane, BTreeSet::from_iter(holdings.keys().copied()));
+            let (worker, kept) = (context.worker, BTreeSet::from_iter(holdings.keys().copied()));
             let rebuildable = self.rebuildable.clone();
-            move |shard: &Shard| lane.holds(*shard) && rebuildable.has(*shard) && !kept.contains(shard)
+            move |shard: &Shard| worker.holds(*shard) && rebuildable.has(*shard) && !kept.contains(shard)
         });
         if !errands.is_empty() || is_freed.is_some() {
             self.is_storing = true;
@@ -580,7 +580,7 @@ mod tests {
     fn a_liars_early_feeds_do_not_fill_a_keepers_memory_nor_crowd_out_a_true_one() {
         let log = fixtures::Log::busy(1);
         let (honest, liar, shard) = (PeerKey([1; 32]), PeerKey([2; 32]), log.shard("dock/1"));
-        let mut keeper = Keeper::new(&log.genesis, honest, Lane::ONLY, Arc::new(MemoryDisk::default()));
+        let mut keeper = Keeper::new(&log.genesis, honest, Worker::ONLY, Arc::new(MemoryDisk::default()));
         let value = Value::new(vec![0; Value::BYTES_MAX]).ok();
         let row = |nth| Row {
             key: format!("a/{nth}").parse().unwrap(),
@@ -589,7 +589,7 @@ mod tests {
             position: Default::default(),
         };
         let run = Run::new(shard, Height(1), (0..1024).map(row).collect());
-        let feed = |runs: &Runs| Feed::new(&log.tip.table, runs, &[shard]);
+        let feed = |runs: &Runs| ShardUpdate::new(&log.tip.table, runs, &[shard]);
         keeper.fed(honest, Height(20), feed(log.block(1).runs.as_ref().unwrap()), true);
         for height in (1..32).map(Height) {
             keeper.fed(liar, height, feed(&[(shard, run.clone())].into()), true);

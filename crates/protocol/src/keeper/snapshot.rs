@@ -14,7 +14,7 @@ use proofs::tree::{BadRows, Rows, Tree};
 use proofs::{Federation, Height, Shard};
 
 use crate::storage::BlockStore;
-use crate::storage::archive::{Page, Pieces, Volume, check_room};
+use crate::storage::archive::{Pieces, Segment, Volume, check_room};
 use crate::wire::archive::Bookmark;
 
 /// To make or inspect one takes about ten times this in memory, and a keeper off duty has little to spare.
@@ -59,7 +59,7 @@ impl Commission {
             after = proven.map_err(|_| io::Error::other(BadRows::Damaged))?.next;
             let coded = Coded::new(encode(&chunk));
             let pieces: Pieces = List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]);
-            disk.write(volume, Page::Stripe(chunks.len() as u32), encode(&pieces))?;
+            disk.write(volume, Segment::Stripe(chunks.len() as u32), encode(&pieces))?;
             chunks.push(coded.coding());
             unsynced += bytes;
             if unsynced >= UNSYNCED_BYTES_MAX {
@@ -71,7 +71,7 @@ impl Commission {
             Manifest::Snapshot { entry: entry.into(), chunks: List::new(chunks).map_err(io::Error::other)? };
         let digest = contents.digest();
         let catalog = contents.check(self.federation, volume.bundle, digest).map_err(io::Error::other)?;
-        disk.write(volume, Page::Manifest, encode(catalog.contents()))?;
+        disk.write(volume, Segment::Manifest, encode(catalog.contents()))?;
         disk.sync(volume)
     }
 }

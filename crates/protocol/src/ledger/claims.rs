@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
 use proofs::claims::{
-    Against, Amendment, Area, Cause, Change, Claims, Commit, Edit, Entry, Fact, Grant, Grants, Guard, Kind,
+    Against, Amendment, Area, Award, Awards, Cause, Change, Claims, Commit, Edit, Entry, Fact, Guard, Kind,
     Lane, Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
 };
 use proofs::outcome::Verdict;
@@ -29,7 +29,7 @@ const READS_IN_WINDOW: usize = 4;
 const OWN_ROWS: Section = Section::Signed(Party::Holder);
 
 /// What the claims of the block being decided have done so far.
-pub struct Draft<'a> {
+pub struct BlockClaims<'a> {
     window: &'a Window,
     may_have_pauses: bool,
     limits: Limits,
@@ -152,7 +152,7 @@ fn published(Commit { claims, signer, .. }: Commit) -> impl Iterator<Item = (Cau
 pub fn largest(claims: &Claims, signer: BrokerId, position: Position, stamp: Stamp) -> Commit<'_> {
     let largest = |take: &Take| {
         let sizes = take.wishes.iter().map(|wish| (wish.span().pages().count(), wish.span()));
-        Grant::new(sizes.zip(0..).max().map_or(0, |(_, wish)| wish), 0)
+        Award::new(sizes.zip(0..).max().map_or(0, |(_, wish)| wish), 0)
     };
     Commit { claims, grants: claims.takes.iter().map(largest).collect(), signer, position, stamp }
 }
@@ -234,7 +234,7 @@ impl<'a> Since<'a> {
     }
 }
 
-impl<'a> Draft<'a> {
+impl<'a> BlockClaims<'a> {
     /// For a block that touches about so many `pages`.
     pub fn new(window: &'a Window, limits: Limits, pages: usize) -> Self {
         let (pages, (fingerprints, pending, first_page)) =
@@ -339,7 +339,7 @@ impl<'a> Draft<'a> {
             .extend(events.filter(|event| noted.insert(*event)).map(|event| Footprint { page, event }));
     }
 
-    fn grant(&mut self, asked: Commit, read_height: Height) -> Result<Grants, Cause> {
+    fn grant(&mut self, asked: Commit, read_height: Height) -> Result<Awards, Cause> {
         let Claims { takes, amendments, guards, .. } = asked.claims;
         if let Some((cause, _)) = published(asked).find(|(_, mark)| self.is_marked(*mark, read_height)) {
             return Err(cause);
@@ -359,7 +359,7 @@ impl<'a> Draft<'a> {
             .iter()
             .zip(0..)
             .map(|(take, nth)| self.take(take, read_height, protocol).ok_or(Cause::Take(nth)));
-        let grants = won.collect::<Result<Grants, _>>()?;
+        let grants = won.collect::<Result<Awards, _>>()?;
 
         let is_tripped = |Guard { resource, page, against }: &Guard| {
             let since = self.since(read_height, self.mark(resource, *page));
@@ -394,7 +394,7 @@ impl<'a> Draft<'a> {
             || matches!(change, Change::Of(target, _) if self.is_marked(target_fingerprint(resource, *page, *holder, *target), since))
     }
 
-    fn take(&mut self, take: &Take, read_height: Height, protocol: Protocol) -> Option<Grant> {
+    fn take(&mut self, take: &Take, read_height: Height, protocol: Protocol) -> Option<Award> {
         let mut last = None;
         let mut mark = |draft: &Self, page| {
             last = last.filter(|(same, _)| *same == page);
@@ -421,7 +421,7 @@ impl<'a> Draft<'a> {
                 let first = if place == unbroken.end { unbroken.start } else { place };
                 (free, unbroken) = (free + 1, first..place + 1);
                 if unbroken.len() == wish.count() {
-                    return Some(Some(Grant::new(nth, first)));
+                    return Some(Some(Award::new(nth, first)));
                 }
             }
             // A verdict can state only lanes that follow each other in the wish. To pass over the wish would be unfair to it.

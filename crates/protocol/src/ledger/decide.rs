@@ -36,7 +36,7 @@ use super::billing::{self, Bill, Billed, Item};
 use super::budgets::Charges;
 use super::claims::{FirstPage, Reach};
 use super::contention::{Reserved, publishes, reserved_names};
-use super::fingerprints::{Fingerprint, Fingerprints, Footprint, Marker, marked_name};
+use super::fingerprints::{Fingerprint, Fingerprinter, Fingerprints, Footprint, marked_name};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, Opening, State};
 use super::turns::Turns;
@@ -57,7 +57,7 @@ pub struct Ran {
 }
 
 /// What the contended transactions of the block being decided have done so far.
-struct Draft<'a> {
+struct Contended<'a> {
     /// The keys that it has written, and their folders.
     written: HashSet<&'a [u8]>,
     /// Those of the keys that it last deleted.
@@ -91,7 +91,7 @@ struct Apart {
 /// Judges transactions as the block after `parent` would.
 struct Judge<'a> {
     parent: &'a State,
-    draft: Option<&'a Draft<'a>>,
+    draft: Option<&'a Contended<'a>>,
     transaction: &'a Transaction,
     broker: BrokerId,
     /// The window's answers for the transaction's first names, if they were looked up ahead.
@@ -286,7 +286,7 @@ impl State {
                 verdict: decided.verdict,
             };
             let outcomes = Vec::from_iter((0..).zip(included).zip(&body.transactions).map(outcome));
-            let deeds = List::first_of(body.deeds());
+            let actions = List::first_of(body.actions());
             let mut marks = written_fingerprints(&runs, included.len());
             marks.extend(outcomes.iter().map(|outcome| Fingerprint::of_id(&outcome.id.0.0)));
             marks.extend(amended.chain(claims::expulsion(pool.protocol(), removes_a_broker)));
@@ -299,7 +299,7 @@ impl State {
                 outcomes: Outcomes::new(outcomes),
                 runs: List::first_of(runs.values().map(|run| run.summary())),
                 folds: body.folds.clone(),
-                deeds,
+                actions,
                 charges,
             }
         };
@@ -335,7 +335,7 @@ impl State {
             let (indexes, own): (Vec<_>, Vec<_>) =
                 own.map(|(_, index)| (*index, docket.transactions[*index as usize])).unzip();
             let (mut claimed, turns) =
-                (claims::Draft::new(&self.window, limits, own.len()), Turns::after(self));
+                (claims::BlockClaims::new(&self.window, limits, own.len()), Turns::after(self));
             let mut verdicts = Vec::with_capacity(own.len());
             for (index, each) in indexes.into_iter().zip(prefetched(&own)) {
                 let (Some(writer), Verdict::Committed { choice }, Some(asked)) =
@@ -367,7 +367,7 @@ impl State {
         limits: Limits,
         room: Option<Room>,
         known: &[(u32, Verdict)],
-    ) -> (Vec<Verdict>, claims::Draft<'a>) {
+    ) -> (Vec<Verdict>, claims::BlockClaims<'a>) {
         let mut verdicts = vec![None; docket.transactions.len()];
         known.iter().for_each(|(index, verdict)| verdicts[*index as usize] = Some(*verdict));
         let (indexes, rest): (Vec<u32>, Vec<&Candidate>) = (0..)
@@ -376,10 +376,10 @@ impl State {
             .map(|(index, each)| (index, *each))
             .unzip();
         let pages = rest.iter().filter(|each| each.first_page.is_some()).count();
-        let mut claimed = claims::Draft::new(&self.window, limits, pages);
+        let mut claimed = claims::BlockClaims::new(&self.window, limits, pages);
         let (mut enacted, turns) = (docket.enacted.iter(), Turns::after(self));
         let mut draft =
-            Draft { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
+            Contended { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
         let mut judge = |index: u32, each: &Candidate<'a>| match (each.alone, each.writer, each.refusal) {
             (Verdict::Overdrawn { .. }, ..) => each.alone,
             _ if each.transaction.action().is_some() => *enacted.next().expect("one for each action"),
@@ -462,24 +462,27 @@ impl State {
         transactions: &[&Candidate],
     ) -> (Vec<Verdict>, bool) {
         let solvent = transactions.iter().filter(|each| !matches!(each.alone, Verdict::Overdrawn { .. }));
-        let deeds: Vec<_> = solvent.filter_map(|each| each.transaction.deed()).collect();
-        if deeds.is_empty() {
+        let actions: Vec<_> = solvent.filter_map(|each| each.transaction.committed_action()).collect();
+        if actions.is_empty() {
             return (Vec::new(), false);
         }
-        let is_in_time = |deed: &CommittedAction| self.is_in_window(deed.read_height);
-        let timely: Vec<_> = deeds.iter().filter(|deed| is_in_time(deed)).cloned().collect();
+        let is_in_time = |committed: &CommittedAction| self.is_in_window(committed.read_height);
+        let timely: Vec<_> = actions.iter().filter(|committed| is_in_time(committed)).cloned().collect();
         let mut draft = self.registry.draft(federation.settings, &self.leaf, opening.time);
         let forged = draft.forged_cosignatures(federation.id, &timely);
-        let mut verdicts = timely.iter().enumerate().map(|(place, deed)| {
-            let done = if forged.contains(&place) { Err(Refusal::BadCosignature) } else { draft.enact(deed) };
+        let mut verdicts = timely.iter().enumerate().map(|(place, committed)| {
+            let done =
+                if forged.contains(&place) { Err(Refusal::BadCosignature) } else { draft.enact(committed) };
             done.map_or_else(
                 |why| Verdict::Denied(Denial::Action(why)),
                 |()| Verdict::Committed { choice: 0 },
             )
         });
-        let verdicts = deeds
+        let verdicts = actions
             .iter()
-            .map(|deed| is_in_time(deed).then(|| verdicts.next()).flatten().unwrap_or(Verdict::TooOld))
+            .map(|committed| {
+                is_in_time(committed).then(|| verdicts.next()).flatten().unwrap_or(Verdict::TooOld)
+            })
             .collect();
         (verdicts, draft.has_removed_a_broker())
     }
@@ -641,7 +644,7 @@ fn written_fingerprints(runs: &Runs, transactions: usize) -> Vec<Fingerprint> {
     let runs = Vec::from_iter(runs.values());
     let least = 1 + runs.len() * CORE_TRANSACTIONS_MIN / transactions.max(1);
     cores::flatten(cores::split(runs.len(), least, |some| {
-        let (mut marker, mut deletions, mut last_folder) = (Marker::default(), Vec::new(), None);
+        let (mut marker, mut deletions, mut last_folder) = (Fingerprinter::default(), Vec::new(), None);
         for (key, is_deleted) in runs[some].iter().copied().flat_map(Run::keys) {
             let folder = Key::split_bytes(key).0;
             if !is_entry(key) {
@@ -669,7 +672,7 @@ fn lottery(lot: &BlsSignature, candidates: &[Candidate]) -> Vec<usize> {
     tickets.into_iter().map(|(_, nth)| nth).collect()
 }
 
-impl<'a> Draft<'a> {
+impl<'a> Contended<'a> {
     /// Makes all of `writes`, or none if some shard has no room for its part. A run keeps only a key's last write,
     /// so a key that this block has written already takes no more room.
     fn write(

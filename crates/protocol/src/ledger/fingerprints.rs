@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::claims::{Name, PAGE_MINUTES, Page, Resource, RowName, Section, is_entry};
 use proofs::codec::{List, invalid};
-use proofs::lanes::Digests;
+use proofs::multihash::Digests;
 use proofs::{Hash, Height, Key, Time, sort};
 
 pub const BLOCK_FINGERPRINTS_MAX: usize = 122_000;
@@ -113,9 +113,9 @@ impl Fingerprint {
 
 /// Works out [`Fingerprint::of`] for many names, twice as fast as one at a time.
 #[derive(Default)]
-pub struct Marker(Digests);
+pub struct Fingerprinter(Digests);
 
-impl Marker {
+impl Fingerprinter {
     pub fn push(&mut self, name: &[u8]) {
         self.0.push(PURPOSE, &[name]);
     }

@@ -20,7 +20,7 @@ use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::identity::all_signed;
 use proofs::seats::{ONE_HONEST, QUORUM, Seats};
-use proofs::transaction::{Admissible, Batch, TransactionId};
+use proofs::transaction::{Admissible, DecodedBatch, TransactionId};
 use proofs::{FederationId, Protocol};
 
 use super::prepared::Prepared;
@@ -61,7 +61,7 @@ fn checks(committee: &Committee, seats: Seats) -> impl Fn(usize) -> bool + use<>
     move |nth| slices[nth % SLICES]
 }
 
-fn weigh(batch: &Batch) -> Vec<u32> {
+fn weigh(batch: &DecodedBatch) -> Vec<u32> {
     batch.transactions().map(|each| weight(each).try_into().unwrap_or(u32::MAX)).collect()
 }
 
@@ -94,7 +94,7 @@ impl Payload {
         transactions: impl IntoIterator<Item = &'a Admissible>,
         folds: Vec<FoldCertificate>,
     ) -> Vec<u8> {
-        let batch = Batch::encode_under(protocol, federation, transactions);
+        let batch = DecodedBatch::encode_under(protocol, federation, transactions);
         if batch.is_empty() && folds.is_empty() {
             return Vec::new();
         }
@@ -120,10 +120,12 @@ impl Payload {
         let (pool, mut rest, is_ours) = (committee.pool(), &bytes[..], checks(committee, seats));
         let certificates = Certificates::deserialize(&mut rest).ok()?;
         // A transaction weighs no less than its bytes, or than its checks' share of a block.
-        let batch = Batch::decode_within(weight_max, bytes.slice_ref(rest))?;
+        let batch = DecodedBatch::decode_within(weight_max, bytes.slice_ref(rest))?;
         // An action can be far dearer to check than to send, so the weight comes first.
         let weights = weigh(&batch);
-        if weights.iter().copied().map(u64::from).sum::<u64>() > weight_max as u64 || Batch::is_joined(rest) {
+        if weights.iter().copied().map(u64::from).sum::<u64>() > weight_max as u64
+            || DecodedBatch::is_joined(rest)
+        {
             return None;
         }
         if batch.protocol() > pool.protocol() {
@@ -147,7 +149,7 @@ impl Payload {
         let weight: u64 = parts.iter().flat_map(|part| &part.prepared.weights).copied().map(u64::from).sum();
         (weight <= BLOCK_WEIGHT_MAX as u64 && earlier.iter().all(|part| part.folds.is_empty()))
             .then_some(())?;
-        let batch = Batch::join(parts.iter().map(|part| part.batch.clone()))?;
+        let batch = DecodedBatch::join(parts.iter().map(|part| part.batch.clone()))?;
         let transactions = Vec::from_iter(parts.iter().flat_map(|part| &part.transactions).cloned());
         let (prepared, folds) = (Prepared::join(parts.iter().map(|part| &part.prepared)), last.folds.clone());
         (batch.len() <= PAYLOAD_BYTES_MAX).then(|| Self { batch, transactions, folds, prepared }.completed())
@@ -164,21 +166,21 @@ impl Payload {
     /// Many payloads trim to one block, each with its signatures in other slices. So every seat checks all that are kept.
     pub(super) fn trimmed(&self, federation: FederationId, places: &[u16]) -> Self {
         let kept = places.iter().map(|place| &self.transactions[usize::from(*place)]);
-        Batch::decode(Batch::encode_canonical(federation, kept))
+        DecodedBatch::decode(DecodedBatch::encode_canonical(federation, kept))
             .filter(|batch| all_signed(batch.signatures()))
             .and_then(|batch| Self::unchecked(federation, batch, self.folds.clone()))
             .unwrap_or_else(|| Self { folds: self.folds.clone(), ..Self::default() })
     }
 
     /// Takes the signatures and the folds on trust, as for a block that is certified already.
-    pub fn unchecked(federation: FederationId, batch: Batch, folds: Vec<FoldResult>) -> Option<Self> {
+    pub fn unchecked(federation: FederationId, batch: DecodedBatch, folds: Vec<FoldResult>) -> Option<Self> {
         let weights = weigh(&batch);
         Self::weighed(federation, batch, weights, folds)
     }
 
     fn weighed(
         federation: FederationId,
-        batch: Batch,
+        batch: DecodedBatch,
         weights: Vec<u32>,
         folds: Vec<FoldResult>,
     ) -> Option<Self> {

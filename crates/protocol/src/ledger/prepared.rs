@@ -8,7 +8,7 @@ use proofs::transaction::{Admissible, BorrowedPart, CORE_TRANSACTIONS_MIN};
 
 use super::claims;
 use super::contention::Contention;
-use super::fingerprints::{Fingerprint, Marker, marked_name};
+use super::fingerprints::{Fingerprint, Fingerprinter, marked_name};
 
 /// What follows from a payload's transactions alone, by their places there.
 #[derive(Debug, Default)]
@@ -32,7 +32,7 @@ impl Prepared {
     /// `weights` has each transaction's [weight](super::weight()).
     pub fn of(transactions: &[Admissible], weights: Vec<u32>) -> Self {
         let mark = |some: &[Admissible]| {
-            let mut marker = Marker::default();
+            let mut marker = Fingerprinter::default();
             let mark_and_count = |transaction: &Admissible| {
                 let names = transaction.parts().take(2).flat_map(BorrowedPart::names);
                 let mut count = 0;

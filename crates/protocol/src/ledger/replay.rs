@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofs::body::Body;
 use proofs::pool::Pool;
-use proofs::transaction::Batch;
+use proofs::transaction::DecodedBatch;
 use proofs::{BadProof, CertifiedHeader};
 
 use super::{Opening, Payload, State};
@@ -20,7 +20,7 @@ impl State {
     ) -> Result<Arc<Self>, BadProof> {
         let is_drawn = self.header().epoch == pool.epoch() || self.header().next_pool == Some(pool.digest());
         BadProof::unless(is_drawn, "its pool is not the one that was drawn")?;
-        let payload = Batch::decode_of_block(body.batch.clone())
+        let payload = DecodedBatch::decode_of_block(body.batch.clone())
             .filter(|batch| batch.protocol() <= pool.protocol())
             .and_then(|batch| Payload::unchecked(pool.federation().id, batch, body.folds.to_vec()))
             .ok_or(BadProof("it has a transaction that no seat may accept"))?;

@@ -70,16 +70,16 @@ pub struct Changes {
     pub outcomes: Outcomes,
     pub(super) runs: List<RunSummary, { Shards::COUNT_MAX }>,
     pub(super) folds: List<FoldResult, { Shards::COUNT_MAX }>,
-    pub(super) deeds: List<CommittedAction, BLOCK_TRANSACTIONS_MAX>,
+    pub(super) actions: List<CommittedAction, BLOCK_TRANSACTIONS_MAX>,
     pub(super) charges: Charges,
 }
 
-proofs::extended!(Changes { fingerprints, outcomes, runs, folds, deeds } + { charges }, marked EXTENDED_OUTER);
+proofs::extended!(Changes { fingerprints, outcomes, runs, folds, actions } + { charges }, marked EXTENDED_OUTER);
 
 impl Changes {
     fn digest(&self) -> Hash {
-        let Self { fingerprints, outcomes: _, runs, folds, deeds, charges } = self;
-        digest_with(Hash::of("delta", &(fingerprints.digest(), runs, folds, deeds)), charges)
+        let Self { fingerprints, outcomes: _, runs, folds, actions, charges } = self;
+        digest_with(Hash::of("delta", &(fingerprints.digest(), runs, folds, actions)), charges)
     }
 }
 
@@ -96,16 +96,16 @@ impl StateDelta {
         use proofs::registry::Action::{BrokerOp, Join, Resolve};
         !self
             .changes
-            .deeds
+            .actions
             .iter()
-            .any(|deed| matches!(*deed.action, BrokerOp { .. } | Join(..) | Resolve(..)))
+            .any(|committed| matches!(*committed.action, BrokerOp { .. } | Join(..) | Resolve(..)))
             && self.changes.digest() == self.leaf.header.delta
     }
 
     /// Whether applying it takes little work even if its actions are forged.
     pub(crate) fn is_routine(&self) -> bool {
         const CHECKS_MAX: usize = 2048;
-        self.changes.deeds.iter().map(|deed| deed.action.checks()).sum::<usize>() <= CHECKS_MAX
+        self.changes.actions.iter().map(|committed| committed.action.checks()).sum::<usize>() <= CHECKS_MAX
             && self.keeps_enrolments()
     }
 
@@ -116,7 +116,7 @@ impl StateDelta {
 
     /// About how much memory it takes, which for a liar's actions is many times their encoding.
     pub fn bytes(&self) -> usize {
-        let Changes { fingerprints, outcomes, runs, folds, deeds, charges } = &self.changes;
+        let Changes { fingerprints, outcomes, runs, folds, actions, charges } = &self.changes;
         let action = |CommittedAction { action, .. }: &CommittedAction| {
             size_of::<Action>() + encoded_len(action) + size_of_val(action.governance_ops())
         };
@@ -124,7 +124,7 @@ impl StateDelta {
             + size_of_val(&**runs)
             + size_of_val(&**folds)
             + size_of_val(&**charges);
-        fingerprints.bytes() + lists + size_of_val(&**deeds) + deeds.iter().map(action).sum::<usize>()
+        fingerprints.bytes() + lists + size_of_val(&**actions) + actions.iter().map(action).sum::<usize>()
     }
 
     /// The same step for a member that sends no receipts. That saves two fifths of the bytes.
@@ -233,7 +233,7 @@ impl State {
         };
         let stalled = self.table.stalled();
         let registry =
-            Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.deeds, &stalled));
+            Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.actions, &stalled));
         let mut budgets = self.budgets.after(self.elapsed_by(opening.time), &changes.charges);
         if (registry.brokers_root(), registry.budget()) != (parent.brokers, self.registry.budget()) {
             budgets = Budgets::new(&registry, budgets.debts);
@@ -267,7 +267,7 @@ impl State {
             transactions,
             load: (parent.load - parent.load / 8 + body.len / 8).max(body.len / 2),
             weight,
-            quiet: if transactions as usize > changes.deeds.len() {
+            quiet: if transactions as usize > changes.actions.len() {
                 0
             } else if registry.is_switching() {
                 1

@@ -12,7 +12,7 @@ use proofs::{Hash, Key, PeerKey, Rule, Shard, Value};
 
 use super::{Delayed, Liar, Lie, remember};
 use crate::consensus::BLOCK_GAP;
-use crate::dissemination::Sealed;
+use crate::dissemination::ShreddedPayload;
 use crate::ledger::{BLOCK_WEIGHT_MAX, FoldCertificate, Payload, weight};
 use crate::node::Effects;
 use crate::runtime::Tick;
@@ -21,7 +21,7 @@ use crate::wire::{Content, Proposal, SeatMessage};
 impl Liar {
     /// Puts a false payload in place of `sealed`, or sends one beside it. Returns the lie that was chosen.
     /// That may be an instalment, which the last portion then names as it would a true one.
-    pub(super) fn reseal(&mut self, sealed: &mut Sealed, out: &mut Effects) -> Option<Lie> {
+    pub(super) fn reseal(&mut self, sealed: &mut ShreddedPayload, out: &mut Effects) -> Option<Lie> {
         let lie = self.choose(&[
             Lie::Censor,
             Lie::TwoPayloads,
@@ -36,13 +36,13 @@ impl Liar {
             Some(self.pool.committee(sealed.round())).filter(|_| self.pool.epoch() == sealed.epoch())?;
         let honest = Some(sealed.bytes().to_vec()).filter(|bytes| !bytes.is_empty())?;
         let (secret, place) = (self.secret.clone(), (&committee, sealed.portion()));
-        let seal = |bytes| Sealed::of_portion(place, &secret, bytes, None);
+        let seal = |bytes| ShreddedPayload::of_portion(place, &secret, bytes, None);
         match lie {
             // The batchers have been told that all of their parts were taken.
             Lie::Censor => *sealed = seal(Vec::new()),
             Lie::BadCoding => {
                 let index = self.below(usize::MAX);
-                *sealed = Sealed::coded(place, &secret, honest, |shreds| {
+                *sealed = ShreddedPayload::coded(place, &secret, honest, |shreds| {
                     shreds[index % shreds.len()] = Bytes::from(vec![0xff; shreds[0].len()]);
                 });
             }
@@ -151,7 +151,7 @@ impl Liar {
                 Some(result) => folds[place] = FoldCertificate { round, result, signatures: List::default() },
                 None => folds.truncate(place + 1),
             }
-            Sealed::new(&committee, &self.secret, Payload::encode(self.federation, [], folds))
+            ShreddedPayload::new(&committee, &self.secret, Payload::encode(self.federation, [], folds))
         });
         let mut groups = <[Vec<PeerKey>; 3]>::default();
         for (nth, (member, seats)) in committee.seats_by_member().into_iter().enumerate() {

@@ -21,7 +21,7 @@ use proofs::pool::Pool;
 use proofs::table::Table;
 use proofs::transaction::Transaction;
 use proofs::{
-    Descendant, Epoch, FederationId, Genesis, Hash, Height, PeerKey, Round, SealedHeader, SecretKey,
+    ClaimedHeader, Descendant, Epoch, FederationId, Genesis, Hash, Height, PeerKey, Round, SecretKey,
 };
 
 use crate::consensus::BLOCK_GAP;
@@ -223,7 +223,7 @@ pub struct Liar {
     voting: Option<VotingSecret>,
     entropy: Hash,
     pool: Arc<Pool>,
-    tip: Option<SealedHeader>,
+    tip: Option<ClaimedHeader>,
     /// The shard table after the last block that this peer decided.
     table: Option<Table>,
     forks: VecDeque<Fork>,
@@ -404,7 +404,7 @@ impl Liar {
         let borrowed = self.tip.as_ref().map(|tip| tip.votes).filter(|_| self.below(2) == 0);
         let descendant = borrowed.map(|votes| Box::new(Descendant { votes, extends: Default::default() }));
         let Fork { step, notarized, .. } = &self.forks[fork];
-        let header = SealedHeader { leaf: step.leaf.clone(), votes: (*notarized)?, descendant };
+        let header = ClaimedHeader { leaf: step.leaf.clone(), votes: (*notarized)?, descendant };
         Some(Box::new(Advance { header, consistency: None }))
     }
 

@@ -14,11 +14,11 @@ use proofs::transaction::{SignedTransaction, Transaction};
 use proofs::{BrokerId, Epoch, FederationId, Round, Rule, Shard, Time};
 
 use super::cap::Limits;
-use super::draft::{Candidate, Draft, Source};
+use super::open_payload::{Candidate, OpenPayload, Source};
 use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
 use super::{LATE_ROUNDS, is_large};
 use crate::consensus::{Filling, Pacemaker, ROUNDS_AHEAD, SEALING_ROUNDS_MAX, Schedule, Timing};
-use crate::dissemination::{Payloads, Sealed, Supply, last_portion};
+use crate::dissemination::{Payloads, ShreddedPayload, Supply, last_portion};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
 use crate::wire::{Forecast, PARTS_MAX, Part, PayloadId, Portion, SeatMessage};
@@ -60,7 +60,7 @@ impl CheckedParts {
 /// A payload that has not been sealed yet.
 #[derive(Default)]
 struct Open {
-    draft: Draft,
+    draft: OpenPayload,
     filling: Filling,
     /// How many jobs had ended when the time came to seal it.
     due_at_job: Option<u64>,
@@ -146,14 +146,14 @@ fn may_reveal_lot(pool: &Pool, latest: &State, round: Round) -> bool {
     !(header.height.next()..=highest.plus(ROUNDS_AHEAD.into())).contains(&settings.drawing(pool.epoch()))
 }
 
-fn send_instalment(cx: &mut Context<impl Host>, committee: Committee, draft: &mut Draft) {
+fn send_instalment(cx: &mut Context<impl Host>, committee: Committee, draft: &mut OpenPayload) {
     let (portion, secret) = (Portion::Instalment(draft.instalments as u8), cx.me.secret.clone());
     let transactions = draft.take_instalment();
     cx.out.work(Urgency::Now, move || {
         let (protocol, federation) = (committee.pool().protocol(), committee.pool().federation().id);
         let bytes =
             Payload::encode_under(protocol, federation, transactions.iter().map(|each| &**each), Vec::new());
-        Sealed::of_portion((&committee, portion), &secret, bytes, None)
+        ShreddedPayload::of_portion((&committee, portion), &secret, bytes, None)
     });
 }
 
@@ -355,7 +355,7 @@ impl Builder {
                 continue;
             }
             if !may_fill(round) {
-                open.draft = Draft::default();
+                open.draft = OpenPayload::default();
             }
             // A parent whose state we lack is most likely the last round's block.
             let (latest, undecided) = match &schedule.parent {
@@ -455,7 +455,7 @@ impl Builder {
             let forecast = earliest
                 .zip(voting)
                 .map(|(earliest, voting)| Forecast { lot: voting.sign(&committee.vrf_digest()), earliest });
-            Sealed::with_forecast(&committee, &secret, last_portion(earlier, bytes), forecast)
+            ShreddedPayload::with_forecast(&committee, &secret, last_portion(earlier, bytes), forecast)
         });
     }
 }

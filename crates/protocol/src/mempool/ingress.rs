@@ -19,17 +19,17 @@ use crate::wire::Submission;
 
 /// That is 8 KiB for each of as many links as a peer takes.
 const UNCHECKED_WEIGHT_MAX: usize = 32 << 20;
-/// How long a key that has brought a forgery stays in the strangers' lane.
+/// How long a key that has brought a forgery stays in the strangers' checker.
 const DEMOTION: Duration = Duration::from_secs(60);
 
-/// Each lane has one job at a time. A forgery makes its whole job several times slower, and so slows only its own lane.
+/// Each checker has one job at a time. A forgery makes its whole job several times slower, and so slows only its own checker.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Lane {
+pub enum Checker {
     Enrolled,
     Strangers,
 }
 
-impl Lane {
+impl Checker {
     pub fn of(class: Class) -> Self {
         if class <= Class::Enrolled { Self::Enrolled } else { Self::Strangers }
     }
@@ -60,7 +60,7 @@ type Entry = fair::Entry<Payer, Unchecked>;
 
 pub struct Ingress {
     queue: fair::Queue<Class, Option<BrokerId>, PeerKey, Unchecked>,
-    /// By lane.
+    /// By checker.
     is_checking: [bool; 2],
     check_at: [Tick; 2],
     /// When each demoted key brought its forgery. Only members' and enrolled keys get in, which bounds this.
@@ -95,7 +95,7 @@ impl Ingress {
     pub fn payer(&self, now: Tick, caller: &Caller) -> Payer {
         let payer @ (class, _, key) = caller.payer();
         let has_forged = self.forgers.get(&key).is_some_and(|at| now.since(*at) < DEMOTION);
-        if has_forged && Lane::of(class) == Lane::Enrolled { demoted(payer) } else { payer }
+        if has_forged && Checker::of(class) == Checker::Enrolled { demoted(payer) } else { payer }
     }
 
     /// Returns what there is no longer room for, which may be `unchecked` itself.
@@ -119,31 +119,32 @@ impl Ingress {
         self.queue.wait_of(payer).map(|(oldest, part)| (oldest.arrived, part))
     }
 
-    fn weight_in(&self, lane: Lane) -> usize {
+    fn weight_in(&self, checker: Checker) -> usize {
         let strangers = [Class::Provisional, Class::Stranger].map(|class| self.queue.weight_of_class(&class));
         let strangers = strangers.iter().sum();
-        if lane == Lane::Strangers { strangers } else { self.queue.weight() - strangers }
+        if checker == Checker::Strangers { strangers } else { self.queue.weight() - strangers }
     }
 
     /// Starts checking signatures. They are cheaper many at a time, so jobs that are not full start `gap` apart.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, gap: Duration) {
-        for lane in [Lane::Enrolled, Lane::Strangers] {
-            let waiting = self.weight_in(lane);
-            let is_full = lane == Lane::Enrolled && waiting >= lane.job_weight();
+        for checker in [Checker::Enrolled, Checker::Strangers] {
+            let waiting = self.weight_in(checker);
+            let is_full = checker == Checker::Enrolled && waiting >= checker.job_weight();
             if waiting > 0
-                && !self.is_checking[lane as usize]
-                && (is_full || cx.is_time(self.check_at[lane as usize]))
+                && !self.is_checking[checker as usize]
+                && (is_full || cx.is_time(self.check_at[checker as usize]))
             {
-                (self.is_checking[lane as usize], self.check_at[lane as usize]) = (true, cx.now.tick + gap);
-                check(cx, self.take_job(lane));
+                (self.is_checking[checker as usize], self.check_at[checker as usize]) =
+                    (true, cx.now.tick + gap);
+                check(cx, self.take_job(checker));
             }
         }
     }
 
-    fn take_job(&mut self, lane: Lane) -> Vec<Entry> {
+    fn take_job(&mut self, checker: Checker) -> Vec<Entry> {
         let (mut job, mut weight) = (Vec::new(), 0);
-        while weight < lane.job_weight()
-            && let Some(entry) = self.queue.pop_among(|class| Lane::of(*class) == lane)
+        while weight < checker.job_weight()
+            && let Some(entry) = self.queue.pop_among(|class| Checker::of(*class) == checker)
         {
             weight += entry.weight;
             job.push(entry);
@@ -153,10 +154,10 @@ impl Ingress {
 
     pub fn verified(&mut self, now: Tick, job: &[Arrival]) {
         let (class, ..) = job.first().expect("no job is empty").payer;
-        self.is_checking[Lane::of(class) as usize] = false;
+        self.is_checking[Checker::of(class) as usize] = false;
         self.forgers.retain(|_, at| now.since(*at) < DEMOTION);
         for Arrival { payer: payer @ (.., key), transaction, .. } in job {
-            if Lane::of(class) == Lane::Enrolled
+            if Checker::of(class) == Checker::Enrolled
                 && matches!(transaction, Err((_, BadTransaction::BadSignature)))
             {
                 self.forgers.insert(*key, now);
@@ -217,8 +218,8 @@ mod tests {
         evicted.iter().all(|each| each.sender != caller.payer())
     }
 
-    fn links_of_next_job(ingress: &mut Ingress, lane: Lane) -> Vec<u8> {
-        ingress.take_job(lane).iter().map(|each| each.item.client.key.0[0]).collect()
+    fn links_of_next_job(ingress: &mut Ingress, checker: Checker) -> Vec<u8> {
+        ingress.take_job(checker).iter().map(|each| each.item.client.key.0[0]).collect()
     }
 
     #[test]
@@ -231,7 +232,7 @@ mod tests {
         assert!(!admit(&mut ingress, stranger(1), &heavy) && admit(&mut ingress, stranger(1), &light));
         assert!(admit(&mut ingress, stranger(0), &log.order(0, BrokerOp::Revoke(proofs::PeerId(0)))));
         assert!(admit(&mut ingress, enrolled(&log, 2, "b1.0"), &heavy));
-        assert_eq!(links_of_next_job(&mut ingress, Lane::Enrolled), [2]);
+        assert_eq!(links_of_next_job(&mut ingress, Checker::Enrolled), [2]);
     }
 
     #[test]
@@ -246,8 +247,8 @@ mod tests {
         assert!(admit(&mut ingress, enrolled(&log, 2, "b1.0"), &heavy));
         (3..=255).for_each(|link| _ = admit(&mut ingress, stranger(link), &heavy));
         assert!(ingress.queue.weight() <= UNCHECKED_WEIGHT_MAX);
-        assert_eq!(links_of_next_job(&mut ingress, Lane::Enrolled), [2]);
-        let next = links_of_next_job(&mut ingress, Lane::Strangers);
+        assert_eq!(links_of_next_job(&mut ingress, Checker::Enrolled), [2]);
+        let next = links_of_next_job(&mut ingress, Checker::Strangers);
         assert!(next.contains(&0) && next.contains(&1), "{next:?}");
     }
 
@@ -261,7 +262,7 @@ mod tests {
         for (link, key) in [(1, "b0.0"), (2, "b1.0")] {
             assert!(admit(&mut ingress, enrolled(&log, link, key), &booking));
         }
-        let first = &links_of_next_job(&mut ingress, Lane::Enrolled)[..3];
+        let first = &links_of_next_job(&mut ingress, Checker::Enrolled)[..3];
         assert!(first.contains(&1) && first.contains(&2), "{first:?}");
     }
 
@@ -274,9 +275,9 @@ mod tests {
         let client = Client { key: callers[0].link(), known: Height(0) };
         let transaction = Err((booking.id(), BadTransaction::BadSignature));
         ingress.verified(now, &[Arrival { payer: callers[0].payer(), client, insist: false, transaction }]);
-        assert_eq!(links_of_next_job(&mut ingress, Lane::Enrolled), [3]);
-        assert_eq!(links_of_next_job(&mut ingress, Lane::Strangers), [1, 2]);
-        let are_demoted = |at| callers.map(|it| Lane::of(ingress.payer(at, &it).0) == Lane::Strangers);
+        assert_eq!(links_of_next_job(&mut ingress, Checker::Enrolled), [3]);
+        assert_eq!(links_of_next_job(&mut ingress, Checker::Strangers), [1, 2]);
+        let are_demoted = |at| callers.map(|it| Checker::of(ingress.payer(at, &it).0) == Checker::Strangers);
         assert_eq!([now, now + DEMOTION].map(are_demoted), [[true, true, false], [false; 3]]);
     }
 

@@ -9,7 +9,7 @@ use proofs::transaction::{BadTransaction, Transaction};
 use super::account::{Account, Purpose};
 use super::batcher::{Batcher, OwnPart};
 use super::clients::{Client, Refusal, busy, turn_back};
-use super::ingress::{Arrival, Ingress, Lane, Unchecked, carrying_weight};
+use super::ingress::{Arrival, Checker, Ingress, Unchecked, carrying_weight};
 use super::proxy::{Proxy, open_pools};
 use super::{Host, PART_WEIGHT, RecentOutcomes};
 use crate::consensus::Schedule;
@@ -54,7 +54,7 @@ fn role_for(cx: &Context<impl Host>, link: &PeerKey) -> Option<Role> {
 
 /// Strangers can fill their own share at will, so that says nothing of the federation's load.
 fn no_room_for(class: Class) -> Rejection {
-    if Lane::of(class) == Lane::Strangers { Rejection::Crowded } else { busy(Duration::ZERO) }
+    if Checker::of(class) == Checker::Strangers { Rejection::Crowded } else { busy(Duration::ZERO) }
 }
 
 /// A member's link is not held back, since it carries votes, and the transactions of honest clients beside a flood.

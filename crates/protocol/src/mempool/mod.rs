@@ -15,9 +15,9 @@ mod builder;
 mod cap;
 mod clients;
 mod delays;
-mod draft;
 mod ingress;
 mod intake;
+mod open_payload;
 mod outcomes;
 mod proxy;
 mod record;
@@ -31,7 +31,7 @@ pub(crate) use self::ingress::Arrival;
 pub(crate) use self::intake::Mempool;
 pub(crate) use self::outcomes::RecentOutcomes;
 pub(crate) use self::proxy::draw_batcher;
-use crate::dissemination::Sealed;
+use crate::dissemination::ShreddedPayload;
 use crate::runtime::RoleHost;
 
 /// A part stops growing at this weight, so that a leader can check the first while the next is on its way.
@@ -45,7 +45,10 @@ const QUEUE_WEIGHT: usize = 2 << 20;
 pub(crate) const BEHIND_BLOCKS_MAX: u64 = 8;
 
 /// A host that takes the results of the mempool's jobs.
-pub(crate) trait Host: RoleHost<Done: From<Vec<Arrival>> + From<CheckedParts> + From<Sealed>> {}
+pub(crate) trait Host:
+    RoleHost<Done: From<Vec<Arrival>> + From<CheckedParts> + From<ShreddedPayload>>
+{
+}
 
 /// A leader keeps a large transaction that came late for this many rounds, in which it leads again. Its batcher waits as long.
 const LATE_ROUNDS: u32 = 2 * proofs::pool::LEADERS as u32;

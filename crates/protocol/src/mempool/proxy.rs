@@ -15,7 +15,7 @@ use proofs::codec::{List, encoded_len};
 use proofs::outcome::OutcomeProof;
 use proofs::pool::Pool;
 use proofs::transaction::{BadTransaction, SignedTransaction, Transaction, TransactionId};
-use proofs::{BrokerId, Epoch, Height, PeerKey, SealedHeader};
+use proofs::{BrokerId, ClaimedHeader, Epoch, Height, PeerKey};
 use smallvec::SmallVec;
 
 use super::backlog::MISSES_MAX;
@@ -76,7 +76,7 @@ pub struct Proxy {
     /// The next message for each batcher, and its bytes.
     unsent: BTreeMap<PeerKey, (Vec<Submission>, usize)>,
     /// Receipts that await their block. They are unchecked, so no batcher's may displace those of one that has fewer.
-    early: fair::Queue<(), (), PeerKey, (SealedHeader, OutcomeProof)>,
+    early: fair::Queue<(), (), PeerKey, (ClaimedHeader, OutcomeProof)>,
     swept: Height,
     delays: Delays<(Class, Option<BrokerId>), PeerKey>,
 }
@@ -225,7 +225,7 @@ impl Proxy {
         &mut self,
         cx: &mut Context<impl Host>,
         from: PeerKey,
-        sealed: &SealedHeader,
+        sealed: &ClaimedHeader,
         proof: &OutcomeProof,
     ) {
         let is_owed = |id| self.forwarded.get(id).is_some_and(|each| each.holders.contains(&from));
@@ -240,7 +240,7 @@ impl Proxy {
         &mut self,
         cx: &mut Context<impl Host>,
         from: PeerKey,
-        sealed: SealedHeader,
+        sealed: ClaimedHeader,
         proof: &OutcomeProof,
     ) {
         let header = cx.chain.check(&sealed);

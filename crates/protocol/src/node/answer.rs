@@ -9,11 +9,11 @@ use proofs::registry::{Predecessor, Registry, RegistryProof, Topic};
 use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
 use super::Context;
-use super::place::{Place, STALE_BLOCKS};
+use super::own_entry::{OwnEntry, STALE_BLOCKS};
 use crate::mempool::Client;
 use crate::recent::{Recent, advance};
 use crate::seat::Seat;
-use crate::wire::keeper::Feed;
+use crate::wire::keeper::ShardUpdate;
 use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query};
 use crate::{Stored, VoteChecker};
 
@@ -27,7 +27,7 @@ fn message(id: AskId, reply: Reply) -> Message {
     Message::Answer { id, advance, answer }
 }
 
-pub fn answer(cx: &mut Context, (seat, place): (&Seat, &Place), asker: Client, id: AskId, query: Query) {
+pub fn answer(cx: &mut Context, (seat, place): (&Seat, &OwnEntry), asker: Client, id: AskId, query: Query) {
     let tip = cx.chain.tip().height;
     let query = match query {
         Query::Next if tip.since(asker.known) <= FAR_BLOCKS => Query::Headers { from: asker.known.next() },
@@ -109,7 +109,7 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, query: &Query) -> Optio
         Query::Fitness => Answer::Fitness { clock: cx.now.wall, may_vote: seat.may_vote() },
         Query::Feed { height, ref shards } => {
             let state = Some(seat.state()).filter(|state| state.id.height == height);
-            let entries = || state.map(|state| Feed::new(&state.table, &Runs::new(), shards));
+            let entries = || state.map(|state| ShardUpdate::new(&state.table, &Runs::new(), shards));
             let Some(feed) = seat.feeder().block(height, shards).or_else(entries) else {
                 return Some(Err(Cannot::NotHeld));
             };

@@ -48,7 +48,7 @@ pub struct Forwarder {
     /// When each keeper that has yet to answer was asked. Another may have answered the read meanwhile.
     asked: BTreeMap<(AskId, PeerKey), Tick>,
     ranking: Ranking,
-    budget: Budget,
+    budget: ReadQuota,
     /// A leaky bucket of reads, which is empty at this time.
     idle_at: Tick,
     /// No timer ends before this.
@@ -70,7 +70,7 @@ struct Pending {
 
 /// The bytes that each broker's reads have cost in the present second.
 #[derive(Default)]
-struct Budget {
+struct ReadQuota {
     second: u64,
     total: usize,
     spent: BTreeMap<Option<BrokerId>, usize>,
@@ -80,7 +80,7 @@ fn is_within_share(own: usize, total: usize, limit: usize) -> bool {
     total < limit / 2 || (total < limit && own < limit / BROKER_SHARES)
 }
 
-impl Budget {
+impl ReadQuota {
     /// Charges `broker`, unless it has had its share.
     fn spend(&mut self, now: Tick, broker: Option<BrokerId>, bytes: usize) -> bool {
         if self.second != now.0.as_secs() {

@@ -12,7 +12,7 @@ use proofs::transaction::{Offer, SignedTransaction, Transaction};
 use proofs::{Hash, Height, PeerKey, Protocol, Rule, Shard};
 
 use super::Context;
-use super::place::Place;
+use super::own_entry::OwnEntry;
 use crate::keeper;
 use crate::runtime::{Effect, Enrolled};
 use crate::wire::{Message, Submission};
@@ -61,7 +61,7 @@ impl Herald {
         self.filled.extend(shards);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, place: &Place) {
+    pub fn advance(&mut self, cx: &mut Context, place: &OwnEntry) {
         let Some(enrolled) = place.enrolled.as_deref().filter(|_| !cx.chain.is_joining) else { return };
         let (tip, entry) = (cx.chain.tip().height, &enrolled.entry);
         if self.looked_at.replace((tip, entry.changed)) == Some((tip, entry.changed))
@@ -118,7 +118,7 @@ impl Herald {
 
     /// Brokers take turns, and then so do a broker's peers, of whom only the first need be heard. A broker with no
     /// stake signs too, since a verifier counts the stake that it had in an older table.
-    fn cosign(&mut self, cx: &mut Context, place: &Place, enrolled: &Enrolled) -> Option<()> {
+    fn cosign(&mut self, cx: &mut Context, place: &OwnEntry, enrolled: &Enrolled) -> Option<()> {
         let (settings, tip) = (cx.federation().settings, cx.chain.tip().height);
         let (period, height) = (settings.checkpoint_blocks(), settings.checkpoint_by(tip));
         if self.checkpoint.0 != height {
@@ -145,7 +145,7 @@ impl Said {
         self.1 == 0 || tip.since(self.0) >= REPEAT_BLOCKS
     }
 
-    fn say(&mut self, cx: &mut Context, place: &Place, action: Option<Action>) {
+    fn say(&mut self, cx: &mut Context, place: &OwnEntry, action: Option<Action>) {
         let tip = cx.chain.tip().height;
         let Some(action) = action else { return self.1 = 0 };
         if !self.may_repeat(tip) {
@@ -157,7 +157,7 @@ impl Said {
 }
 
 /// Signs `action` and sends it on its way, as it has been `tries` times before.
-pub fn tell(cx: &mut Context, place: &Place, action: Action, tries: u32) {
+pub fn tell(cx: &mut Context, place: &OwnEntry, action: Action, tries: u32) {
     let tip = cx.chain.tip().height;
     let nonce = (u128::from(cx.random()) << 64 | u128::from(cx.random())).to_le_bytes();
     let Ok(signed) = Offer::to_act(nonce, tip, action).sign(cx.federation().id, &cx.me.secret) else {

@@ -12,7 +12,7 @@ use proofs::pool::{MemberId, Pool, Roster};
 use proofs::registry::Presence;
 use proofs::seats::Seats;
 use proofs::settings::Settings;
-use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerId, PeerKey, SealedHeader};
+use proofs::{CertifiedHeader, ClaimedHeader, Epoch, Height, Leaf, PeerId, PeerKey};
 
 use super::pruner::Pruner;
 use super::rebuild::Rebuilder;
@@ -194,7 +194,7 @@ impl Mender {
         &mut self,
         cx: &mut Context,
         from: PeerKey,
-        headers: Vec<SealedHeader>,
+        headers: Vec<ClaimedHeader>,
     ) -> Option<()> {
         let first = headers.first()?.leaf.header.height;
         self.next.filter(|next| *next == first && !self.is_scanning)?;

@@ -10,7 +10,7 @@ mod herald;
 mod joiner;
 mod manifests;
 mod mend;
-mod place;
+mod own_entry;
 mod pruner;
 mod rebuild;
 mod replay;
@@ -32,7 +32,7 @@ use self::herald::Herald;
 use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
 use self::manifests::Manifests;
 use self::mend::{MEND_ASK, Mender};
-use self::place::{PLACE_ASK, Place};
+use self::own_entry::{OwnEntry, PLACE_ASK};
 use self::pruner::Pruner;
 use self::rebuild::Rebuilder;
 use self::replay::Replayer;
@@ -129,7 +129,7 @@ finished! {
     Seat(seat::Done),
     Seat(Vec<mempool::Arrival>),
     Seat(mempool::CheckedParts),
-    Seat(dissemination::Sealed),
+    Seat(dissemination::ShreddedPayload),
     Seat(dissemination::Rebuilt),
     Seat(dissemination::CheckedFold),
     Seat(fresh::CountedIndex),
@@ -196,7 +196,7 @@ struct Roles {
     unopened: Unopened,
     warmer: Warmer,
     joiner: Joiner,
-    place: Place,
+    place: OwnEntry,
     herald: Herald,
     forwarder: Forwarder,
     keeper_dialer: KeeperDialer,
@@ -248,7 +248,7 @@ impl Node {
                 unopened: Unopened::default(),
                 warmer: Warmer::default(),
                 joiner: Joiner::default(),
-                place: Place::default(),
+                place: OwnEntry::default(),
                 herald: Herald::default(),
                 forwarder: Forwarder::default(),
                 keeper_dialer: KeeperDialer::default(),
@@ -295,7 +295,7 @@ impl Node {
                 failure: self.roles.archivist.failure(),
             },
             seems_revoked: self.roles.place.seems_revoked(),
-            registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(place::STALE_BLOCKS)))
+            registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(own_entry::STALE_BLOCKS)))
                 .map(|state| state.registry.clone()),
             closed_at: self.roles.place.closed_at,
             outdated: self.chain.latest_pool().check_known().err().or(self.chain.unknown_ahead),
@@ -514,7 +514,7 @@ impl Roles {
         if std::mem::replace(&mut self.keeper_epoch, pool.epoch()) != pool.epoch() {
             cx.out.push(Effect::Keeper(keeper::Input::Pool(pool.clone())));
         }
-        let state = self.seat.fresh_state(cx.chain.tip().height.minus(place::STALE_BLOCKS));
+        let state = self.seat.fresh_state(cx.chain.tip().height.minus(own_entry::STALE_BLOCKS));
         self.place.advance(cx, state, self.seat.fresh_height());
         self.herald.advance(cx, &self.place);
         if has_moved {

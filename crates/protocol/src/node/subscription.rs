@@ -11,16 +11,16 @@
 use std::time::Duration;
 
 use proofs::pool::{FEEDING_SEATS, Pool};
-use proofs::{BareHeader, CertifiedHeader, Epoch, Height, PeerId, PeerKey, SealedHeader};
+use proofs::{BareHeader, CertifiedHeader, ClaimedHeader, Epoch, Height, PeerId, PeerKey};
 
 use super::Context;
-use super::place::Place;
+use super::own_entry::OwnEntry;
 use super::unopened::Fed;
 use crate::consensus::BLOCK_GAP;
 use crate::keeper::{self, FEED_BLOCKS, REMINDER_GAP, crew_of};
 use crate::runtime::{Effect, Tick, ms};
 use crate::wire::Message;
-use crate::wire::keeper::{Feed, FeedRequest, SUBSCRIPTION_LASTS};
+use crate::wire::keeper::{FeedRequest, SUBSCRIPTION_LASTS, ShardUpdate};
 
 /// How long a peer stays subscribed after its keeper last wanted the newest block.
 const WANTED_FOR: Duration = REMINDER_GAP.saturating_mul(4);
@@ -70,12 +70,12 @@ struct Asked {
 }
 
 /// The pool and our number, if we must ask for our blocks.
-fn large_pool<'a>(cx: &'a Context, place: &Place) -> Option<(&'a std::sync::Arc<Pool>, PeerId)> {
+fn large_pool<'a>(cx: &'a Context, place: &OwnEntry) -> Option<(&'a std::sync::Arc<Pool>, PeerId)> {
     let pool = cx.chain.pool(cx.chain.epoch()).filter(|pool| pool.is_large() && !cx.chain.is_joining)?;
     Some((pool, place.enrolled.as_ref()?.id))
 }
 
-fn is_outside(cx: &Context, place: &Place) -> bool {
+fn is_outside(cx: &Context, place: &OwnEntry) -> bool {
     large_pool(cx, place).is_some_and(|(pool, _)| pool.find(&cx.me.key).is_none())
 }
 
@@ -90,20 +90,20 @@ impl Subscription {
     }
 
     /// The keeper waits for the newest block.
-    pub fn open(&mut self, cx: &Context, place: &Place) {
+    pub fn open(&mut self, cx: &Context, place: &OwnEntry) {
         self.want(cx.now.tick);
         let is_behind = self.is_resting && is_outside(cx, place);
         self.open_by.get_or_insert(cx.now.tick + PATIENCE * is_behind.into());
     }
 
     /// Whether headers may yet come by backlog, so that there is no need to ask around for them.
-    pub fn is_hopeful(&self, cx: &Context, place: &Place) -> bool {
+    pub fn is_hopeful(&self, cx: &Context, place: &OwnEntry) -> bool {
         let has_given_up = self.asked.get(SOURCES - 1).is_some_and(|last| cx.now.tick >= last.at + PATIENCE);
         is_outside(cx, place) && !has_given_up && !cx.chain.is_time_for_pool(cx.chain.tip().height)
     }
 
     /// `will_follow` says that our seat is about to follow the state, and `is_fed` that some feeds wait unopened.
-    pub fn advance(&mut self, cx: &mut Context, place: &Place, will_follow: bool, is_fed: bool) {
+    pub fn advance(&mut self, cx: &mut Context, place: &OwnEntry, will_follow: bool, is_fed: bool) {
         let is_outside = is_outside(cx, place);
         let is_awaited = place.is_front || cx.now.tick < self.wanted_until || is_outside && will_follow;
         let large = large_pool(cx, place).map(|(pool, id)| (pool.clone(), id));
@@ -224,18 +224,18 @@ impl Subscription {
     pub fn handle_backlog(
         &mut self,
         cx: &mut Context,
-        place: &mut Place,
+        place: &mut OwnEntry,
         from: PeerKey,
-        (mut headers, feed, changed): (Vec<BareHeader>, Feed, Height),
+        (mut headers, feed, changed): (Vec<BareHeader>, ShardUpdate, Height),
     ) -> Option<()> {
         let nth = self.asked.iter().rposition(|asked| asked.member == Some(from))?;
         self.asked[nth].member = None;
         let tip = cx.chain.tip().clone();
         headers.retain(|(header, ..)| header.height > tip.height);
-        let headers = Vec::from_iter(SealedHeader::following(tip.leaf().after(), headers));
+        let headers = Vec::from_iter(ClaimedHeader::following(tip.leaf().after(), headers));
         if let Some(header) = headers.last().cloned() {
             let pool = cx.chain.pool(cx.chain.epoch()).filter(|_| !cx.chain.has_forged(&from))?;
-            let Ok(headers) = SealedHeader::verify_newest(headers, pool) else {
+            let Ok(headers) = ClaimedHeader::verify_newest(headers, pool) else {
                 cx.chain.note_forger(from);
                 return None;
             };

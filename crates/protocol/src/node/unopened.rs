@@ -9,13 +9,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofs::{Height, PeerKey, SealedHeader};
+use proofs::{ClaimedHeader, Height, PeerKey};
 
 use super::Context;
-use super::place::Place;
+use super::own_entry::OwnEntry;
 use crate::keeper::{self, FEED_BLOCKS};
 use crate::runtime::{Effect, ms};
-use crate::wire::keeper::Feed;
+use crate::wire::keeper::ShardUpdate;
 
 /// Feeds wait until the tip has stood still for between three quarters of this and all of it, so that peers which
 /// share a machine do not check together. Much longer, and the peer's status would call the log stuck.
@@ -26,9 +26,9 @@ const BYTES_MAX: usize = 32 << 20;
 /// What a seat sent for one block.
 pub struct Fed {
     pub from: PeerKey,
-    pub header: SealedHeader,
+    pub header: ClaimedHeader,
     /// `None` once the keeper has it.
-    pub feed: Option<Feed>,
+    pub feed: Option<ShardUpdate>,
     /// When that seat says that our place in the registry last changed.
     pub changed: Height,
 }
@@ -45,13 +45,14 @@ impl Unopened {
     }
 
     /// `is_urgent` says that our seat has a use for the header.
-    pub fn receive(&mut self, cx: &mut Context, place: &mut Place, fed: Fed, is_urgent: bool) {
+    pub fn receive(&mut self, cx: &mut Context, place: &mut OwnEntry, fed: Fed, is_urgent: bool) {
         let (header, tip) = (&fed.header.leaf.header, cx.chain.tip());
         let (height, ahead) = (header.height, header.height.since(tip.height));
         if ahead == 0 || cx.chain.has_forged(&fed.from) {
             return fed.pass_on(cx, place);
         }
-        let bytes: usize = self.fed.values().chain([&fed]).flat_map(|each| &each.feed).map(Feed::bytes).sum();
+        let bytes: usize =
+            self.fed.values().chain([&fed]).flat_map(|each| &each.feed).map(ShardUpdate::bytes).sum();
         let is_routine = ahead <= FEED_BLOCKS
             && bytes <= BYTES_MAX
             && !self.fed.contains_key(&height)
@@ -70,7 +71,7 @@ impl Unopened {
         self.fed.insert(height, fed);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, place: &mut Place) {
+    pub fn advance(&mut self, cx: &mut Context, place: &mut OwnEntry) {
         let tip = cx.chain.tip().height;
         for (_, fed) in self.fed.extract_if(..=tip, |_, _| true) {
             fed.pass_on(cx, place);
@@ -87,7 +88,7 @@ impl Unopened {
     }
 
     /// Extends the chain as far as the feeds follow on from it, and asks one member for the headers after that.
-    pub fn open(&mut self, cx: &mut Context, place: &mut Place) {
+    pub fn open(&mut self, cx: &mut Context, place: &mut OwnEntry) {
         let fed = std::mem::take(&mut self.fed);
         let (mut parent, mut chained) = (cx.chain.tip().id(), Vec::new());
         for Fed { header, .. } in fed.values().filter(|fed| fed.height() > cx.chain.tip().height) {
@@ -98,7 +99,7 @@ impl Unopened {
             chained.push(header.clone());
         }
         while let (Some(newest), Some(pool)) = (chained.last(), cx.chain.pool(cx.chain.epoch())) {
-            if let Ok(headers) = SealedHeader::verify_newest(chained.clone(), pool) {
+            if let Ok(headers) = ClaimedHeader::verify_newest(chained.clone(), pool) {
                 headers.into_iter().for_each(|each| cx.chain.extend(cx.now.tick, each, cx.out));
                 break;
             }
@@ -121,7 +122,7 @@ impl Fed {
         self.header.leaf.header.height
     }
 
-    fn pass_to_keeper(&mut self, cx: &mut Context, place: &mut Place) {
+    fn pass_to_keeper(&mut self, cx: &mut Context, place: &mut OwnEntry) {
         let (from, height) = (self.from, self.height());
         if let Some(feed) = self.feed.take().filter(|_| place.is_news(cx, from, height)) {
             cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
@@ -129,7 +130,7 @@ impl Fed {
     }
 
     /// Hands over all but the header.
-    pub fn pass_on(mut self, cx: &mut Context, place: &mut Place) {
+    pub fn pass_on(mut self, cx: &mut Context, place: &mut OwnEntry) {
         self.pass_to_keeper(cx, place);
         place.fed(cx, self.from, self.height(), self.changed);
     }

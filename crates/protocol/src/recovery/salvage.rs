@@ -11,11 +11,11 @@ use proofs::pool::Roster;
 use proofs::registry::LAST_BLOCKS_MAX;
 use proofs::tree::BadRows;
 use proofs::{
-    CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
+    CertifiedHeader, ClaimedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SecretKey, Shard,
 };
 
 use crate::archive::{Inventory, pieces_at};
-use crate::ledger::{Snapshot, State, StateDelta};
+use crate::ledger::{State, StateDelta, StateTransfer};
 use crate::storage::{AbstainReason, Record};
 use crate::{Stored, keeper};
 
@@ -28,10 +28,10 @@ pub struct Salvage {
     signature: Signature,
     pub tip: Leaf,
     /// The last few, those that name their pools, and those by which the tip proves these. Their votes may not have been checked.
-    pub(super) headers: Vec<SealedHeader>,
+    pub(super) headers: Vec<ClaimedHeader>,
     pub(super) rosters: Vec<Roster>,
     /// The last certified state that it holds, and the steps beyond that.
-    pub(super) snapshot: Snapshot,
+    pub(super) snapshot: StateTransfer,
     pub(super) steps: Vec<Arc<StateDelta>>,
     pub(super) certificates: Vec<Aggregate>,
     /// Of those blocks, and of any that the last recovery handed on. One block may have several.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use proofs::certificate::{Certificate, VoteKind};
 use proofs::pool::{Pool, Roster};
-use proofs::{CertifiedHeader, Contact, Epoch, Height, PeerKey, SealedHeader};
+use proofs::{CertifiedHeader, ClaimedHeader, Contact, Epoch, Height, PeerKey};
 
 use super::effect::{Disk, Effect, Effects, Host, Urgency};
 use super::time::{Tick, ms};
@@ -151,7 +151,7 @@ impl Chain {
     }
 
     /// The header at the height of `sealed`, with true votes. Our own copy comes first, since that costs no pairing.
-    pub fn check(&self, sealed: &SealedHeader) -> Option<CertifiedHeader> {
+    pub fn check(&self, sealed: &ClaimedHeader) -> Option<CertifiedHeader> {
         let own = self.recent.get(sealed.leaf.header.height).filter(|header| header.is_sealed()).cloned();
         own.or_else(|| sealed.clone().verify(self.pool(sealed.leaf.header.epoch)?).ok())
     }
@@ -331,7 +331,7 @@ impl Chain {
         &mut self,
         now: Tick,
         from: PeerKey,
-        sealed: SealedHeader,
+        sealed: ClaimedHeader,
         out: &mut Effects<impl Host>,
     ) {
         let (height, next) = (sealed.leaf.header.height, self.tip().height.next());
@@ -399,7 +399,7 @@ impl Chain {
         &mut self,
         now: Tick,
         from: PeerKey,
-        mut headers: Vec<SealedHeader>,
+        mut headers: Vec<ClaimedHeader>,
         out: &mut Effects<impl Host<Done: From<Verified>>>,
     ) {
         let Some(pool) = self.pool(self.epoch()).cloned() else { return };
@@ -420,7 +420,7 @@ impl Chain {
         // Others turn to members for headers, and receipts carry them, so those peers check the votes of all.
         let is_member = pool.find(&self.me).is_some() || self.is_batcher(&self.me);
         out.work(Urgency::Now, move || {
-            let at_once = (!is_member).then(|| SealedHeader::verify_newest(headers.clone(), &pool).ok());
+            let at_once = (!is_member).then(|| ClaimedHeader::verify_newest(headers.clone(), &pool).ok());
             let each = || headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect();
             Verified(from, at_once.flatten().unwrap_or_else(each))
         });

@@ -18,7 +18,7 @@ use super::early_deltas::EarlyDeltas;
 use super::transfer::Transfer;
 use super::{Done, Host};
 use crate::consensus::{Pacemaker, Schedule};
-use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, StateDelta};
+use crate::ledger::{Block, Gap, Patch, Sources, State, StateDelta, StateTransfer};
 use crate::runtime::{Context, Disk, Tick, Urgency, ms};
 use crate::storage::Record;
 use crate::wire::SeatMessage;
@@ -295,7 +295,12 @@ impl Blocks {
         }
     }
 
-    pub fn handle_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
+    pub fn handle_snapshot(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        snapshot: Box<StateTransfer>,
+    ) {
         self.transfer.handle_snapshot(cx, from, snapshot);
     }
 

@@ -2,7 +2,7 @@
 
 use proofs::certificate::VoteKind;
 use proofs::log::{ConsistencyProof, Subtree};
-use proofs::{CertifiedHeader, SealedHeader};
+use proofs::{CertifiedHeader, ClaimedHeader};
 
 use super::epoch_state::EpochState;
 use super::{Held, Host};
@@ -29,7 +29,7 @@ pub fn seal(cx: &mut Context<impl Host>, held: &Held, duty: &EpochState) -> Opti
             None => {
                 if let Some(votes) = duty.deferred.votes_for(id, |from| duty.forgers.contains(from)) {
                     // The path leads from parent to child, and ends at a block that is certified.
-                    let claim = SealedHeader { leaf: step.leaf.clone(), votes, descendant: None };
+                    let claim = ClaimedHeader { leaf: step.leaf.clone(), votes, descendant: None };
                     unchecked.push(claim.vouched(id).ok()?);
                     continue;
                 }

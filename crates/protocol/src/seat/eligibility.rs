@@ -13,7 +13,7 @@ use proofs::outcome::OutcomeProof;
 use proofs::pool::MemberId;
 use proofs::seats::SEATS;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
-use proofs::{Epoch, Height, Round, SealedHeader};
+use proofs::{ClaimedHeader, Epoch, Height, Round};
 
 use super::epoch_state::EpochState;
 use super::wal::Wal;
@@ -134,7 +134,7 @@ impl Heartbeat {
     pub fn handle_receipts(
         &mut self,
         cx: &Context<impl Host>,
-        header: SealedHeader,
+        header: ClaimedHeader,
         outcomes: &OutcomeProof,
     ) -> Option<VoteEligibility> {
         let id = self.signed.as_ref()?.id();

@@ -49,7 +49,7 @@ pub struct EpochState {
     pub payloads: Payloads,
     pub deferred: Deferred,
     pub speculation: Speculation,
-    turn: Turn,
+    turn: RoundActions,
     proposals: BTreeMap<Round, Proposed>,
     /// What each round's collectors say that they have decided, if we lead the round after.
     announced: BTreeMap<(Round, MemberId), (BlockId, Box<Leaf>)>,
@@ -65,7 +65,7 @@ pub struct EpochState {
 
 /// What we have done in the present round.
 #[derive(Default)]
-struct Turn {
+struct RoundActions {
     /// The block whose state the schedule has as the parent, and since when.
     parent: Option<(Notarized, Tick)>,
     /// The block by whose date the round is timed, and that date. Both may be known before that state is here.
@@ -82,10 +82,10 @@ struct Turn {
     asks_in_vain: u32,
 }
 
-fn begin(now: Tick, committee: Committee, me: MemberId, held: &Held) -> (Schedule, Turn) {
+fn begin(now: Tick, committee: Committee, me: MemberId, held: &Held) -> (Schedule, RoundActions) {
     let schedule = Schedule::new(committee, me, &held.blocks.tip, held.pacemaker.enter(now));
     let (resend_at, ask_at) = (held.pacemaker.first_resend_at(now), now + BLOCK_GAP * 2 / 5);
-    (schedule, Turn { resend_at, ask_at, ..Turn::default() })
+    (schedule, RoundActions { resend_at, ask_at, ..RoundActions::default() })
 }
 
 impl EpochState {

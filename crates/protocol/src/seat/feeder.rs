@@ -20,7 +20,7 @@ use super::Host;
 use crate::keeper::{self, FEED_BLOCKS, FETCHED_BLOCKS, HEIGHTS_SERVED};
 use crate::ledger::{Block, State};
 use crate::runtime::{Context, Effect, Tick, ms};
-use crate::wire::keeper::{Feed, FeedRequest, SUBSCRIPTION_LASTS, Segment};
+use crate::wire::keeper::{FeedRequest, SUBSCRIPTION_LASTS, Segment, ShardUpdate};
 use crate::wire::{ANSWERED_HEADERS_MAX, Message};
 
 /// How many blocks a small pool keeps for keepers that missed their feed. One that no one asks finds out late.
@@ -102,7 +102,7 @@ impl Feeder {
         for seat in committee.seats_of(pool.find(&cx.me.key)?).iter() {
             // It may be awake, and know no one who is left to ask. A link takes little from a stranger, so it gets no runs.
             if let Some((_, entry)) = called.filter(|(caller, _)| *caller == seat) {
-                send(cx, &cx.chain.tip().clone(), registry, entry, Feed::default());
+                send(cx, &cx.chain.tip().clone(), registry, entry, ShardUpdate::default());
             }
             let fed: Vec<_> = if pool.is_large() {
                 let subscribers = self.subscribers.get(&seat).into_iter().flatten();
@@ -114,7 +114,7 @@ impl Feeder {
                 let shards = &entry.held();
                 // Members get their headers from the collectors, and those on duty have the rows too.
                 if !pool.find(&peer.key).is_some_and(|member| shards.is_empty() || committee.has(member)) {
-                    send(cx, header, registry, entry, Feed::new(table, runs, shards));
+                    send(cx, header, registry, entry, ShardUpdate::new(table, runs, shards));
                 }
             }
         }
@@ -126,13 +126,13 @@ impl Feeder {
         let (Source { table, decided }, header) = (self.sources.get(&height)?, cx.chain.recent.get(height)?);
         let (registry, runs) = decided.as_ref()?;
         let entry = entry_of(registry, peer)?;
-        send(cx, &header.clone(), registry, entry, Feed::new(table, runs, &entry.held()))
+        send(cx, &header.clone(), registry, entry, ShardUpdate::new(table, runs, &entry.held()))
     }
 
     /// The entries of `shards` at `height`, with that block's runs if we have them.
-    pub fn block(&self, height: Height, shards: &[Shard]) -> Option<Feed> {
+    pub fn block(&self, height: Height, shards: &[Shard]) -> Option<ShardUpdate> {
         let Source { table, decided } = self.sources.get(&height)?;
-        Some(Feed::new(table, decided.as_ref().map_or(&Runs::new(), |(_, runs)| runs), shards))
+        Some(ShardUpdate::new(table, decided.as_ref().map_or(&Runs::new(), |(_, runs)| runs), shards))
     }
 
     /// Answers [`crate::wire::Query::Segments`]. Entries are added only for the shards whose segments lack theirs.
@@ -142,7 +142,7 @@ impl Feeder {
         (after, height): (Height, Height),
         shards: &[Shard],
         with_entries: bool,
-    ) -> Option<Feed> {
+    ) -> Option<ShardUpdate> {
         let (entry, last) = (entry_of(self.registry.as_ref()?, asker)?, self.sources.get(&height)?);
         let shards =
             &BTreeSet::from_iter(shards) & &BTreeSet::from_iter(entry.shards.iter().chain(&entry.leaving));
@@ -161,7 +161,10 @@ impl Feeder {
             }
             unproved.extend((!is_proved).then_some(shard));
         }
-        Some(Feed { segments: List::first_of(segments), ..Feed::new(&last.table, &Runs::new(), &unproved) })
+        Some(ShardUpdate {
+            segments: List::first_of(segments),
+            ..ShardUpdate::new(&last.table, &Runs::new(), &unproved)
+        })
     }
 
     /// Our runs of `shard` between two heights, in groups that have none missing, each with the link before it.
@@ -236,7 +239,7 @@ impl Feeder {
         };
         let Some((headers, feed)) = (if after < newest { backlog() } else { Some(Default::default()) })
         else {
-            return send(cx, &cx.chain.tip().clone(), registry, entry, Feed::default());
+            return send(cx, &cx.chain.tip().clone(), registry, entry, ShardUpdate::default());
         };
         cx.out.send(asker, Message::Backlog { headers, feed, changed: registry.place_changed(entry) });
         Some(())
@@ -249,7 +252,7 @@ fn send(
     header: &CertifiedHeader,
     registry: &Registry,
     entry: &Entry,
-    feed: Feed,
+    feed: ShardUpdate,
 ) -> Option<()> {
     let header = header.is_sealed().then(|| Box::new(header.sealed().clone()))?;
     cx.out.push(Effect::Learn(entry.peer.contact()?));

@@ -35,7 +35,7 @@ use proofs::caller::Caller;
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
 use proofs::transaction::{Transaction, TransactionId, WINDOW_BLOCKS};
-use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
+use proofs::{BlockId, CertifiedHeader, ClaimedHeader, Epoch, Genesis, Height, PeerKey, Round};
 pub use status::SeatStatus;
 pub use work::Work;
 
@@ -47,7 +47,7 @@ use self::folds::Folds;
 use self::prelude::Prelude;
 use self::wal::Wal;
 use crate::consensus::Pacemaker;
-use crate::dissemination::{self, CheckedFold, Rebuilt, Sealed};
+use crate::dissemination::{self, CheckedFold, Rebuilt, ShreddedPayload};
 use crate::fresh::{CountedIndex, Prover};
 use crate::keeper;
 use crate::ledger::{Block, State};
@@ -80,7 +80,7 @@ pub(crate) trait Host:
 pub(crate) enum Done {
     Verified(Vec<Arrival>),
     Parts(CheckedParts),
-    Sealed(Box<Sealed>),
+    Sealed(Box<ShreddedPayload>),
     Rebuilt(Rebuilt),
     Fold(Box<CheckedFold>),
     Decided(Box<decision::Decided>),
@@ -104,7 +104,7 @@ macro_rules! done {
 done!(
     Verified(Vec<Arrival>),
     Parts(CheckedParts),
-    Sealed(Sealed),
+    Sealed(ShreddedPayload),
     Rebuilt(Rebuilt),
     Fold(CheckedFold),
     Indexed(CountedIndex)
@@ -328,7 +328,7 @@ impl Seat {
         &mut self,
         cx: &mut Context<impl Host>,
         from: PeerKey,
-        header: SealedHeader,
+        header: ClaimedHeader,
         outcomes: &OutcomeProof,
     ) {
         self.mempool.proxy.handle_receipts(cx, from, &header, outcomes);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use proofs::{Height, PeerKey};
 
 use super::Host;
-use crate::ledger::{Gap, Patch, Snapshot, State};
+use crate::ledger::{Gap, Patch, State, StateTransfer};
 use crate::runtime::{Context, Tick, ms};
 use crate::wire::SeatMessage;
 
@@ -18,7 +18,7 @@ const PATIENCE_MAX: Duration = ms(30_000);
 #[derive(Default)]
 pub struct Transfer {
     /// A snapshot that waits for the chain to have its header, who sent it, and how long it took to come.
-    unchecked: Option<(Box<Snapshot>, Option<PeerKey>, Duration)>,
+    unchecked: Option<(Box<StateTransfer>, Option<PeerKey>, Duration)>,
     checked: Option<Checked>,
     /// Members that have not answered, and when each was last asked. A question is good for one answer.
     awaited: BTreeMap<(PeerKey, Answer), Tick>,
@@ -36,7 +36,7 @@ enum Answer {
 
 /// A true snapshot, and what it still lacks.
 struct Checked {
-    snapshot: Box<Snapshot>,
+    snapshot: Box<StateTransfer>,
     gap: Option<Gap>,
     grew_at: Tick,
     /// Whether it may be too old for anyone to have the rest, so that a fresh one is asked for.
@@ -45,11 +45,16 @@ struct Checked {
 
 impl Transfer {
     /// Takes a snapshot from our own WAL.
-    pub fn recover(&mut self, snapshot: Box<Snapshot>) {
+    pub fn recover(&mut self, snapshot: Box<StateTransfer>) {
         self.unchecked = Some((snapshot, None, Duration::ZERO));
     }
 
-    pub fn handle_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
+    pub fn handle_snapshot(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        snapshot: Box<StateTransfer>,
+    ) {
         let Some(asked_at) = self.awaited.remove(&(from, Answer::Snapshot)) else { return };
         if snapshot.height() > cx.chain.tip().height {
             cx.catch_up(from);

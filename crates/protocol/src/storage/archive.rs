@@ -21,7 +21,7 @@ pub struct Volume {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
-pub enum Page {
+pub enum Segment {
     Manifest,
     /// The stripe that starts with this item.
     Stripe(u32),
@@ -36,7 +36,7 @@ pub trait Disk: Send + Sync {
     fn vaults(&self) -> Vec<Shard>;
     fn volumes(&self, vault: Shard, only: Option<Bundle>) -> Vec<Volume>;
 
-    fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>>;
+    fn read(&self, volume: Volume, page: Segment) -> Option<Vec<u8>>;
     /// How many reads of this peer's pieces or headers have given nothing because of an error, so far.
     fn failed_reads(&self) -> u64 {
         0
@@ -47,7 +47,7 @@ pub trait Disk: Send + Sync {
     fn take_suspects(&self) -> Vec<Volume> {
         Vec::new()
     }
-    fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()>;
+    fn write(&self, volume: Volume, page: Segment, bytes: Vec<u8>) -> io::Result<()>;
     fn sync(&self, volume: Volume) -> io::Result<()>;
     fn remove(&self, volume: Volume) -> io::Result<()>;
 }

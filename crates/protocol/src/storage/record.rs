@@ -11,11 +11,11 @@ use proofs::certificate::{Aggregate, Evidence, Statement};
 use proofs::pieces::Share;
 use proofs::pool::{Pool, Roster};
 use proofs::registry::PreRecoveryEpochs;
-use proofs::{BlockId, CertifiedHeader, Epoch, Federation, Genesis, Height, Leaf, SealedHeader};
+use proofs::{BlockId, CertifiedHeader, ClaimedHeader, Epoch, Federation, Genesis, Height, Leaf};
 
 use super::archive;
 use super::resume::AbstainReason;
-use crate::ledger::{Snapshot, StateDelta};
+use crate::ledger::{StateDelta, StateTransfer};
 
 /// At how many heights a readable header is looked for. Each checkpoint sync that was cut short may take a thousand of
 /// them.
@@ -28,7 +28,7 @@ pub enum Record {
     Complete,
     Vote(Statement),
     Certificate(Aggregate),
-    Snapshot(Box<Snapshot>),
+    Snapshot(Box<StateTransfer>),
     StateDelta(Arc<StateDelta>),
     Evidence(Box<Evidence>),
     /// Takes back an earlier `Complete`.
@@ -50,13 +50,13 @@ impl Record {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum BlockStoreItem {
     /// Headers are persisted in order of height. A peer that skips ahead leaves a gap, which it may fill later.
-    Header(Box<SealedHeader>),
+    Header(Box<ClaimedHeader>),
     /// An epoch's roster is persisted before its headers are.
     Roster(Box<Roster>),
     /// Our pieces of a block that we voted for. A height can have several blocks, until one is certified.
     Share(Box<Leaf>, Share),
     /// In place of a `Header`: one that is saved, with votes that have not been checked.
-    UncheckedHeader(Box<SealedHeader>),
+    UncheckedHeader(Box<ClaimedHeader>),
 }
 
 impl From<&CertifiedHeader> for BlockStoreItem {
@@ -79,7 +79,7 @@ pub trait BlockStore: Send + Sync {
     }
     fn certified(&self, height: Height) -> Option<CertifiedHeader>;
     /// The same header as it was persisted, whether or not its votes were checked.
-    fn header(&self, height: Height) -> Option<SealedHeader> {
+    fn header(&self, height: Height) -> Option<ClaimedHeader> {
         self.certified(height).as_ref().map(CertifiedHeader::claim)
     }
     fn roster(&self, epoch: Epoch) -> Option<Roster>;
@@ -107,7 +107,7 @@ pub trait BlockStore: Send + Sync {
         }
     }
     /// Earlier states of the ledger that the disk holds outside the WAL, in no order. This may be slow.
-    fn spare_snapshots(&self) -> Vec<Snapshot> {
+    fn spare_snapshots(&self) -> Vec<StateTransfer> {
         Vec::new()
     }
     /// What this peer had in the federations that this one was recovered from. It is only read.

@@ -14,7 +14,7 @@ use proofs::pool::Roster;
 use proofs::read_index::ReadIndex;
 use proofs::registry::{Bundle, RegistryProof, Topic};
 use proofs::transaction::TransactionId;
-use proofs::{BlockId, Contact, Epoch, Hash, Height, Leaf, SealedHeader, Shard, Shards, Time};
+use proofs::{BlockId, ClaimedHeader, Contact, Epoch, Hash, Height, Leaf, Shard, Shards, Time};
 
 use super::forward::Forward;
 use super::{archive, keeper};
@@ -130,7 +130,7 @@ impl Query {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Header,
-    Headers(List<SealedHeader, ANSWERED_HEADERS_MAX>),
+    Headers(List<ClaimedHeader, ANSWERED_HEADERS_MAX>),
     Roster(Box<Roster>),
     Consistency(ConsistencyProof),
     /// It is as of the header at this height.
@@ -139,7 +139,7 @@ pub enum Answer {
     Outcome(Search),
     Feed {
         height: Height,
-        feed: keeper::Feed,
+        feed: keeper::ShardUpdate,
     },
     Keeper(keeper::Answer),
     /// Ask someone else.
@@ -184,7 +184,7 @@ pub enum Cannot {
 /// A header, and what moves a client to it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Advance {
-    pub header: SealedHeader,
+    pub header: ClaimedHeader,
     /// Ties the header to the log at the client's `known` height, whichever is the later. There is none if
     /// the two are the same or adjacent, since a leaf carries its parent's root, or if the peer cannot tell.
     pub consistency: Option<(Height, ConsistencyProof)>,

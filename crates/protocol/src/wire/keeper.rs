@@ -203,7 +203,7 @@ pub const SUBSCRIPTION_LASTS: Duration = Duration::from_secs(12);
 
 /// Some shards' entries and runs. None is believed until a certified header proves it.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Feed {
+pub struct ShardUpdate {
     /// All at one height, each with that block's run if it had one and the sender has it.
     pub(crate) entries: List<(EntryProof, Option<Run>), { Shards::COUNT_MAX }>,
     /// Runs up to that height.
@@ -218,7 +218,7 @@ pub(crate) struct Segment {
     pub proof: EntryProof,
 }
 
-impl Feed {
+impl ShardUpdate {
     /// `runs` may be empty: a keeper can tell from an entry what it lacks, and gets that from its fellows.
     pub fn new(table: &Table, runs: &Runs, shards: &[Shard]) -> Self {
         let entry = |shard: &Shard| Some((table.prove(*shard)?, runs.get(shard).cloned()));

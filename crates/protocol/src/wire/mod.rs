@@ -18,7 +18,7 @@ use proofs::outcome::OutcomeProof;
 use proofs::pass::Pass;
 use proofs::registry::{EnrolmentProof, Invitation};
 use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
-use proofs::{BareHeader, Height, SealedHeader, Shard, Shards};
+use proofs::{BareHeader, ClaimedHeader, Height, Shard, Shards};
 
 pub use self::allowance::{Allowance, LoadReport, Service, Window};
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Query};
@@ -59,8 +59,8 @@ pub enum Message {
     Rejection(List<(TransactionId, Rejection), MESSAGE_TRANSACTIONS_MAX>),
     /// From a seat on duty to the peers that it feeds, once a block is certified.
     Feed {
-        header: Box<SealedHeader>,
-        feed: keeper::Feed,
+        header: Box<ClaimedHeader>,
+        feed: keeper::ShardUpdate,
         /// When that peer's place in the registry last changed. It is only a hint to ask.
         changed: Height,
     },
@@ -91,7 +91,7 @@ pub enum Message {
     /// vouches for. `feed` is as of that one, with the runs of the blocks that the sender decided.
     Backlog {
         headers: List<BareHeader, ANSWERED_HEADERS_MAX>,
-        feed: keeper::Feed,
+        feed: keeper::ShardUpdate,
         changed: Height,
     },
 }

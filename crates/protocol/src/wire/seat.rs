@@ -16,7 +16,7 @@ use super::fresh::{NonceRoots, RootsTaken};
 use super::mempool::{Part, Taken};
 use super::shred::{PayloadId, Portion, Shred};
 use crate::agreement::Notarized;
-use crate::ledger::{FoldCertificate, Gap, Patch, Snapshot, StateDelta};
+use crate::ledger::{FoldCertificate, Gap, Patch, StateDelta, StateTransfer};
 use crate::storage::AbstainReason;
 
 /// What members of the pool say to each other.
@@ -65,7 +65,7 @@ pub enum SeatMessage {
     Certificates(List<Aggregate, 255>),
     /// From a seat on duty to its crewmates, or in answer to `WantDeltas`.
     StateDelta(Arc<StateDelta>),
-    Snapshot(Box<Snapshot>),
+    Snapshot(Box<StateTransfer>),
     /// The blocks after height `after` that lead to `to`, or a snapshot in place of the older ones.
     WantDeltas {
         after: Height,

@@ -3,7 +3,7 @@
 use harborline_protocol::keeper::{Disk, Input};
 use harborline_protocol::runtime::Origin;
 use harborline_protocol::wire;
-use harborline_protocol::wire::keeper::{Answer, At, Feed, Query};
+use harborline_protocol::wire::keeper::{Answer, At, Query, ShardUpdate};
 use harborline_protocol::wire::{AskId, Cannot, Message};
 use proofs::body::Runs;
 use proofs::codec::List;
@@ -216,7 +216,7 @@ fn a_false_feed_changes_nothing() {
     for table in
         [before.advance(height, Cadence::every(FOLD_PERIOD), &[run.summary()], &[]), world.table().clone()]
     {
-        let feed = Feed::new(&table, &Runs::from([(shard, run.clone())]), &[shard]);
+        let feed = ShardUpdate::new(&table, &Runs::from([(shard, run.clone())]), &[shard]);
         world.give(0, Input::Fed { from: SEAT, height, feed });
         world.assert_right(0);
     }
@@ -278,7 +278,7 @@ fn strangers_cannot_crowd_out_a_feed_that_comes_before_its_header() {
     let (header, table, runs) = world.blocks[5].clone();
     let mut late = World::new(1, Vec::new());
     late.traffic(4);
-    let (height, feed) = (header.height, |shards| Feed::new(&table, &runs, shards));
+    let (height, feed) = (header.height, |shards| ShardUpdate::new(&table, &runs, shards));
     late.give(0, Input::Fed { from: SEAT, height, feed: feed(&[Shard(0), Shard(1)]) });
     for stranger in 0..32 {
         let answer = wire::Answer::Feed { height, feed: feed(&[]) };
@@ -297,7 +297,7 @@ fn a_read_at_a_height_that_is_held_has_no_newer_certificate_checked() {
     world.machines[0].is_put_off = true;
     world.traffic(1);
     let (header, table, runs) = world.blocks[5].clone();
-    let (height, feed) = (header.height, Feed::new(&table, &runs, &[Shard(0), Shard(1)]));
+    let (height, feed) = (header.height, ShardUpdate::new(&table, &runs, &[Shard(0), Shard(1)]));
     world.give(0, Input::Fed { from: SEAT, height, feed });
     let held = height.previous();
     for (at, openings) in [(At::Preferably(held), 0), (At::Exactly(held), 0), (At::AtLeast(held), 1)] {

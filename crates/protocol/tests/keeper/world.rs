@@ -5,10 +5,12 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use harborline_protocol::keeper::{self, Change, Disk, Effect, Input, Job, Keeper, Lane, Mark, MemoryDisk};
+use harborline_protocol::keeper::{
+    self, Change, Disk, Effect, Input, Job, Keeper, MemoryDisk, RowsLabel, Worker,
+};
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire;
-use harborline_protocol::wire::keeper::{At, Feed};
+use harborline_protocol::wire::keeper::{At, ShardUpdate};
 use harborline_protocol::wire::{Advance, Answer, AskId, Cannot, Message, Query, SeatMessage};
 use proofs::Leaf;
 use proofs::bls::VotingSecret;
@@ -23,8 +25,8 @@ use proofs::settings::Settings;
 use proofs::table::{Cadence, Table};
 use proofs::tree::{BadRows, Rows};
 use proofs::{
-    BrokerId, CertifiedHeader, Contact, Genesis, Header, Height, Key, PeerId, PeerKey, Position,
-    SealedHeader, Shard, Shards, Time, Writer,
+    BrokerId, CertifiedHeader, ClaimedHeader, Contact, Genesis, Header, Height, Key, PeerId, PeerKey,
+    Position, Shard, Shards, Time, Writer,
 };
 
 pub const SEAT: PeerKey = PeerKey([200; 32]);
@@ -80,7 +82,7 @@ impl Disk for TestDisk {
         self.memory.shards()
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows> {
+    fn marked(&self, shard: Shard) -> Result<Option<(RowsLabel, Vec<Run>)>, BadRows> {
         self.memory.marked(shard)
     }
 
@@ -201,7 +203,7 @@ impl World {
     pub fn start(&mut self, index: usize) {
         self.stop(index);
         let machine = &mut self.machines[index];
-        machine.keeper = Some(Keeper::new(&self.genesis, peer(index), Lane::ONLY, machine.disk.clone()));
+        machine.keeper = Some(Keeper::new(&self.genesis, peer(index), Worker::ONLY, machine.disk.clone()));
         self.inputs.push_back((index, Input::Certified(self.blocks[self.blocks.len() - 1].0.clone())));
         self.assign(index, &[Shard(0), Shard(1)]);
     }
@@ -273,14 +275,14 @@ impl World {
                 self.folds.push(FoldResult { tree: self.forged_tree.unwrap_or(result.tree), ..result });
             }
             (SEAT, Message::Ask { id, query: Query::Feed { height, shards }, .. }) => {
-                let feed = Feed::new(&self.blocks[height.0 as usize].1, &Runs::new(), &shards);
+                let feed = ShardUpdate::new(&self.blocks[height.0 as usize].1, &Runs::new(), &shards);
                 let message = Message::Answer { id, advance: None, answer: Answer::Feed { height, feed } };
                 self.inputs.push_back((from, Input::Received(Origin::of(SEAT), message)));
             }
             // There is no archive here, so the blocks are all that there is to fall back on.
             (_, Message::Restore(..)) => {}
             (_, message) => {
-                assert_eq!(Lane::of(&message, self.table().shards(), 1), Some(0));
+                assert_eq!(Worker::of(&message, self.table().shards(), 1), Some(0));
                 if let Message::Ask { query: Query::Keeper(query), .. } = &message {
                     use wire::keeper::Query::{Chunk, ChunkSince};
                     match query {
@@ -339,12 +341,15 @@ impl World {
         let parent = &self.blocks[self.blocks.len() - 1].0;
         let header = Header { height, table: table.root(), ..parent.header().clone() };
         let leaf = Leaf { header, before: parent.leaf().after() };
-        let header = CertifiedHeader::trust(SealedHeader { leaf, ..parent.sealed().clone() });
+        let header = CertifiedHeader::trust(ClaimedHeader { leaf, ..parent.sealed().clone() });
         self.blocks.push((header.clone(), table.clone(), runs.clone()));
 
         for index in 0..self.machines.len() {
-            let fed =
-                Input::Fed { from: SEAT, height, feed: Feed::new(&table, &runs, &[Shard(0), Shard(1)]) };
+            let fed = Input::Fed {
+                from: SEAT,
+                height,
+                feed: ShardUpdate::new(&table, &runs, &[Shard(0), Shard(1)]),
+            };
             let (certified, ran) = (
                 Input::Certified(header.clone()),
                 Input::Ran { height, table: table.clone(), runs: runs.clone() },
@@ -365,7 +370,7 @@ impl World {
     pub fn open(&mut self, index: usize, after: Height) {
         let blocks = self.blocks[after.next().0 as usize..].to_vec();
         for (header, table, runs) in &blocks {
-            let feed = Feed::new(table, runs, &[Shard(0), Shard(1)]);
+            let feed = ShardUpdate::new(table, runs, &[Shard(0), Shard(1)]);
             self.give(index, Input::Fed { from: SEAT, height: header.height, feed });
         }
         for (mut header, ..) in blocks {

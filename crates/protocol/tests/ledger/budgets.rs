@@ -1,11 +1,11 @@
 //! Brokers' budgets of weight, and the cap on weight that no broker pays for.
 
 use fixtures::{Draft, Log, found, secret, settings};
-use harborline_protocol::ledger::{Payload, Snapshot, StateDelta, UNPAID_WEIGHT_MAX, weight};
+use harborline_protocol::ledger::{Payload, StateDelta, StateTransfer, UNPAID_WEIGHT_MAX, weight};
 use proofs::codec::{decode, encode};
 use proofs::outcome::Verdict;
 use proofs::registry::{Action, BrokerOp, Budget, GovernanceOp, Refusal};
-use proofs::transaction::{Admissible, Batch, SignedTransaction, Transaction};
+use proofs::transaction::{Admissible, DecodedBatch, SignedTransaction, Transaction};
 use proofs::{BrokerId, Hash, Height};
 
 use crate::{COMMITTED, refused, winners};
@@ -112,7 +112,8 @@ fn a_forgery_does_not_survive_the_trimming_of_its_payload() {
     let forged = Transaction::new(id, real.signer(), &log.draft(0, "dock/a=2").offer, real.signature());
     let (forged, padding) =
         (Admissible::check(id, forged.unwrap()).unwrap(), heavy(&log, "nobody", "dock", 40));
-    let batch = Batch::decode(Batch::encode(id, padding.iter().map(|each| &**each).chain([&forged])));
+    let batch =
+        DecodedBatch::decode(DecodedBatch::encode(id, padding.iter().map(|each| &**each).chain([&forged])));
     let payload = Payload::unchecked(id, batch.unwrap(), Vec::new()).unwrap();
     assert_eq!(log.tip.decide(&pool, &opening, &payload).block.state.header().transactions, 0);
 }
@@ -123,7 +124,7 @@ fn a_trimmed_block_owes_nothing_to_a_compressor_and_is_decided_alike_from_its_ow
     let log = Log::default();
     let (id, (pool, opening)) = (log.genesis.id(), log.opening());
     let decide = |bytes| {
-        let payload = Payload::unchecked(id, Batch::decode(bytes).unwrap(), Vec::new()).unwrap();
+        let payload = Payload::unchecked(id, DecodedBatch::decode(bytes).unwrap(), Vec::new()).unwrap();
         log.tip.decide(&pool, &opening, &payload).block.state
     };
     let sign = |len| log.sign(0, &format!("dock/a={}", "x".repeat(len)));
@@ -133,11 +134,11 @@ fn a_trimmed_block_owes_nothing_to_a_compressor_and_is_decided_alike_from_its_ow
         draft.sign()
     };
     let (kept, padding) = (sign(16_000), Vec::from_iter((0..40).map(early)));
-    let trimmed = decide(Batch::encode(id, padding.iter().chain([&kept]).map(|each| &**each)));
+    let trimmed = decide(DecodedBatch::encode(id, padding.iter().chain([&kept]).map(|each| &**each)));
     assert!(trimmed.header().body.len > 16_000);
-    assert_eq!(trimmed.id, decide(Batch::encode_canonical(id, [&*kept])).id);
+    assert_eq!(trimmed.id, decide(DecodedBatch::encode_canonical(id, [&*kept])).id);
     for signed in (1..600).map(sign) {
-        let batch = Batch::decode(Batch::encode_canonical(id, [&*signed])).unwrap();
+        let batch = DecodedBatch::decode(DecodedBatch::encode_canonical(id, [&*signed])).unwrap();
         assert_eq!(batch.admit(id).unwrap()[0].id(), signed.id());
     }
 }
@@ -191,7 +192,7 @@ fn budgets_survive_deltas_snapshots_and_epochs_and_their_terms_a_recovery() {
     for height in 2..=log.tip.id.height.0 {
         let step: StateDelta = decode(&encode(&log.block(height).step.without_outcomes())).unwrap();
         let applied = state.apply(log.pool(height), &step).unwrap().state;
-        let snapshot: Snapshot = decode(&encode(&applied.snapshot())).unwrap();
+        let snapshot: StateTransfer = decode(&encode(&applied.snapshot())).unwrap();
         state = snapshot.verify(log.genesis.federation(), &log.certified(height)).unwrap().into();
     }
     assert_eq!(state.budgets.left(BrokerId(0)), log.tip.budgets.left(BrokerId(0)));

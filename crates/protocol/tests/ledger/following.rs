@@ -1,7 +1,7 @@
 //! Folds, steps and snapshots give the state that deciding gave, or nothing.
 
 use fixtures::{Log, broker, damaged, found, peer};
-use harborline_protocol::ledger::{Gap, Snapshot, Sources, State, StateDelta};
+use harborline_protocol::ledger::{Gap, Sources, State, StateDelta, StateTransfer};
 use proofs::codec::{decode, encode};
 use proofs::genesis::Founding;
 use proofs::registry::{GovernanceOp, Peer, Registry};
@@ -77,7 +77,7 @@ fn a_changed_byte_in_a_step_is_rejected_or_gives_the_same_state() {
 fn a_snapshot_lets_a_newcomer_decide_the_same_block() {
     for height in [3, 4, 8, 9] {
         let mut log = Log::busy(height);
-        let snapshot: Snapshot = decode(&encode(&log.tip.snapshot())).unwrap();
+        let snapshot: StateTransfer = decode(&encode(&log.tip.snapshot())).unwrap();
         assert!(snapshot.clone().verify(log.genesis.federation(), &log.certified(height - 1)).is_err());
         let state = snapshot.verify(log.genesis.federation(), &log.certified(height)).unwrap();
 
@@ -150,7 +150,7 @@ fn a_large_window_and_both_registries_travel_in_small_parts_while_the_log_moves_
     sources.push(&log.tip);
 
     let (truth, header) = (log.tip.clone(), log.certified(65));
-    let mut snapshot: Snapshot = decode(&encode(&sources.first_part(&truth, Height(0)))).unwrap();
+    let mut snapshot: StateTransfer = decode(&encode(&sources.first_part(&truth, Height(0)))).unwrap();
     assert!(snapshot.is_of(&header) && encode(&snapshot).len() < 8 << 20);
     let mut gaps = Vec::new();
     while let Some(gap) = snapshot.gap() {
@@ -191,7 +191,7 @@ fn a_replay_passes_only_the_verdicts_that_the_rules_give() {
     other.submit(other.sign(0, "dock/b:=first"));
     let late = log.draft(1, "dock/a:=second").read_at(0).sign();
     let batches = [log.batch(std::slice::from_ref(&late))];
-    let batch = proofs::transaction::Batch::encode(log.genesis.id(), [&*late]);
+    let batch = proofs::transaction::DecodedBatch::encode(log.genesis.id(), [&*late]);
     let body = proofs::body::Body { batch, ..Default::default() };
     // The other log has no conflict to find, so its block is what seats that ignored the window would certify.
     let replay = |decider: &Log| {

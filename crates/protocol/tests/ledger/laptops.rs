@@ -3,13 +3,13 @@
 use fixtures::{Log, card, found, secret, settings};
 use proofs::codec::{decode, encode};
 use proofs::outcome::Verdict;
-use proofs::registry::{Action, BrokerOp, Invitation, Refusal, Rollout, Terms};
+use proofs::registry::{Action, BrokerOp, Invitation, InvitationRights, Refusal, Rollout};
 use proofs::{BrokerId, PeerId, Protocol, Time};
 
 use crate::{COMMITTED, refused, winners};
 
 fn invitation(log: &Log, broker: u32, peers: u16) -> Invitation {
-    let terms = Terms {
+    let terms = InvitationRights {
         broker: BrokerId(broker),
         key: secret("code").peer_key(),
         expires: Time(u64::MAX),
@@ -81,7 +81,7 @@ fn a_laptop_is_drawn_only_if_it_is_told_to_vote_or_its_broker_has_no_regular_vot
 /// An invitation of broker 1's, whose key is that of `name`.
 fn named(log: &Log, name: &str, peers: u16) -> (Invitation, BrokerOp) {
     let Invitation { terms, rollout, .. } = invitation(log, 1, peers);
-    let terms = Terms { key: secret(name).peer_key(), ..terms };
+    let terms = InvitationRights { key: secret(name).peer_key(), ..terms };
     let listing = BrokerOp::Invite(proofs::registry::ListedInvitation { terms, rollout });
     (terms.sign_for(rollout, log.genesis.id(), &secret("b1")), listing)
 }

@@ -7,22 +7,22 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use fixtures::{Draft, Log, broker, found, secret, settings, voting};
-use harborline_protocol::ledger::{Snapshot, State, StateDelta};
+use harborline_protocol::ledger::{State, StateDelta, StateTransfer};
 use proofs::bls::{BlsSignature, VotingSecret};
 use proofs::certificate::{Aggregate, Statement, VoteKind};
 use proofs::codec::{List, decode, encode};
 use proofs::genesis::Founding;
 use proofs::pool::Pool;
 use proofs::registry::{
-    Action, Applicant, Beginning, Broker, BrokerOp, Card, Dropped, EpochSet, GovernanceOp, Lacks, Namespace,
-    NewRoot, Predecessor, Presence, Registry, Report, Resolution, Sharing, Terms, Topic, Voter,
+    Action, Applicant, Beginning, Broker, BrokerOp, Card, Dropped, EpochSet, GovernanceOp, InvitationRights,
+    Lacks, Namespace, NewRoot, Predecessor, Presence, Registry, Report, Resolution, Sharing, Topic, Voter,
     cosigned_digest,
 };
 use proofs::seats::{SEATS, Seats};
 use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{
-    Address, BrokerId, CertifiedHeader, Epoch, Genesis, Hash, Height, PeerId, PeerKey, SealedHeader,
+    Address, BrokerId, CertifiedHeader, ClaimedHeader, Epoch, Genesis, Hash, Height, PeerId, PeerKey,
     SecretKey, Shard, Shards, Time, Writer,
 };
 
@@ -273,7 +273,7 @@ impl Story<'_> {
             6 => {
                 let (key, expires) = (self.any_key(), Time(dice.about(tip.time.0 + 5000)));
                 let (may_write, may_vote) = (dice.one_in(2), !dice.one_in(4));
-                let terms = Terms { broker, key: key.peer_key(), expires, may_write, may_vote };
+                let terms = InvitationRights { broker, key: key.peer_key(), expires, may_write, may_vote };
                 let invitation = terms.sign(self.log.genesis.id(), self.root(broker));
                 (key, Action::Join(invitation, self.card(broker, self.any_key())))
             }
@@ -323,7 +323,7 @@ impl Story<'_> {
 
             let state = follower.apply(&pool, &step).unwrap().state;
             let header = CertifiedHeader::vouched(state.leaf.clone(), state.id).unwrap();
-            let snapshot: Snapshot = decode(&encode(&state.snapshot())).unwrap();
+            let snapshot: StateTransfer = decode(&encode(&state.snapshot())).unwrap();
             follower = Arc::new(snapshot.verify(pool.federation(), &header).unwrap());
             self.look_up(&follower);
             if header.height == pool.federation().settings.closing(header.epoch) {
@@ -376,7 +376,7 @@ impl Story<'_> {
         let votes = Vec::from_iter(committee.members().into_iter().filter_map(sign));
         if let Some(votes) = Aggregate::of(statement, &committee, &votes) {
             let is_quorum = votes.seats.is_quorum();
-            let sealed = SealedHeader { leaf: state.leaf.clone(), votes, descendant: None };
+            let sealed = ClaimedHeader { leaf: state.leaf.clone(), votes, descendant: None };
             assert_eq!(sealed.verify(pool).is_ok(), is_quorum);
         }
     }

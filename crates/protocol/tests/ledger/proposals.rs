@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use fixtures::{Log, applicant, found, found_on, secret, settings};
-use harborline_protocol::ledger::{Opening, Snapshot};
+use harborline_protocol::ledger::{Opening, StateTransfer};
 use proofs::codec::{List, decode, encode};
 use proofs::outcome::Verdict;
 use proofs::registry::GovernanceOp::{Admit, Declare, Remove, Stake};
@@ -65,7 +65,7 @@ fn three_thousand_brokers_approve_several_resolutions_in_their_own_time() {
 
     // A member that restarts from a stored state, and only follows deltas, gets the same block.
     let height = log.tip.id.height.0;
-    let stored: Snapshot = decode(&encode(&log.block(height - 1).state.snapshot())).unwrap();
+    let stored: StateTransfer = decode(&encode(&log.block(height - 1).state.snapshot())).unwrap();
     let parent = stored.verify(log.genesis.federation(), &log.certified(height - 1)).unwrap();
     assert_eq!(parent.apply(log.pool(height), &log.block(height).step).unwrap().state.id, log.tip.id);
     assert_eq!(give(&mut log, 1, BrokerOp::Approve(1)), refused(Refusal::NotOpen));

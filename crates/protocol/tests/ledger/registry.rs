@@ -5,7 +5,8 @@ use std::time::Duration;
 use fixtures::{Log, broker, card, found, secret, settings};
 use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{
-    Action, Applicant, BrokerOp, GovernanceOp, Namespace, NewRoot, Refusal, Sharing, Terms, Topic, Voter,
+    Action, Applicant, BrokerOp, GovernanceOp, InvitationRights, Namespace, NewRoot, Refusal, Sharing, Topic,
+    Voter,
 };
 use proofs::transaction::{BadTransaction, SignedTransaction};
 use proofs::{BrokerId, PeerId, Shard};
@@ -99,7 +100,7 @@ fn an_invitation_works_once_until_it_expires_and_with_its_own_rights() {
     let expires = log.tip.header().time + Duration::from_secs(2);
     let join = |log: &Log, code: &str, root: &str, name: &str, may_vote| {
         let key = secret(code).peer_key();
-        let terms = Terms { broker: BrokerId(1), key, expires, may_write: false, may_vote };
+        let terms = InvitationRights { broker: BrokerId(1), key, expires, may_write: false, may_vote };
         log.act(code, Action::Join(terms.sign(log.genesis.id(), &secret(root)), card(&log.genesis, 1, name)))
     };
     assert_eq!(log.submit(join(&log, "code", "b2", "ann", true)), refused(Refusal::NotRoot));
@@ -153,15 +154,20 @@ fn steps_bodies_and_snapshots_all_give_the_same_registry() {
     let mut pieces = proofs::pieces::Gathered::new(ran.block.state.header().body);
     pieces.add(ran.coded.share((0..50).collect())).unwrap();
     let body: proofs::body::Body = proofs::codec::decode(&pieces.rebuild().unwrap()).unwrap();
-    let replayed =
-        parent.registry.next(settings(), &parent.leaf, opening.time, &body.deeds().collect::<Vec<_>>(), &[]);
+    let replayed = parent.registry.next(
+        settings(),
+        &parent.leaf,
+        opening.time,
+        &body.actions().collect::<Vec<_>>(),
+        &[],
+    );
     assert_eq!(parent.apply(&pool, &ran.block.step).unwrap().state.id, ran.block.state.id);
     log.push(ran.block);
     assert_eq!(replayed.root(), log.tip.header().registry);
 
     // This one is taken while the last epoch's registry is still frozen for the draw.
     let sent = proofs::codec::encode(&log.tip.snapshot());
-    let snapshot: harborline_protocol::ledger::Snapshot = proofs::codec::decode(&sent).unwrap();
+    let snapshot: harborline_protocol::ledger::StateTransfer = proofs::codec::decode(&sent).unwrap();
     let mut state =
         std::sync::Arc::new(snapshot.verify(log.genesis.federation(), &log.certified(9)).unwrap());
     log.idle(8);
@@ -172,7 +178,7 @@ fn steps_bodies_and_snapshots_all_give_the_same_registry() {
     let part = proofs::codec::encode(&log.tip.registry.registry_proof(Topic::Brokers));
     let sent = proofs::codec::encode(&log.tip.snapshot());
     let at = sent.windows(whole.len()).position(|window| window == whole).unwrap();
-    let hollow: harborline_protocol::ledger::Snapshot =
+    let hollow: harborline_protocol::ledger::StateTransfer =
         proofs::codec::decode(&[&sent[..at], &part, &sent[at + whole.len()..]].concat()).unwrap();
     assert!(hollow.verify(log.genesis.federation(), &log.certified(17)).is_err());
 }

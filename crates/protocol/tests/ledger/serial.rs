@@ -27,7 +27,7 @@ fn any_key(dice: &mut Dice) -> String {
 fn coming_row(log: &Log, dice: &mut Dice) -> Key {
     let (claims, mut keys) = (any_claims(dice), Vec::new());
     let position = Position { height: log.tip.id.height.next(), index: dice.below(2) as u32 };
-    let grants = claims.takes.iter().map(|_| proofs::claims::Grant::new(0, 0)).collect();
+    let grants = claims.takes.iter().map(|_| proofs::claims::Award::new(0, 0)).collect();
     Commit { claims: &claims, grants, signer: BrokerId(0), position, stamp: stamp(log) }
         .rows(|key, _| keys.push(str::from_utf8(key).unwrap().parse().unwrap()));
     keys.swap_remove(dice.below(keys.len() as u64) as usize)

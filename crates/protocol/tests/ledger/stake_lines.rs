@@ -50,7 +50,7 @@ fn a_registry_that_is_rebuilt_from_its_rows_has_the_same_successor() {
             outcomes.sort_by_key(|outcome| outcome.index);
             let committed = outcomes.iter().filter(|outcome| Some(outcome.verdict) == COMMITTED);
             let actions = Vec::from_iter(
-                committed.filter_map(|it| said.iter().find(|each| each.id() == it.id)?.deed()),
+                committed.filter_map(|it| said.iter().find(|each| each.id() == it.id)?.committed_action()),
             );
             let (cold, time) =
                 (decode::<Registry>(&encode(&*parent.registry)).unwrap(), block.state.header().time);

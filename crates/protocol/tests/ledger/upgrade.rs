@@ -49,7 +49,7 @@ fn once_all_are_ready_the_next_draw_switches_and_header_pool_and_registry_agree(
 
         // A member that restarts from a stored state, or that only follows deltas, gets the same block.
         let stored = proofs::codec::encode(&log.block(height - 1).state.snapshot());
-        let stored: harborline_protocol::ledger::Snapshot = proofs::codec::decode(&stored).unwrap();
+        let stored: harborline_protocol::ledger::StateTransfer = proofs::codec::decode(&stored).unwrap();
         let parent = stored.verify(log.genesis.federation(), &log.certified(height - 1)).unwrap();
         assert_eq!(parent.apply(pool, &log.block(height).step).unwrap().state.id, state.id);
     }

@@ -9,8 +9,8 @@ use proofs::codec::{List, decode, encode};
 use proofs::outcome::{Denial, Verdict};
 use proofs::read::{ChangesProof, HistoryProof, HolderProof, KnownRuns, ListProof, ReadProof, Watched};
 use proofs::registry::{
-    Action, BrokerOp, Card, EpochSet, GovernanceOp, Namespace, Registry, Report, Resolution, Sharing, Terms,
-    Topic, Voter, cosigned_digest,
+    Action, BrokerOp, Card, EpochSet, GovernanceOp, InvitationRights, Namespace, Registry, Report,
+    Resolution, Sharing, Topic, Voter, cosigned_digest,
 };
 use proofs::row::Row;
 use proofs::settings::Settings;
@@ -178,7 +178,13 @@ impl World {
                 let name = format!("code{}", self.dice.below(9));
                 let expires = self.dice.pick(&[Time(0), Time(u64::MAX), Time(tip.header().time.0 + 900)]);
                 let (may_write, may_vote) = (!self.dice.one_in(4), !self.dice.one_in(4));
-                let terms = Terms { broker: id, key: secret(&name).peer_key(), expires, may_write, may_vote };
+                let terms = InvitationRights {
+                    broker: id,
+                    key: secret(&name).peer_key(),
+                    expires,
+                    may_write,
+                    may_vote,
+                };
                 (name, Action::Join(terms.sign(federation, &secret(&root)), self.card(id)))
             }
             7 => {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fixtures::{Dice, Log};
-use harborline_protocol::ledger::{Ran, Snapshot, Sources, State, StateDelta};
+use harborline_protocol::ledger::{Ran, Sources, State, StateDelta, StateTransfer};
 use proofs::body::Body;
 use proofs::codec::{decode, encode};
 use proofs::pieces::Gathered;
@@ -59,7 +59,7 @@ impl Follower {
         self.state = old.apply(&log.opening().0, step).unwrap().state;
         self.sources.push(state);
         if dice.one_in(6) {
-            let mut snapshot: Snapshot =
+            let mut snapshot: StateTransfer =
                 again(&self.sources.first_part(state, dice.pick(&[old.id.height, Height(0)])));
             if dice.one_in(2) {
                 snapshot.fill_from(&old);

@@ -20,7 +20,7 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{BlockId, CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
 use protocol::Stored;
-use protocol::ledger::Snapshot;
+use protocol::ledger::StateTransfer;
 use protocol::storage::archive::Disk as _;
 use protocol::storage::{BlockStore, BlockStoreItem};
 
@@ -45,7 +45,7 @@ pub enum Title {
 
 /// A line of an index.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Place {
+struct IndexLine {
     title: [u8; 4],
     len: u32,
     offset: u64,
@@ -135,7 +135,7 @@ impl Reader {
         index.resize(index.len().next_multiple_of(PLACE_BYTES), 0);
         (0..index.len()).step_by(PLACE_BYTES).rev().filter_map(move |start| {
             let line = Some(&index[start..start + PLACE_BYTES]).filter(|line| wanted(line))?;
-            let place = codec::decode::<Place>(line).ok().filter(|place| place.len <= ITEM_BYTES_MAX)?;
+            let place = codec::decode::<IndexLine>(line).ok().filter(|place| place.len <= ITEM_BYTES_MAX)?;
             let sealed = self.archive.read_file(&file, place.offset, place.len.into())?;
             // A length that has grown would still give the file's last item, but only until another follows it.
             Some(sealed).filter(|sealed| sealed.len() == place.len as usize)
@@ -196,7 +196,7 @@ impl BlockStore for Reader {
         &self.archive
     }
 
-    fn spare_snapshots(&self) -> Vec<Snapshot> {
+    fn spare_snapshots(&self) -> Vec<StateTransfer> {
         self.states().into_iter().chain(spares::read(&*self.files, self.federation)).collect()
     }
 
@@ -314,7 +314,7 @@ impl Writer {
         }
         let [offset, index_len] = self.reader.measure(&file)?;
         let line = index_len.next_multiple_of(PLACE_BYTES as u64);
-        let place = Place { title: std::array::from_fn(|i| digest[i]), len: sealed.len() as u32, offset };
+        let place = IndexLine { title: std::array::from_fn(|i| digest[i]), len: sealed.len() as u32, offset };
         files.write(&file, offset, &sealed)?;
         files.write(&index, line, &codec::encode(&place))?;
         self.reader

@@ -6,7 +6,7 @@ use std::ops::Bound;
 
 use proofs::codec;
 
-use super::{ITEM_BYTES_MAX, PLACE_BYTES, Place, Reader, Title, index_of};
+use super::{ITEM_BYTES_MAX, IndexLine, PLACE_BYTES, Reader, Title, index_of};
 use crate::checksum::{CHECKSUM_BYTES, unseal};
 
 /// A step ends with its file, or once it has read this much.
@@ -46,7 +46,7 @@ impl Scrub {
                 return Ok(false);
             }
             let is_older_than_cut = ((self.checked * PLACE_BYTES) as u64) < cut_index;
-            let is_sound = match codec::decode::<Place>(line) {
+            let is_sound = match codec::decode::<IndexLine>(line) {
                 // That loss was reported when the file was measured.
                 Ok(place)
                     if is_older_than_cut && place.offset.saturating_add(place.len.into()) > cut_file =>
@@ -73,7 +73,7 @@ impl Scrub {
     }
 }
 
-fn is_sound(reader: &Reader, file: &str, place: &Place, sealed: &[u8]) -> bool {
+fn is_sound(reader: &Reader, file: &str, place: &IndexLine, sealed: &[u8]) -> bool {
     let is_sealed_as = |title| {
         let digest = reader.digest(title);
         digest.starts_with(&place.title) && unseal(&digest, sealed).is_some()

@@ -6,7 +6,7 @@
 use std::io;
 
 use proofs::codec;
-use protocol::ledger::Snapshot;
+use protocol::ledger::StateTransfer;
 
 use super::{RANGE, Reader, Title, Writer, ranges_of};
 use crate::checksum::unseal;
@@ -26,7 +26,7 @@ impl Reader {
     }
 
     /// The newest few that are sound.
-    pub(super) fn states(&self) -> Vec<Snapshot> {
+    pub(super) fn states(&self) -> Vec<StateTransfer> {
         let state = |range| {
             let sealed = self.sealed_state(range)?;
             let (TAG, snapshot) = codec::decode(unseal(&self.digest(Title::State(range)), &sealed)?).ok()?
@@ -42,7 +42,7 @@ impl Reader {
 
 impl Writer {
     /// Puts `snapshot` in the file of its block, unless that file has a sound state already.
-    pub fn offer_state(&mut self, snapshot: &Snapshot) -> io::Result<()> {
+    pub fn offer_state(&mut self, snapshot: &StateTransfer) -> io::Result<()> {
         let range = snapshot.height().0 / RANGE;
         if self.reader.has_state_in.lock().replace(range) == Some(range)
             || self.reader.sealed_state(range).is_some()

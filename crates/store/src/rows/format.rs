@@ -30,16 +30,16 @@ pub fn start(path: &[u8]) -> u64 {
 
 /// The start of a row's path, and its key.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Place<'a>(pub u64, pub &'a [u8]);
+pub struct RowKey<'a>(pub u64, pub &'a [u8]);
 
-impl Place<'_> {
+impl RowKey<'_> {
     #[inline]
     pub fn is_before(self, path: &[u8]) -> bool {
         self.0.cmp(&start(path)).then_with(|| Path::of_bytes(self.1)[..].cmp(path)).is_lt()
     }
 }
 
-impl Ord for Place<'_> {
+impl Ord for RowKey<'_> {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         let (a, b) = (self.1, other.1);
@@ -50,7 +50,7 @@ impl Ord for Place<'_> {
     }
 }
 
-impl PartialOrd for Place<'_> {
+impl PartialOrd for RowKey<'_> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -85,7 +85,7 @@ type Record<'a> = ((u32, u32), (u64, u32), Option<&'a [u8]>);
 /// One row's bytes: the start of its path, two lengths, its key, its record and, in an SSTable that has a salt, a checksum.
 #[derive(Clone, Copy)]
 pub struct Line<'a> {
-    pub place: Place<'a>,
+    pub place: RowKey<'a>,
     pub bytes: &'a [u8],
 }
 
@@ -139,7 +139,7 @@ impl<'a> Line<'a> {
         let lengths = (Self::lengths(bytes)? & !HAS_CHECKSUM) as usize;
         let key = Self::HEAD_BYTES..Self::HEAD_BYTES + (lengths & 0xff);
         let bytes = bytes.get(..key.end + (lengths >> 8))?;
-        Some(Self { place: Place(start(bytes), &bytes[key]), bytes })
+        Some(Self { place: RowKey(start(bytes), &bytes[key]), bytes })
     }
 
     /// Those that follow one another in `bytes`.

@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use proofs::row::Borrowed;
 use proofs::trie::Span;
 
-use super::format::{Line, Paths, Place};
+use super::format::{Line, Paths, RowKey};
 use super::space::{Space, damage};
 use super::sstable::{Cursor, SsTable};
 
@@ -29,7 +29,7 @@ fn bytes(sstables: &[SsTable]) -> usize {
 }
 
 /// Those of `level` that reach between `first` and `last`.
-fn overlap(level: &[SsTable], first: Place, last: Place) -> Range<usize> {
+fn overlap(level: &[SsTable], first: RowKey, last: RowKey) -> Range<usize> {
     level.partition_point(|sstable| sstable.last() < first)
         ..level.partition_point(|sstable| sstable.first() <= last)
 }

@@ -24,7 +24,7 @@ use proofs::run::Run;
 use proofs::tree::{BadRows, Rows};
 use proofs::trie::{Span, start_of};
 use proofs::{Height, Shard};
-use protocol::keeper::{Change, Disk, Mark, Remains, Save};
+use protocol::keeper::{Change, Disk, Remains, RowsLabel, Save};
 use system::fs::FileExt;
 
 use self::format::Line;
@@ -108,13 +108,13 @@ impl BorshSerialize for Slot {
 
 #[derive(Clone, Default, BorshSerialize)]
 struct Stored {
-    mark: Mark,
+    mark: RowsLabel,
     runs: Vec<Runs>,
     levels: Levels,
 }
 
 /// A [`Stored`] as the root lists it.
-type Listed = (Mark, Vec<Runs>, Vec<Vec<Arc<Extent>>>);
+type Listed = (RowsLabel, Vec<Runs>, Vec<Vec<Arc<Extent>>>);
 
 /// The runs that one write added.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -344,7 +344,7 @@ impl Disk for RowFile {
         Ok(self.shards.read().keys().copied().collect())
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, BadRows> {
+    fn marked(&self, shard: Shard) -> Result<Option<(RowsLabel, Vec<Run>)>, BadRows> {
         let Some(stored) = self.stored(shard)? else { return Ok(None) };
         let mut by_height = BTreeMap::new();
         stored.runs.iter().try_for_each(|runs| runs.read_into(&self.file(), &mut by_height))?;
@@ -353,7 +353,7 @@ impl Disk for RowFile {
 
     fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, BadRows> {
         let stored = self.stored(shard)?.unwrap_or_default();
-        Ok(Box::new(Snapshot { file: self.file(), stored }))
+        Ok(Box::new(RowsView { file: self.file(), stored }))
     }
 
     fn remains(&self, shard: Shard) -> Option<Remains> {
@@ -374,14 +374,14 @@ impl Disk for RowFile {
         let stored = Arc::new(Stored { levels: Levels(levels.collect()), ..Stored::default() });
         let scrape = |extent: &Arc<Extent>| Line::scrape(&extent.scrape(&file, 0..extent.len));
         let doubtful = without_checksums.iter().take(SCRAPED_MAX).flat_map(scrape).collect();
-        let (runs, rows) = (by_height.into_values().collect(), Arc::new(Snapshot { file, stored }));
+        let (runs, rows) = (by_height.into_values().collect(), Arc::new(RowsView { file, stored }));
         Some(Remains { mark, runs, rows, doubtful, lost_bytes })
     }
 
     fn imported(&self, shard: Shard) -> Option<SharedRows> {
         let file = Arc::new(File::open(import_beside(&self.path)).ok()?);
         let stored = read_root(&file).ok()??.1.get(&shard)?.open(&file).ok()?;
-        Some(Arc::new(Snapshot { file, stored }))
+        Some(Arc::new(RowsView { file, stored }))
     }
 
     fn write(&self, changes: &[Change]) -> io::Result<()> {
@@ -408,12 +408,12 @@ impl Disk for RowFile {
 }
 
 /// A shard's rows as they were when it was taken. Their space is not used again while it lasts.
-struct Snapshot {
+struct RowsView {
     file: Arc<File>,
     stored: Arc<Stored>,
 }
 
-impl Rows for Snapshot {
+impl Rows for RowsView {
     fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), BadRows> {
         self.stored.levels.lend(&self.file, span, visit).map_err(fault)
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use proofs::trie::Span;
 
-use super::format::{Line, Place, Salt, start};
+use super::format::{Line, RowKey, Salt, start};
 use super::space::{Extent, Space, damage};
 
 /// An SSTable ends with the row that takes it past this, or sooner.
@@ -121,12 +121,12 @@ impl SsTable {
         self.inner.extent.len as usize
     }
 
-    pub fn first(&self) -> Place<'_> {
-        Place(self.starts[0], &self.inner.keys[0])
+    pub fn first(&self) -> RowKey<'_> {
+        RowKey(self.starts[0], &self.inner.keys[0])
     }
 
-    pub fn last(&self) -> Place<'_> {
-        Place(self.starts[1], &self.inner.keys[1])
+    pub fn last(&self) -> RowKey<'_> {
+        RowKey(self.starts[1], &self.inner.keys[1])
     }
 
     fn peek(&self, file: &File, from: usize, to: usize, bytes: &mut Vec<u8>) -> io::Result<()> {

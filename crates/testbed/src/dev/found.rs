@@ -329,7 +329,7 @@ pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use links::{Config, Event, Lane, Links, Listener};
+    use links::{Channel, Config, Event, Links, Listener};
     use proofs::codec::encode;
     use protocol::wire::{Answer, AskId, Cannot, Message};
 
@@ -355,7 +355,7 @@ mod tests {
                 if let Event::Received { from, .. } = event {
                     let answer =
                         Message::Answer { id: AskId(0), advance: None, answer: answers.pop().unwrap() };
-                    links.send(&from, Lane::Urgent, encode(&answer).into());
+                    links.send(&from, Channel::Urgent, encode(&answer).into());
                 }
             }
         });

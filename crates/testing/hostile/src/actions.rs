@@ -5,7 +5,9 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{Log, applicant, card, found, secret, settings};
 use proofs::codec::{List, decode, encode};
-use proofs::registry::{Action, BrokerOp, Budget, GovernanceOp, Namespace, Registry, Report, Sharing, Terms};
+use proofs::registry::{
+    Action, BrokerOp, Budget, GovernanceOp, InvitationRights, Namespace, Registry, Report, Sharing,
+};
 use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{BrokerId, Epoch, Genesis, Hash, Height, PeerId, Protocol, Shard, Time};
@@ -66,7 +68,13 @@ pub fn run(bytes: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let (rival, laptop, next) = (BrokerId(3), || card(&GENESIS, 1, "ann"), Protocol::NEWEST.next());
     let key = secret("b1.0").peer_key();
-    let terms = Terms { broker: BrokerId(1), key, expires: Time(u64::MAX), may_write: true, may_vote: true };
+    let terms = InvitationRights {
+        broker: BrokerId(1),
+        key,
+        expires: Time(u64::MAX),
+        may_write: true,
+        may_vote: true,
+    };
     let actions = [
         Action::Join(terms.sign(GENESIS.id(), &secret("b1")), laptop()),
         Action::Present(Epoch(1)),

@@ -11,7 +11,7 @@ use proofs::erasure::Code;
 use proofs::genesis::Founding;
 use proofs::pass::Pass;
 use proofs::{Epoch, Genesis, Height, Round};
-use protocol::keeper::Lane;
+use protocol::keeper::Worker;
 use protocol::runtime::{Disk, SyncId};
 use protocol::storage::{BlockStoreItem, Record};
 use protocol::wire::Message;
@@ -110,7 +110,7 @@ pub fn pass_seeds() -> Vec<Vec<u8>> {
 pub fn messages(bytes: &[u8]) {
     let Ok(message) = Message::decode(bytes).map(|(message, _)| message) else { return };
     _ = Message::answered_by(bytes);
-    _ = (message.is_bulk(), Lane::of(&message, HISTORY.log.tip.table.shards(), 3));
+    _ = (message.is_bulk(), Worker::of(&message, HISTORY.log.tip.table.shards(), 3));
     let passed_on = encode(&message);
     assert!(passed_on.len() <= bytes.len());
     assert_eq!(encode(&decode::<Message>(&passed_on).unwrap()), passed_on);

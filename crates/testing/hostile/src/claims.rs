@@ -16,14 +16,14 @@ use proofs::read::{
 };
 use proofs::seats::SEATS;
 use proofs::transaction::{Offer, SignedTransaction, TransactionId};
-use proofs::{Epoch, Folder, Height, Key, Round, SealedHeader};
-use protocol::ledger::{Payload, Snapshot, StateDelta};
+use proofs::{ClaimedHeader, Epoch, Folder, Height, Key, Round};
+use protocol::ledger::{Payload, StateDelta, StateTransfer};
 
 use crate::history::{HISTORY, KEY, TIP, key};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Claim {
-    Header(Box<SealedHeader>),
+    Header(Box<ClaimedHeader>),
     Extends(Height, Height, ConsistencyProof),
     Roster(Roster),
     Evidence(Box<Evidence>),
@@ -41,7 +41,7 @@ enum Claim {
     Share(Share),
     Body(Body),
     StateDelta(Box<StateDelta>),
-    Snapshot(Box<Snapshot>),
+    Snapshot(Box<StateTransfer>),
     Scan(Scan, Box<ScanProof>),
 }
 

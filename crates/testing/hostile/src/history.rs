@@ -9,8 +9,8 @@ use proofs::codec::{List, decode};
 use proofs::pieces::{Coded, Gathered};
 use proofs::settings::Settings;
 use proofs::{CertifiedHeader, Key, PeerKey, Round, Shard};
-use protocol::dissemination::Sealed;
-use protocol::wire::keeper::Feed;
+use protocol::dissemination::ShreddedPayload;
+use protocol::wire::keeper::ShardUpdate;
 use protocol::wire::{Content, Message, Proposal, SeatMessage};
 
 pub const TIP: u64 = 6;
@@ -61,7 +61,7 @@ impl History {
             }
             let committee = pool.committee(round);
             let leader = pool.member(parent.leader(&committee));
-            let sealed = Sealed::new(&committee, &secret(&leader.name), log.payload(&batches));
+            let sealed = ShreddedPayload::new(&committee, &secret(&leader.name), log.payload(&batches));
             say(leader.contact.key, SeatMessage::Shred { shred: sealed.shred(0), relay: false });
             let proposal = Proposal {
                 epoch,
@@ -113,9 +113,9 @@ impl History {
         self.peers[1 + usize::from(number % 4)]
     }
 
-    pub fn feed(&self, height: u64) -> Feed {
+    pub fn feed(&self, height: u64) -> ShardUpdate {
         let block = self.log.block(height);
-        Feed::new(&block.state.table, block.runs.as_ref().unwrap(), &[0, 1, 2, 3].map(Shard))
+        ShardUpdate::new(&block.state.table, block.runs.as_ref().unwrap(), &[0, 1, 2, 3].map(Shard))
     }
 
     /// The last block's body.

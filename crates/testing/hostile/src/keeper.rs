@@ -10,10 +10,10 @@ use proofs::read::{
     ChangesProof, HistoryProof, KeyRange, KnownRuns, ListProof, ReadProof, Scan, ScanProof, Stretch, Watched,
 };
 use proofs::{Height, PeerId, PeerKey, Time};
-use protocol::keeper::{Effect, Input, Keeper, Lane, MemoryDisk};
+use protocol::keeper::{Effect, Input, Keeper, MemoryDisk, Worker};
 use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire;
-use protocol::wire::keeper::{Answer, At, Feed, Query};
+use protocol::wire::keeper::{Answer, At, Query, ShardUpdate};
 use protocol::wire::{AskId, Message};
 
 use crate::history::{HISTORY, KEY, TIP, key};
@@ -26,7 +26,7 @@ enum Move {
     /// The keeper starts again, so many blocks later.
     Restart(u8),
     Wait(u16),
-    Feed(u8, Height, Feed),
+    Feed(u8, Height, ShardUpdate),
     Ask(Height, Query),
     /// Whoever was asked anything gives this answer.
     Reply(Answer),
@@ -51,7 +51,7 @@ struct World {
 impl World {
     fn start(&mut self) -> Keeper {
         let genesis = &HISTORY.log.genesis;
-        let mut keeper = Keeper::new(genesis, HISTORY.peers[0], Lane::ONLY, Arc::new(self.disk.clone()));
+        let mut keeper = Keeper::new(genesis, HISTORY.peers[0], Worker::ONLY, Arc::new(self.disk.clone()));
         let shards = HISTORY.log.tip.table.shards().all();
         let shards = shards.map(|shard| (shard, genesis.registry().keepers(shard).collect())).collect();
         self.give(&mut keeper, Input::Certified(HISTORY.headers[self.height as usize].clone()));

@@ -10,7 +10,7 @@ use fixtures::{secret, voting};
 use proofs::bundle::Manifest;
 use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
-use proofs::registry::{Action, BrokerOp, Bundle, GovernanceOp, Terms, Topic, cosigned_digest};
+use proofs::registry::{Action, BrokerOp, Bundle, GovernanceOp, InvitationRights, Topic, cosigned_digest};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time};
 use protocol::ledger::{Gap, Patch};
@@ -224,7 +224,7 @@ fn answers() -> Vec<Answer> {
 fn about_the_registry() -> Vec<Message> {
     let mut log = fixtures::Log::default();
     let (id, ann) = (log.genesis.id(), fixtures::card(&log.genesis, 1, "ann"));
-    let terms = Terms {
+    let terms = InvitationRights {
         broker: BrokerId(1),
         key: secret("code").peer_key(),
         expires: Time(u64::MAX),

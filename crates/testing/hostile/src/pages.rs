@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::claims::{amending, amendment, area, eviction, publishing, take, taking, wish};
 use proofs::claims::{
-    Claims, Deed, Edit, Entry, LaneNames, Listing, Position, Resource, RowName, Sheet, Shown, State, Target,
+    Claims, Deed, Edit, Entry, LaneNames, Listing, PageRows, Position, Resource, RowName, Shown, State,
+    Target,
 };
 use proofs::codec::{List, decode, encode};
 use proofs::row::Row;
@@ -60,7 +61,7 @@ fn read(rows: &[Row]) {
     LaneNames::new([], rows);
     let entries = Vec::from_iter(rows.iter().filter_map(|row| Entry::parse(row).or(Entry::parse_copy(row))));
     let Some((resource, first)) = entries.first() else { return };
-    let sheet = Sheet::new(resource.owner, first.page, entries.iter().map(|(_, entry)| entry.clone()), []);
+    let sheet = PageRows::new(resource.owner, first.page, entries.iter().map(|(_, entry)| entry.clone()), []);
     for now in [first.time, Time(u64::MAX)] {
         let view = sheet.at(now);
         for claim in view.claims() {

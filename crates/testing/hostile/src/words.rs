@@ -4,7 +4,7 @@ use client::Ticket;
 use fixtures::secret;
 use harborline::decoders;
 use proofs::codec::{List, encode};
-use proofs::registry::{BROKERS_MAX, GovernanceOp, Resolution, Terms};
+use proofs::registry::{BROKERS_MAX, GovernanceOp, InvitationRights, Resolution};
 use proofs::row::Row;
 use proofs::{BrokerId, Contact, Height, Key, Time, Value};
 
@@ -50,7 +50,8 @@ pub fn invitations(bytes: &[u8]) {
 
 pub fn invitation_seeds() -> Vec<Vec<u8>> {
     let (log, key) = (&HISTORY.log, secret("code").peer_key());
-    let terms = Terms { broker: BrokerId(1), key, expires: Time(1), may_write: true, may_vote: true };
+    let terms =
+        InvitationRights { broker: BrokerId(1), key, expires: Time(1), may_write: true, may_vote: true };
     let contacts = List::<_, 8>::first_of(fixtures::peer(1, 0).contact());
     let id = log.genesis.id();
     let code = encode(&(id, terms.sign(id, &secret("b1")), [1_u8; 32], log.tip.id, contacts, true));

@@ -62,7 +62,8 @@ fn dense() -> Vec<(&'static str, Vec<u8>)> {
         || 7,
     );
     let signed = offer.sign(log.genesis.id(), &fixtures::secret("b1.0")).unwrap();
-    let batch = proofs::transaction::Batch::encode_under(Protocol::NEWEST, log.genesis.id(), [&*signed]);
+    let batch =
+        proofs::transaction::DecodedBatch::encode_under(Protocol::NEWEST, log.genesis.id(), [&*signed]);
     assert!(log.submit(signed).is_some_and(|verdict| verdict.choice().is_some()));
     let (scan, mut sent) =
         (Scan::new(vec![(KeyRange::prefix(dock().folder(), ""), None)]).unwrap(), Vec::new());

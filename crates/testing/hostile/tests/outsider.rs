@@ -6,10 +6,10 @@ use fixtures::{Log, found, secret, settings};
 use proofs::body::Runs;
 use proofs::registry::Topic;
 use proofs::settings::Settings;
-use proofs::{Height, SealedHeader};
+use proofs::{ClaimedHeader, Height};
 use protocol::node::{Config, Effect, Input};
 use protocol::runtime::{Now, Origin, Tick, ms};
-use protocol::wire::keeper::Feed;
+use protocol::wire::keeper::ShardUpdate;
 use protocol::wire::{Answer, AskId, Cannot, Message, Query};
 use protocol::{Effects, Node};
 use store::{Simulated, Store};
@@ -19,7 +19,7 @@ struct Outsider {
     node: Node,
     store: Store,
     /// What it has answered.
-    shown: Vec<SealedHeader>,
+    shown: Vec<ClaimedHeader>,
     refusal: Option<Cannot>,
 }
 
@@ -65,20 +65,20 @@ impl Outsider {
     }
 
     /// The headers in its answer.
-    fn ask(&mut self, query: Query) -> Vec<SealedHeader> {
+    fn ask(&mut self, query: Query) -> Vec<ClaimedHeader> {
         let ask = Message::Ask { id: AskId(9), known: Height(0), query };
         self.take(0, Input::Received(Origin::of(secret("a stranger").peer_key()), ask));
         std::mem::take(&mut self.shown)
     }
 
-    fn with_false_votes(&self, height: u64) -> SealedHeader {
+    fn with_false_votes(&self, height: u64) -> ClaimedHeader {
         let mut forged = self.log.sealed(height);
         forged.votes.signature = self.log.sealed(1).votes.signature;
         forged
     }
 
-    fn feed(&mut self, header: SealedHeader) -> u64 {
-        let (header, feed) = (Box::new(header), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
+    fn feed(&mut self, header: ClaimedHeader) -> u64 {
+        let (header, feed) = (Box::new(header), ShardUpdate::new(&self.log.tip.table, &Runs::new(), &[]));
         self.take(
             0,
             Input::Received(

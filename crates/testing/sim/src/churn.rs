@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use client::{Client, Error};
 use futures::future::select;
-use proofs::registry::{Action, BrokerOp, Card, Invitation, Refusal, Registry, Terms, Topic, Voter};
+use proofs::registry::{
+    Action, BrokerOp, Card, Invitation, InvitationRights, Refusal, Registry, Topic, Voter,
+};
 use proofs::{BrokerId, Contact, Epoch, Hash, PeerId, PeerKey, SecretKey, Shards, Time};
 use tokio::time::sleep;
 
@@ -146,8 +148,13 @@ pub fn invite(sim: &Sim, client: &Client, peer: usize) -> (SecretKey, Invitation
     let broker = sim.plan.peers[peer].broker;
     let (federation, (secret, voting)) = (client.genesis().federation(), sim.plan.secrets(peer));
     let (code, id) = (SecretKey::from_seed(Hash::of("code", &(peer as u64)).0), BrokerId(broker as u32));
-    let terms =
-        Terms { broker: id, key: code.peer_key(), expires: Time(u64::MAX), may_write: true, may_vote: true };
+    let terms = InvitationRights {
+        broker: id,
+        key: code.peer_key(),
+        expires: Time(u64::MAX),
+        may_write: true,
+        may_vote: true,
+    };
     let (name, address) = (text(format!("p{peer}")), text(format!("p{peer}:1")));
     let card = Card::sign((federation.id, id), &secret, name, Some(address), Some(Voter::of(&voting)));
     (code, terms.sign(federation.id, &sim.plan.root(broker)), card)

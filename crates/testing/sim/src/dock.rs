@@ -7,7 +7,7 @@ use std::time::Duration;
 use fixtures::claims::{amending, amendment, dock, eviction, page, take, taking, wish};
 use futures::future::{join, join_all};
 use proofs::claims::{
-    Asked, Attempt, Claims, Copies, Edit, Entry, Sheet, State, Tag, Take, Target, View, Wish,
+    Asked, Attempt, Claims, Copies, Edit, Entry, PageRows, State, Tag, Take, Target, View, Wish,
 };
 use proofs::codec::List;
 use proofs::outcome::Verdict;
@@ -41,7 +41,7 @@ async fn read(office: &Office, folder: proofs::Folder) -> Option<(View, Height)>
         .rows
         .iter()
         .map(|row| Entry::parse(row).or(Entry::parse_copy(row)).expect("the dock has no plan").1);
-    Some((Sheet::new(dock().owner, page(0), entries, []).at(listing.header.time), listing.header.height))
+    Some((PageRows::new(dock().owner, page(0), entries, []).at(listing.header.time), listing.header.height))
 }
 
 /// A range proof of the page, through a sieve that few rows reach. After the first, only the new rows are proved.

@@ -8,9 +8,9 @@ use protocol::node;
 use protocol::node::Job;
 use protocol::wire::Message;
 
-use crate::network::Place;
+use crate::network::MachineId;
 
-pub type Sender = (Place, PeerKey);
+pub type Sender = (MachineId, PeerKey);
 
 pub enum Event {
     Arrives {

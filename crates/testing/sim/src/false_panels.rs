@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use crate::brokers::Office;
 use crate::churn::invite;
-use crate::network::{Partition, Place};
+use crate::network::{MachineId, Partition};
 use crate::plan::WRITERS;
 use crate::world::{Sim, World};
 use crate::{Character, Plan, story};
@@ -30,7 +30,7 @@ use crate::{Character, Plan, story};
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Equal brokers with as many peers each, one shard, and no faults. Peer `p` is broker `p % brokers`'s.
-fn calm(brokers: usize, peers: usize, liars: &[Place]) -> Plan {
+fn calm(brokers: usize, peers: usize, liars: &[MachineId]) -> Plan {
     let mut plan = Plan::new(1);
     (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (1000, 20, 5);
     (plan.settings.shards, plan.settings.checkpoint_epochs) = (Shards::new(1).unwrap(), 2);
@@ -63,13 +63,13 @@ async fn within<T>(sim: &Sim, limit: u64, find: impl Fn(&mut World) -> Option<T>
 /// Has the `liars` answer for themselves whenever `answer` gives them something to say. It is shown who asks.
 fn answer_as(
     sim: &Sim,
-    liars: &[Place],
-    mut answer: impl FnMut(Place, &Message) -> Option<Message> + 'static,
+    liars: &[MachineId],
+    mut answer: impl FnMut(MachineId, &Message) -> Option<Message> + 'static,
 ) {
     let liars = Vec::from_iter(liars.iter().map(|liar| (*liar, sim.plan.secrets(*liar).0.peer_key())));
     let (replies, sim) = (Rc::<RefCell<Vec<_>>>::default(), sim.clone());
     let waiting = replies.clone();
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         let liar = *liars.iter().find(|(_, key)| to.contains(key))?;
         waiting.borrow_mut().push((liar, from, answer(from, message)?));
         Some(vec![(Vec::from_iter(to.iter().copied().filter(|key| *key != liar.1)), message.clone())])
@@ -89,7 +89,7 @@ fn answer_as(
 }
 
 /// Sends the log a report in `liar`'s name.
-fn report(sim: &Sim, liar: Place, report: Report) {
+fn report(sim: &Sim, liar: MachineId, report: Report) {
     sim.with(|World { hosts, outside, .. }| {
         let (known, nonce) = (outside.oracle.saved, u128::from(outside.now).to_le_bytes());
         let offer = Offer::to_act(nonce, known, Action::Archive(Shard(0), report));
@@ -115,7 +115,8 @@ async fn offer_no_rows(
     let chunk = Chunk::prove(&Tree::default(), &BTreeMap::<Path, Kept>::new(), None, 1).unwrap();
     let coded = Coded::new(encode(&chunk));
     let contents = Manifest::Snapshot { entry, chunks: List::first_of([coded.coding()]) };
-    let (digest, bundle, keeper) = (contents.digest(), Bundle::Snapshot(Shard(0), since), keeper.0 as Place);
+    let (digest, bundle, keeper) =
+        (contents.digest(), Bundle::Snapshot(Shard(0), since), keeper.0 as MachineId);
     answer_as(sim, &[keeper], move |_, message| {
         let Message::Ask { id, query: Query::Archive(query), .. } = message else { return None };
         let answer = match query {
@@ -133,7 +134,7 @@ async fn offer_no_rows(
             let (epochs, snapshots) = (EpochSet::default(), List::first_of([since]));
             report(
                 sim,
-                assignment.peer.0 as Place,
+                assignment.peer.0 as MachineId,
                 Report::Held { assignment: assignment.since, epochs, snapshots },
             );
         }
@@ -144,7 +145,7 @@ async fn offer_no_rows(
 
 /// Forty equal brokers have five seats and five places each, and a panel has every second one. So these eleven have
 /// 55 seats and 55 places, and are most of every second panel.
-fn eleven_of_forty() -> (Vec<Place>, Plan) {
+fn eleven_of_forty() -> (Vec<MachineId>, Plan) {
     let liars = Vec::from_iter((0..22).step_by(2));
     let mut plan = Plan { imported: 50, ..calm(40, 40, &liars) };
     (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (4, 3, 1);
@@ -226,7 +227,7 @@ fn eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_
         let is_filled = |world: &mut World| (vault(world).safe >= 1).then_some(());
         within(sim, 600, is_filled).await.expect("the first epoch is archived");
         let own = liars.clone();
-        let tap = move |from: Place, _: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, _: &[PeerKey], message: &Message| {
             let Message::Submit { transactions, .. } = message else { return None };
             let is_mild = |each: &Submission| match each.transaction.action().map(|action| &**action) {
                 Some(Action::Archive(_, Report::Faults(_, faulty))) => faulty.count() < 100,
@@ -320,7 +321,7 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards()
     let mut plan = Plan { imported: 300, ..calm(4, 4, &[]) };
     (plan.settings.shards, plan.settings.keepers_per_shard) = (Shards::new(16).unwrap(), 1);
     let script = async |sim: &Sim| {
-        let whole = |world: &World, place: Place| {
+        let whole = |world: &World, place: MachineId| {
             let rows = &world.hosts[place].disks.rows;
             let is_whole = |shard: &Shard| rows.marked(*shard).unwrap().unwrap().0.whole_through().is_some();
             Vec::from_iter(rows.shards().unwrap().into_iter().filter(is_whole))
@@ -351,7 +352,7 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards()
 }
 
 /// Cuts `place` off until `meanwhile` is done and the log has gone so far that it will skip ahead.
-async fn leave_behind(sim: &Sim, place: Place, meanwhile: impl AsyncFnOnce()) {
+async fn leave_behind(sim: &Sim, place: MachineId, meanwhile: impl AsyncFnOnce()) {
     let sides = (0..256).map(|other| u8::from(other == place)).collect();
     sim.with(|world| world.outside.network.partitions.insert(0, Partition { sides, is_one_way: false }));
     meanwhile().await;
@@ -390,7 +391,7 @@ fn an_archivist_inspects_a_snapshot_whose_header_it_skipped() {
             |hides| sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = hides));
         hide(true);
         let asked = within(sim, 1800, |world| vault(world).renewal).await.expect("a snapshot is asked for");
-        let [full, late] = [1, 2].map(|nth| (asked.keeper.0 as Place + nth) % 4);
+        let [full, late] = [1, 2].map(|nth| (asked.keeper.0 as MachineId + nth) % 4);
         sim.with(|World { hosts, outside, .. }| {
             hosts[full].kill(outside, false);
             hosts[full].options.archive_bytes_max = Some(0);

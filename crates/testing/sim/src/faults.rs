@@ -6,7 +6,7 @@ use rand::RngExt;
 use crate::Life;
 use crate::host::{Disks, Host, Restore};
 use crate::kinds::Fault;
-use crate::network::{Partition, Place, Weather};
+use crate::network::{MachineId, Partition, Weather};
 use crate::outside::Outside;
 use crate::world::{OFFICES, Sim, World};
 
@@ -105,13 +105,13 @@ impl Sim {
     }
 
     /// One machine, and about this share of the others.
-    fn victims(&self, share: f64) -> Vec<Place> {
+    fn victims(&self, share: f64) -> Vec<MachineId> {
         let hosts = self.with(|world| world.hosts.len());
         let first = self.within(0..hosts);
         [first].into_iter().chain((0..hosts).filter(|place| *place != first && self.chance(share))).collect()
     }
 
-    fn each(&self, victims: &[Place], act: impl Fn(&mut Host, &mut Outside)) {
+    fn each(&self, victims: &[MachineId], act: impl Fn(&mut Host, &mut Outside)) {
         self.with(|world| victims.iter().for_each(|place| act(&mut world.hosts[*place], &mut world.outside)));
     }
 
@@ -144,7 +144,7 @@ impl Sim {
     }
 
     /// Does so only if this peer, the liars and the disks that have not caught up can hold no more than 66 seats.
-    async fn spoil_disk(&self, fault: Fault, place: Place) -> bool {
+    async fn spoil_disk(&self, fault: Fault, place: MachineId) -> bool {
         let backup = self.with(|world| world.hosts[place].disks.copy());
         let mut restore = Restore::Data;
         if fault == Fault::OldDisk {

@@ -21,7 +21,7 @@ use proofs::seats::SEATS;
 use proofs::table::Table;
 use proofs::tree::Tree;
 use proofs::{
-    CertifiedHeader, Contact, Epoch, Genesis, Hash, Header, Height, Key, Leaf, PeerKey, Round, SealedHeader,
+    CertifiedHeader, ClaimedHeader, Contact, Epoch, Genesis, Hash, Header, Height, Key, Leaf, PeerKey, Round,
     Shard, Shards, Time,
 };
 use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Query, SeatMessage, keeper};
@@ -31,7 +31,7 @@ use tokio::time::sleep;
 use crate::brokers::Office;
 use crate::event::Event;
 use crate::host::Disks;
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::plan::{FOUNDED, text};
 use crate::world::{Sim, World};
 use crate::{Character, Plan, story};
@@ -39,7 +39,7 @@ use crate::{Character, Plan, story};
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Equal brokers with as many peers each, one shard, and no faults. Peer `p` is broker `p % brokers`'s.
-fn calm(brokers: usize, peers: usize, liars: &[Place]) -> Plan {
+fn calm(brokers: usize, peers: usize, liars: &[MachineId]) -> Plan {
     let mut plan = Plan::new(1);
     (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (1000, 20, 5);
     (plan.settings.shards, plan.settings.checkpoint_epochs) = (Shards::new(1).unwrap(), 2);
@@ -81,13 +81,13 @@ async fn is_there(client: &Client, key: Key) -> Result<bool, Error> {
 /// Has the `liars` answer for themselves whenever `answer` gives them something to say. It is shown who asks.
 fn answer_as(
     sim: &Sim,
-    liars: &[Place],
-    mut answer: impl FnMut(Place, &Message) -> Option<Message> + 'static,
+    liars: &[MachineId],
+    mut answer: impl FnMut(MachineId, &Message) -> Option<Message> + 'static,
 ) {
     let liars = Vec::from_iter(liars.iter().map(|liar| (*liar, sim.plan.secrets(*liar).0.peer_key())));
     let (replies, sim) = (Rc::<RefCell<Vec<_>>>::default(), sim.clone());
     let waiting = replies.clone();
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         let (asked, rest): (Vec<_>, Vec<_>) =
             to.iter().partition(|key| liars.iter().any(|liar| liar.1 == **key));
         let reply = asked.first().and_then(|_| answer(from, message))?;
@@ -127,7 +127,7 @@ fn child(parent: &Leaf, genesis: &Genesis) -> Leaf {
 }
 
 impl Forgery {
-    fn new(sim: &Sim, liars: &[Place], base: &Leaf) -> Self {
+    fn new(sim: &Sim, liars: &[MachineId], base: &Leaf) -> Self {
         let (genesis, (secret, voting)) =
             (sim.with(|world| world.outside.genesis.clone()), sim.plan.secrets(liars[0]));
         let (federation, real) = (genesis.federation(), genesis.pool());
@@ -147,7 +147,7 @@ impl Forgery {
         let (last, id) = (last.clone(), last.id());
 
         let digest = cosigned_digest(federation.id, id, last.header.brokers);
-        let cosign = |liar: &Place| {
+        let cosign = |liar: &MachineId| {
             let witness = sim.with(|world| world.hosts[*liar].options.witness.clone())?;
             Some((1u8 << sim.plan.peers[*liar].broker, witness.sign(&digest)))
         };
@@ -194,7 +194,7 @@ impl Forgery {
         let vote = (MemberId(0), statement.sign(self.genesis.id(), &self.voting).signature);
         let votes = Aggregate::of(statement, &self.pool.committee(round), &[vote]).unwrap();
         let proof = self.prove(known, leaf.header.height);
-        let header = SealedHeader { leaf, votes, descendant: None };
+        let header = ClaimedHeader { leaf, votes, descendant: None };
         Box::new(Advance { header, consistency: proof.map(|proof| (known, proof)) })
     }
 
@@ -247,7 +247,7 @@ impl Forgery {
 }
 
 /// One peer each of three brokers. The oracle holds them to 66 seats.
-const THREE_PEERS: [Place; 3] = [0, 1, 2];
+const THREE_PEERS: [MachineId; 3] = [0, 1, 2];
 
 /// Plays `script` when the next checkpoint is under 10 s of blocks away, so that no clock can show it to be too early.
 fn near_a_checkpoint(script: impl AsyncFnOnce(&Sim)) {
@@ -331,11 +331,11 @@ fn three_peers_of_sixteen_cannot_lead_a_client_that_has_only_genesis_to_a_forged
     });
 }
 
-const VICTIM: Place = 7;
+const VICTIM: MachineId = 7;
 
 /// Restarts the victim a few times, after `prepare`, while `liars` show it `forgery`. The oracle fails the run as
 /// soon as it takes a header that was never certified.
-async fn tempt(sim: &Sim, liars: &[Place], mut forgery: Forgery, prepare: impl Fn(&mut World)) {
+async fn tempt(sim: &Sim, liars: &[MachineId], mut forgery: Forgery, prepare: impl Fn(&mut World)) {
     answer_as(sim, liars, move |from, message| {
         (from == VICTIM && matches!(message, Message::Ask { .. })).then(|| forgery.answer(message))?
     });
@@ -366,7 +366,7 @@ fn a_peer_keeps_to_the_true_log(prepare: impl Fn(&mut World)) {
     });
 }
 
-async fn expect_to_catch_up(sim: &Sim, peer: Place, seconds: u64) {
+async fn expect_to_catch_up(sim: &Sim, peer: MachineId, seconds: u64) {
     let (saved, tip) =
         (sim.oracle().saved, |world: &mut World| Some(world.hosts[peer].status()?.0.tip.height));
     let reached = within(sim, seconds, |world| tip(world).filter(|tip| *tip >= saved)).await;
@@ -387,11 +387,11 @@ fn three_peers_of_sixteen_cannot_lead_an_empty_disk_to_a_forged_log_though_one_i
     });
 }
 
-fn an_empty_disk_keeps_to_the_true_log_while_the_honest_are_slow(contacts: [Place; 3]) {
+fn an_empty_disk_keeps_to_the_true_log_while_the_honest_are_slow(contacts: [MachineId; 3]) {
     a_peer_keeps_to_the_true_log(|World { hosts, outside, .. }| {
         hosts[VICTIM].disks = Disks::default();
         outside.oracle.damage(VICTIM, false);
-        let contact = |peer: Place| Contact { key: hosts[peer].key, address: text(format!("p{peer}:1")) };
+        let contact = |peer: MachineId| Contact { key: hosts[peer].key, address: text(format!("p{peer}:1")) };
         hosts[VICTIM].options.contacts = contacts.map(contact).into();
         let honest = hosts.iter_mut().filter(|host| !host.is_faulty && host.peer != VICTIM);
         honest.for_each(|host| host.paused_until = outside.now + 5000);
@@ -423,10 +423,10 @@ fn a_peer_does_not_leap_to_a_log_that_leaves_out_its_own_blocks_though_every_oth
 }
 
 /// `guide` keeps telling peer 0 that it is far behind, and has only ever reached the block before the one asked for.
-fn lead_on(sim: &Sim, guide: (Place, PeerKey)) {
+fn lead_on(sim: &Sim, guide: (MachineId, PeerKey)) {
     let asked = Rc::<RefCell<Vec<(AskId, Query)>>>::default();
     let heard = asked.clone();
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         let Message::Ask { id, query, .. } = message else { return None };
         (from == 0 && to == [guide.1]).then(|| heard.borrow_mut().push((*id, query.clone())))?;
         Some(Vec::new())
@@ -456,7 +456,7 @@ fn lead_on(sim: &Sim, guide: (Place, PeerKey)) {
 }
 
 /// The guide is the first to speak to a peer that has just started.
-fn a_sleeper_catches_up(guide: impl FnOnce(&mut World) -> (Place, PeerKey)) {
+fn a_sleeper_catches_up(guide: impl FnOnce(&mut World) -> (MachineId, PeerKey)) {
     play(calm(4, 4, &[]), async |sim| {
         let reach = async |height| {
             within(sim, 600, |world| (world.outside.oracle.saved >= Height(height)).then_some(()))

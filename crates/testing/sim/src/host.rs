@@ -13,7 +13,7 @@ use proofs::transaction::Transaction;
 use proofs::tree::{BadRows, Rows};
 use proofs::{FederationId, Genesis, PeerKey, SecretKey, Shard, Time};
 use protocol::Message;
-use protocol::keeper::{self, Change, Disk as _, Keeper, Lane, MemoryDisk};
+use protocol::keeper::{self, Change, Disk as _, Keeper, MemoryDisk, Worker};
 use protocol::liar::{Habits, Liar};
 use protocol::node::{self, Effect, Effects, Input, Node};
 use protocol::runtime;
@@ -23,7 +23,7 @@ use rand::RngExt;
 use store::{Simulated, Store, Volumes};
 
 use crate::event::{Event, HostTask};
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::outside::Outside;
 use crate::plan::FOUNDED;
 use crate::pruned::{Bare, Pruned};
@@ -58,7 +58,7 @@ pub struct RowDisk {
 }
 
 pub struct Host {
-    pub place: Place,
+    pub place: MachineId,
     /// Its number in the plan, which a twin shares.
     pub peer: usize,
     pub key: PeerKey,
@@ -142,7 +142,7 @@ impl keeper::Disk for RowDisk {
         self.rows.shards()
     }
 
-    fn marked(&self, shard: Shard) -> Result<Option<(keeper::Mark, Vec<proofs::run::Run>)>, BadRows> {
+    fn marked(&self, shard: Shard) -> Result<Option<(keeper::RowsLabel, Vec<proofs::run::Run>)>, BadRows> {
         self.rows.marked(shard)
     }
 
@@ -160,7 +160,7 @@ impl keeper::Disk for RowDisk {
 }
 
 impl Host {
-    pub fn found(plan: &Plan, genesis: &Genesis, place: Place, peer: usize) -> Self {
+    pub fn found(plan: &Plan, genesis: &Genesis, place: MachineId, peer: usize) -> Self {
         let (secrets, disks) = (plan.secrets(peer), Disks::default());
         Store::found(Arc::new(disks.files.clone()), genesis.id()).expect("a new disk works");
         let own = genesis.registry().find(&secrets.0.peer_key()).filter(|_| plan.imported > 0);
@@ -311,7 +311,7 @@ impl Host {
                 let arrived = since_ms.map(|since_ms| self.now(outside).tick.minus(waited(since_ms)));
                 let (origin, message) =
                     (runtime::Origin { arrived, ..outside.origin(from) }, Rc::unwrap_or_clone(message));
-                match Lane::of(&message, outside.genesis.federation().settings.shards, 1) {
+                match Worker::of(&message, outside.genesis.federation().settings.shards, 1) {
                     Some(_) => self.tell_keeper(outside, keeper::Input::Received(origin, message)),
                     None => self.tell_node(outside, Input::Received(origin, message)),
                 }
@@ -374,7 +374,7 @@ impl Host {
         };
         self.process = Some(Process {
             node: Node::start(self.now(outside), config, wal, block_store, &mut effects),
-            keeper: Keeper::new(&outside.genesis, self.key, Lane::ONLY, self.disks.rows.clone()),
+            keeper: Keeper::new(&outside.genesis, self.key, Worker::ONLY, self.disks.rows.clone()),
             writes: Vec::new(),
             started: outside.now,
             alarm: u64::MAX,

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 /// A machine. Peers come first, then their twins, then the brokers' own.
-pub type Place = usize;
+pub type MachineId = usize;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
@@ -32,11 +32,11 @@ pub struct Network {
     pub partitions: BTreeMap<u64, Partition>,
     pub storms: BTreeMap<u64, Weather>,
     /// How many more milliseconds each message to one of these takes.
-    pub distances: BTreeMap<Place, u64>,
+    pub distances: BTreeMap<MachineId, u64>,
 }
 
 impl Network {
-    pub fn reaches(&self, from: Place, to: Place) -> bool {
+    pub fn reaches(&self, from: MachineId, to: MachineId) -> bool {
         self.partitions.values().all(|Partition { sides, is_one_way }| {
             sides[from] == sides[to] || *is_one_way && sides[from] > sides[to]
         })

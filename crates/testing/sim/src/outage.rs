@@ -7,7 +7,7 @@ use proofs::certificate::VoteKind;
 use protocol::wire::{Message, SeatMessage};
 use tokio::time::sleep;
 
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::world::Sim;
 
 /// More than one answer has certificates for.
@@ -44,7 +44,7 @@ pub async fn undergo(sim: &Sim) {
 }
 
 /// Loses every vote to notarize, all that `mute` sends, and all that is sent to `deaf`.
-fn lose_notarize_votes(sim: &Sim, mute: Option<Place>, deaf: Option<PeerKey>) {
+fn lose_notarize_votes(sim: &Sim, mute: Option<MachineId>, deaf: Option<PeerKey>) {
     let tap = move |from, to: &[PeerKey], message: &Message| match message {
         _ if mute == Some(from) => Some(Vec::new()),
         Message::Seat(SeatMessage::Vote { vote, .. })

@@ -17,11 +17,11 @@ use crate::Report;
 use crate::cabal::Cabal;
 use crate::event::{Event, Sender};
 use crate::limits::Machines;
-use crate::network::{Network, Place};
+use crate::network::{MachineId, Network};
 use crate::oracle::Oracle;
 
 /// A test's own liar or network. It is shown each message, and may return others to be sent in its place.
-pub type Tap = Box<dyn FnMut(Place, &[PeerKey], &Message) -> Option<Vec<(Vec<PeerKey>, Message)>>>;
+pub type Tap = Box<dyn FnMut(MachineId, &[PeerKey], &Message) -> Option<Vec<(Vec<PeerKey>, Message)>>>;
 
 /// All that a host acts on.
 pub struct Outside {
@@ -36,8 +36,8 @@ pub struct Outside {
     pub(crate) began: Instant,
     /// Milliseconds since then, which is as finely as Tokio's clock ticks.
     pub now: u64,
-    pub(crate) events: BTreeMap<u64, Vec<(Place, Event)>>,
-    pub places: HashMap<PeerKey, Vec<Place>>,
+    pub(crate) events: BTreeMap<u64, Vec<(MachineId, Event)>>,
+    pub places: HashMap<PeerKey, Vec<MachineId>>,
     /// What each client's link has shown of itself.
     pub(crate) callers: HashMap<PeerKey, Caller>,
     pub tap: Option<Tap>,
@@ -61,7 +61,7 @@ impl Outside {
         self.callers.insert(link, caller.expect("the pass is for this link"));
     }
 
-    pub fn after(&mut self, ms: u64, place: Place, event: Event) {
+    pub fn after(&mut self, ms: u64, place: MachineId, event: Event) {
         self.events.entry(self.now + ms).or_default().push((place, event));
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::{BlockId, CertifiedHeader, Epoch, Height, Leaf, SealedHeader};
+use proofs::{BlockId, CertifiedHeader, ClaimedHeader, Epoch, Height, Leaf};
 use protocol::storage::BlockStore;
 
 /// How far a node has let its block store be pruned.
@@ -41,7 +41,7 @@ impl BlockStore for Bare {
         self.keeps(height).and_then(|()| self.0.certified(height))
     }
 
-    fn header(&self, height: Height) -> Option<SealedHeader> {
+    fn header(&self, height: Height) -> Option<ClaimedHeader> {
         self.keeps(height).and_then(|()| self.0.header(height))
     }
 
@@ -57,7 +57,7 @@ impl BlockStore for Bare {
         self.0.take_loss()
     }
 
-    fn spare_snapshots(&self) -> Vec<protocol::ledger::Snapshot> {
+    fn spare_snapshots(&self) -> Vec<protocol::ledger::StateTransfer> {
         self.0.spare_snapshots()
     }
 

@@ -18,7 +18,7 @@ use proofs::seats::{QUORUM, SEATS, Seats};
 use proofs::transaction::{self, BLOCK_TRANSACTIONS_MAX, Basis, NAMES_MAX, Offer, Read, Transaction, Write};
 use proofs::{Epoch, FederationId, Hash, Height, PeerKey, Round, SecretKey, Shard};
 use protocol::consensus::ROUNDS_AHEAD;
-use protocol::dissemination::Sealed;
+use protocol::dissemination::ShreddedPayload;
 use protocol::ledger::{Payload, weight};
 use protocol::wire::{Message, Part, SeatMessage};
 use rand::seq::SliceRandom;
@@ -187,8 +187,11 @@ async fn rogue(sim: &Sim, attack: Attack, seen: &RefCell<Seen>) {
                 let far = pool.committee(now.plus(ROUNDS_AHEAD - 1));
                 let heartbeat = Offer::to_act([0; 16], tip, Action::Present(epoch));
                 let heartbeat = heartbeat.sign(federation, &secrets[0]).unwrap();
-                let decoy =
-                    Sealed::new(&far, &secrets[0], Payload::encode(federation, [&*heartbeat], Vec::new()));
+                let decoy = ShreddedPayload::new(
+                    &far,
+                    &secrets[0],
+                    Payload::encode(federation, [&*heartbeat], Vec::new()),
+                );
                 for index in 0..decoy.count() {
                     send(0, &keys, SeatMessage::Shred { shred: decoy.shred(index), relay: true }.into());
                 }

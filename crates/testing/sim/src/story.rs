@@ -18,7 +18,7 @@ use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep};
 
 use crate::brokers::{self, Books, Office};
-use crate::network::{Place, Weather};
+use crate::network::{MachineId, Weather};
 use crate::plan::{FAULTY_SEATS_MAX, WRITERS, text};
 use crate::world::{Sim, World};
 use crate::{Ordeal, Plan, Report, churn, lifetime, outage, progress, schemes, timing};
@@ -267,7 +267,7 @@ impl World {
     ///
     /// Outside a large pool, a peer that no one reads from fetches its blocks only every 3 s. So each such peer must first
     /// come within 8 blocks unaided, and is then `caught_up`. Only once all are is any read from, and all must be that near at once.
-    fn lagging(&mut self, caught_up: &mut BTreeSet<Place>) -> Option<String> {
+    fn lagging(&mut self, caught_up: &mut BTreeSet<MachineId>) -> Option<String> {
         self.pardon_the_mended();
         let running = self.hosts.iter().filter_map(|host| Some((host, host.status()?.0)));
         let near = running.clone().filter(|(_, it)| it.tip.height >= self.outside.oracle.saved.minus(8));

@@ -20,7 +20,7 @@ use crate::cabal::Cabal;
 use crate::event::{Event, Sender};
 use crate::host::Host;
 use crate::limits::Machines;
-use crate::network::{Network, Place, Weather};
+use crate::network::{MachineId, Network, Weather};
 use crate::oracle::Oracle;
 use crate::outside::Outside;
 use crate::plan::{FOUNDED, WRITERS};
@@ -32,7 +32,7 @@ pub const OFFICES: usize = WRITERS + 1;
 pub struct World {
     pub outside: Outside,
     pub hosts: Vec<Host>,
-    pub clients: BTreeMap<Place, (PeerKey, Inbox)>,
+    pub clients: BTreeMap<MachineId, (PeerKey, Inbox)>,
 }
 
 /// What clients have sent. A transport must be able to cross threads, though here it never does.
@@ -75,7 +75,7 @@ fn is_away(host: &Host, hosts: &[Host], network: &Network) -> bool {
 }
 
 impl World {
-    fn happen(&mut self, place: Place, event: Event) {
+    fn happen(&mut self, place: MachineId, event: Event) {
         let outside = &mut self.outside;
         if let Event::Arrives { from, key, message, .. } = &event {
             if !outside.network.reaches(from.0, place) {

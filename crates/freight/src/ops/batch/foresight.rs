@@ -14,7 +14,7 @@ use crate::ops::write::Written;
 use crate::rules::attempt::Decide;
 use crate::rules::booking::Booking;
 use crate::rules::doors::{Placing, Spot};
-use crate::rules::order::{Forecast, Order, Source};
+use crate::rules::order::{DryRunSays, Order, Source};
 use crate::{Appointment, Error, Freight, Saved};
 
 /// So many rows of one day are placed on one read of that day.
@@ -58,7 +58,7 @@ impl Freight {
             match (*step, foreseen) {
                 (Step::This, Ok(Booking::New(placing))) => {
                     let (start, door) = placing.start_and_door();
-                    order.forecast = Some(Forecast::Gets(order.wanted.exactly(start, Some(door)).into()));
+                    order.forecast = Some(DryRunSays::Gets(order.wanted.exactly(start, Some(door)).into()));
                 }
                 (Step::Other, Ok(Booking::New(placing))) => {
                     reserved.entry(order.facility.label()).or_default().push(placing.spot());
@@ -70,7 +70,7 @@ impl Freight {
         let reserved = BTreeMap::from_iter(reserved.into_iter().map(|(at, all)| (at, Arc::<[_]>::from(all))));
         for order in refused {
             let reserved = reserved.get(&order.facility.label()).cloned().unwrap_or_default();
-            order.forecast = Some(Forecast::Yields(reserved));
+            order.forecast = Some(DryRunSays::Yields(reserved));
         }
         Ok(())
     }

@@ -41,7 +41,7 @@ pub type Foreseen = (Arc<Change>, Option<Result<Placing, Error>>);
 
 /// One call's share of a handle, which its tasks can own.
 #[derive(Clone)]
-pub struct Run {
+pub struct Execution {
     pub freight: Freight,
     pub gives_up_at: Arc<OnceLock<Instant>>,
 }
@@ -80,7 +80,7 @@ impl Change {
     }
 }
 
-impl Run {
+impl Execution {
     /// The rounds of `changes`, which are in the order in which they choose. The last has those that fit nowhere.
     pub async fn rounds(&self, changes: Vec<Arc<Change>>) -> Vec<Vec<Foreseen>> {
         let (mut waiting, mut first, mut edits) =

@@ -28,7 +28,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(300);
 const KEYS_MAX: usize = 16;
 
 /// What a run found usable and when it began. Under protocol version 2, release 0.2.0 left nothing there once the run was over.
-type Run = Option<(String, u64)>;
+type Begun = Option<(String, u64)>;
 
 fn usable_now(facilities: &Facilities) -> String {
     facilities.values().map(|(_, zones)| if zones.is_ok() { '1' } else { '0' }).collect()
@@ -78,7 +78,7 @@ impl<'a> Steps<'a> {
         let (place, now) = (places[0].clone(), freight.client().tip().time);
         let rows = freight.at_tip().snapshot().await?.rows(&places).await?;
         let value = rows.into_iter().flatten().max_by_key(|row| row.position).and_then(|row| row.value);
-        let noted = value.and_then(|value| serde_json::from_slice::<Run>(value.as_bytes()).ok());
+        let noted = value.and_then(|value| serde_json::from_slice::<Begun>(value.as_bytes()).ok());
         let must_write = match noted {
             Some(None) => {
                 usable = usable_now(facilities);
@@ -94,7 +94,7 @@ impl<'a> Steps<'a> {
             None => usable.contains('0') && *offset == 0,
         };
         if must_write {
-            let run: Run = Some((usable.clone(), now.0));
+            let run: Begun = Some((usable.clone(), now.0));
             match freight.broker().request().put(&[(place, Some(to_value(&run)?))]).await {
                 // A closed log gets no new facility.
                 Ok(_) | Err(client::Error::Closed) => {}

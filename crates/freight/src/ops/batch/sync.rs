@@ -15,14 +15,14 @@ use crate::model::name::Name;
 use crate::model::stop::StopName;
 use crate::model::time::Minute;
 use crate::ops::batch::foresight::unstored;
-use crate::ops::batch::rounds::{Change, Foreseen, Run, in_parallel};
+use crate::ops::batch::rounds::{Change, Execution, Foreseen, in_parallel};
 use crate::ops::batch::{Facilities, Sites, conflicting, present_zone, site_of};
 use crate::ops::limited::{AT_ONCE, outwait_overload};
 use crate::ops::synced::Synced;
 use crate::ops::write::{BY_CLAIMS, Written};
 use crate::rules::attempt::Decide;
 use crate::rules::doors::Placing;
-use crate::rules::order::{Forecast, Order, introduce};
+use crate::rules::order::{DryRunSays, Order, introduce};
 use crate::rules::stop::{Act, After, Intent, StopChange};
 use crate::rules::stop_order::{Consent, StopOrder};
 use crate::rules::taking::joined;
@@ -38,7 +38,7 @@ const WRITES_AT_ONCE: usize = 1024;
 type Outcome = Result<Synced, Error>;
 
 /// A row's place in its sheet, its stop, and whether that can share a transaction.
-type Turn = (usize, StopOrder, bool);
+type QueuedRow = (usize, StopOrder, bool);
 
 fn order_of(row: &Row, facilities: &Facilities, sites: &Sites) -> Result<Order, Error> {
     let typed = row.typed.as_ref().map_err(Error::clone)?;
@@ -173,7 +173,7 @@ impl Freight {
         let freight = self.searching().proved().await?.at_tip();
         let (facilities, sites) = freight.facilities_of([&sheet.rows, &[]]).boxed().await?;
         let stops = stops_of(&sheet, Consent { give_up_approval, rebook, second_door }, &facilities, &sites);
-        let run = Run { freight, gives_up_at: Arc::default() };
+        let run = Execution { freight, gives_up_at: Arc::default() };
 
         let looks = Vec::from_iter(stops.into_iter().map(|stop| run.clone().look(stop).boxed()));
         let (mut outcomes, mut changes) = (BTreeMap::new(), Vec::new());
@@ -242,7 +242,7 @@ impl Freight {
     }
 
     /// One transaction, with those of `turns` that still only book. It is refused if there are none.
-    async fn book_stops(&self, turns: &[Turn]) -> Result<Vec<(usize, Outcome)>, Error> {
+    async fn book_stops(&self, turns: &[QueuedRow]) -> Result<Vec<(usize, Outcome)>, Error> {
         let unfit = || Error::Conflict("this row cannot share a transaction".into());
         let body = |tx: Tx| {
             async move {
@@ -283,7 +283,7 @@ impl Freight {
     }
 }
 
-impl Run {
+impl Execution {
     async fn look(self, stop: Result<StopOrder, Error>) -> Result<(StopOrder, Intent), Error> {
         let stop = stop?;
         let rule: Decide<_> = &|it| it.intend(&stop);
@@ -300,7 +300,7 @@ impl Run {
             let mut stop = change.stop.clone();
             if let (Some(order), Some(Ok(placing))) = (&mut stop.order, place) {
                 let (start, door) = placing.start_and_door();
-                order.forecast = Some(Forecast::Gets(order.wanted.exactly(start, Some(door)).into()));
+                order.forecast = Some(DryRunSays::Gets(order.wanted.exactly(start, Some(door)).into()));
             }
             (change.nth, stop, change.intent.only_books() && matches!(place, Some(Ok(_))))
         };
@@ -314,7 +314,7 @@ impl Run {
         stream::iter(jobs).buffer_unordered(WRITES_AT_ONCE).concat().await
     }
 
-    async fn save_in_turn(self, group: Vec<Turn>) -> Vec<(usize, Outcome)> {
+    async fn save_in_turn(self, group: Vec<QueuedRow>) -> Vec<(usize, Outcome)> {
         let (Self { freight, gives_up_at }, mut outcomes) = (&self, BTreeMap::new());
         let sharing =
             Vec::from_iter(group.iter().filter(|(.., can_share)| *can_share && group.len() > 1).cloned());

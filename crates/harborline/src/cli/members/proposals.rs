@@ -11,7 +11,7 @@ use operator::{Newest, Unfinished, newest};
 use proofs::BrokerId;
 use proofs::codec::{List, encode};
 use proofs::registry::{
-    BrokerOp, GovernanceOp, PROPOSED_OPS_MAX, Proposal, ProposalEnd, Refusal, Registry, Topic,
+    BrokerOp, GovernanceOp, OpenResolution, PROPOSED_OPS_MAX, ProposalEnd, Refusal, Registry, Topic,
 };
 
 use super::feasible::{QuorumGuard, check_applicants, note_approval};
@@ -119,7 +119,7 @@ async fn look(dir: &Path) -> Result<(Client, Registry, Option<BrokerId>)> {
     Ok((client, brokers, home::Home::at(dir).settings().ok().map(|settings| BrokerId(settings.broker))))
 }
 
-async fn fetch(client: &Client, number: u32) -> Result<Proposal> {
+async fn fetch(client: &Client, number: u32) -> Result<OpenResolution> {
     let topic = Topic::Governance { before: number.saturating_add(1) };
     let registry = client.registry_showing(topic, |registry| registry.proposal(number).is_some()).await?;
     let missing = || {
@@ -129,7 +129,7 @@ async fn fetch(client: &Client, number: u32) -> Result<Proposal> {
 }
 
 /// Every proposal that the registry holds, newest first.
-async fn all(client: &Client) -> Result<Vec<(u32, Proposal)>> {
+async fn all(client: &Client) -> Result<Vec<(u32, OpenResolution)>> {
     let (mut all, mut before) = (Vec::new(), u32::MAX);
     while before > 0 {
         let registry = client.known_registry(Topic::Governance { before }).await?;

@@ -13,7 +13,7 @@ use proofs::codec::List;
 use proofs::naming::Naming;
 use proofs::registry::{
     Action, Applicant, Approval, BROKERS_MAX, Broker, BrokerOp, Budget, GovernanceOp, Name, Namespace,
-    Proposal, Refusal, Resolution, Sharing, Topic,
+    OpenResolution, Refusal, Resolution, Sharing, Topic,
 };
 use proofs::{Rule, SecretKey};
 
@@ -38,7 +38,7 @@ pub enum Command {
         file: Option<PathBuf>,
         /// How many days it stays open in the log
         #[arg(long, default_value_t = 30, conflicts_with = "file")]
-        #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(Proposal::DAYS_MAX)))]
+        #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(OpenResolution::DAYS_MAX)))]
         days: u16,
         /// The card that `harborline keygen` printed, and the new broker's stake
         #[arg(long, value_name = "CARD=STAKE", value_parser = with_stake)]

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use links::Lane;
+use links::Channel;
 use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::{self, List};
 use proofs::outcome::Verdict;
@@ -48,7 +48,7 @@ impl Siege {
                 let messages = Vec::from_iter(next().iter().map(|each| Bytes::from(codec::encode(each))));
                 for Caller { links, peers, .. } in callers {
                     for peer in peers {
-                        messages.iter().for_each(|bytes| links.send(peer, Lane::Urgent, bytes.clone()));
+                        messages.iter().for_each(|bytes| links.send(peer, Channel::Urgent, bytes.clone()));
                     }
                 }
                 thread::sleep(BEAT);
@@ -130,8 +130,10 @@ fn a_brokers_old_transactions_do_not_use_up_its_share() {
 fn a_spent_invitation_does_not_use_up_its_brokers_share() {
     let siege = Siege::start("");
     let (spent, expired) = (anyone(), anyone());
-    let terms =
-        (siege.terms(0, &spent), proofs::registry::Terms { expires: Time(1), ..siege.terms(0, &expired) });
+    let terms = (
+        siege.terms(0, &spent),
+        proofs::registry::InvitationRights { expires: Time(1), ..siege.terms(0, &expired) },
+    );
     let joins =
         [(&spent, siege.join(&spent, terms.0, None)), (&expired, siege.join(&expired, terms.1, None))];
     assert_eq!(
@@ -216,7 +218,7 @@ fn callers_who_never_finish_keep_no_one_from_the_port() {
     let (slow, mut sockets) = (Vec::from_iter((0..STRANGERS).map(slow)), std::collections::VecDeque::new());
     for Caller { links, peers, .. } in &slow {
         let long = Bytes::from(vec![0; links::STRANGER_MESSAGE_BYTES_MAX]);
-        peers.iter().for_each(|peer| (0..8).for_each(|_| links.send(peer, Lane::Bulk, long.clone())));
+        peers.iter().for_each(|peer| (0..8).for_each(|_| links.send(peer, Channel::Bulk, long.clone())));
     }
     // More than a peer lets shake hands at once, each stuck in the first record of its handshake.
     let port = siege.federation.peers[0].setting("listen");

@@ -3,12 +3,14 @@
 use std::thread;
 use std::time::Duration;
 
-use links::{Event, Fault, Lane};
+use links::{Channel, Event, Fault};
 use proofs::bls::{BlsSignature, VotingSecret};
 use proofs::certificate::{Aggregate, Statement, VoteKind};
 use proofs::codec::{self, List};
 use proofs::outcome::{Denial, Verdict};
-use proofs::registry::{Action, Approval, BrokerOp, Card, GovernanceOp, Refusal, Resolution, Terms, Voter};
+use proofs::registry::{
+    Action, Approval, BrokerOp, Card, GovernanceOp, InvitationRights, Refusal, Resolution, Voter,
+};
 use proofs::transaction::{BadTransaction, Offer, TRANSACTION_BYTES_MAX, Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Epoch, FederationId, Hash, PeerId, Round, SecretKey};
 use protocol::wire::{Message, Part, Rejection, SeatMessage};
@@ -153,9 +155,9 @@ fn a_voting_key_is_taken_only_from_whoever_holds_its_secret() {
 }
 
 impl Siege {
-    pub(super) fn terms(&self, broker: usize, code: &SecretKey) -> Terms {
+    pub(super) fn terms(&self, broker: usize, code: &SecretKey) -> InvitationRights {
         let expires = self.stranger().tip(0).leaf.header.time + Duration::from_secs(3600);
-        Terms {
+        InvitationRights {
             broker: BrokerId(broker as u32),
             key: code.peer_key(),
             expires,
@@ -164,7 +166,7 @@ impl Siege {
         }
     }
 
-    pub(super) fn join(&self, code: &SecretKey, terms: Terms, voter: Option<Voter>) -> Action {
+    pub(super) fn join(&self, code: &SecretKey, terms: InvitationRights, voter: Option<Voter>) -> Action {
         let broker = terms.broker.0 as usize;
         assert_eq!(terms.key, code.peer_key());
         Action::Join(terms.sign(self.genesis.id(), &self.root(broker)), self.card(broker, voter))
@@ -176,7 +178,7 @@ fn an_invitation_admits_one_peer_and_only_on_its_own_terms() {
     let siege = Siege::start("");
     siege.endure(|_| {
         let code = anyone();
-        let terms = Terms { may_vote: false, ..siege.terms(0, &code) };
+        let terms = InvitationRights { may_vote: false, ..siege.terms(0, &code) };
         let answer = |signer, action| siege.verdict(0, &siege.act(signer, action));
         let voter = Some(Voter::of(&VotingSecret::from_seed(rand::random())));
         assert_eq!(answer(&code, siege.join(&code, terms, voter.clone())), refused(Refusal::MayNotVote));
@@ -186,7 +188,7 @@ fn an_invitation_admits_one_peer_and_only_on_its_own_terms() {
         let (thief, by_a_rival) = (anyone(), terms.sign(siege.genesis.id(), &siege.root(ROGUE)));
         assert_eq!(answer(&thief, siege.join(&code, terms, None)), refused(Refusal::NotRoot));
         assert_eq!(answer(&code, Action::Join(by_a_rival, siege.card(0, None))), refused(Refusal::NotRoot));
-        let expired = Terms { expires: proofs::Time(1), ..terms };
+        let expired = InvitationRights { expires: proofs::Time(1), ..terms };
         assert_eq!(answer(&code, siege.join(&code, expired, None)), refused(Refusal::Expired));
 
         let joins = Vec::from_iter((0..2 * HONEST).map(|_| siege.act(&code, siege.join(&code, terms, None))));
@@ -331,7 +333,7 @@ fn whatever_is_too_large_is_refused() {
         let is_malformed = |caller: &Caller, bytes: Vec<u8>| {
             let count = || siege.federation.peers[0].metric("malformed_messages_total");
             let before = count();
-            caller.links.send(&caller.peers[0], Lane::Urgent, bytes.into());
+            caller.links.send(&caller.peers[0], Channel::Urgent, bytes.into());
             eventually("it has been read, and refused", || (count() > before).then_some(()));
         };
         // No transaction can be made that is too large, so its bytes are put in another's place.
@@ -353,7 +355,7 @@ fn whatever_is_too_large_is_refused() {
                 let mut bytes = bytes.clone();
                 bytes[at..at + width].fill(0xff);
                 for caller in [&stranger, &rogue] {
-                    caller.links.send(&caller.peers[at % HONEST], Lane::Urgent, bytes.clone().into());
+                    caller.links.send(&caller.peers[at % HONEST], Channel::Urgent, bytes.clone().into());
                 }
             }
         }
@@ -361,7 +363,7 @@ fn whatever_is_too_large_is_refused() {
         let stranger = siege.stranger();
         stranger.links.send(
             &stranger.peers[0],
-            Lane::Bulk,
+            Channel::Bulk,
             vec![0; links::STRANGER_MESSAGE_BYTES_MAX + 1].into(),
         );
         stranger.event(|event| matches!(event, Event::Down(_, Fault::Broken(_))).then_some(()));

@@ -12,7 +12,7 @@ use std::time::Duration;
 use client::{Client, Config};
 use freight::{Freight, SealingKey, Secret};
 use futures::future::join_all;
-use proofs::registry::{BrokerOp, Card, NewRoot, Terms};
+use proofs::registry::{BrokerOp, Card, InvitationRights, NewRoot};
 use proofs::{BrokerId, Genesis, Hash, Height, Key, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -273,7 +273,8 @@ fn a_stolen_invitation_cannot_stop_its_broker_from_changing_its_keys() {
         let (client, root, code) = (connect(&federation), root(&federation, 1), anyone());
         let (id, broker) = (client.genesis().id(), BrokerId(1));
         let expires = client.latest().await.unwrap().time + Duration::from_secs(3600);
-        let kiosk = Terms { broker, key: code.peer_key(), expires, may_write: false, may_vote: false };
+        let kiosk =
+            InvitationRights { broker, key: code.peer_key(), expires, may_write: false, may_vote: false };
         // Any `enrol` leaves this card in the log.
         let card = Card::sign((id, broker), &root, "grant".parse().unwrap(), None, None);
         client.broker(code).join(kiosk.sign(id, &root), card).await.unwrap();

@@ -26,7 +26,7 @@ fn open_volumes(genesis: &Genesis, data: &Path) -> Volumes {
 fn count_pieces(genesis: &Genesis, peer: &Peer, height: u64) -> usize {
     let disk = open_volumes(genesis, &peer.data);
     let all = disk.volumes(Shard(0), Some(Bundle::PreRecovery(0))).into_iter();
-    let pages = all.filter_map(|volume| disk.read(volume, Page::Block(height as u32)));
+    let pages = all.filter_map(|volume| disk.read(volume, Segment::Block(height as u32)));
     pages.map(|page| decode::<(Leaf, Share)>(&page).unwrap().1.seats().count()).sum()
 }
 
@@ -82,7 +82,7 @@ fn a_handover_ends_only_when_a_quorum_has_all_that_the_holder_has_or_has_reporte
     peers.iter().flat_map(partial_repairs).for_each(|it| fs::remove_file(it).unwrap());
     peers.iter().for_each(lose_retired_folder);
     // Only the header of block 11 leads to block 10.
-    let (from, page) = (open_volumes(&genesis, &whole), Page::Block(10));
+    let (from, page) = (open_volumes(&genesis, &whole), Segment::Block(10));
     let volume = from.volumes(Shard(0), None)[0];
     open_volumes(&genesis, &cut_off).write(volume, page, from.read(volume, page).unwrap()).unwrap();
     federation.resume();
@@ -114,7 +114,7 @@ fn a_stranger_gets_no_pieces_of_an_old_block_and_has_no_false_ones_stored() {
     let assignment = vault.assignments.iter().find(|assignment| assignment.peer == PeerId(0)).unwrap().since;
     let volume = Volume { vault: Shard(0), bundle: Bundle::PreRecovery(0), assignment };
     let disk = || open_volumes(&genesis, &federation.peers[0].data);
-    let read = |item| decode::<(Leaf, Share)>(&disk().read(volume, Page::Block(item))?).ok();
+    let read = |item| decode::<(Leaf, Share)>(&disk().read(volume, Segment::Block(item))?).ok();
     let (leaf, share) = (0..1000).filter_map(read).find(|(_, share)| share.seats().count() > 0).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let stranger = runtime.block_on(async { Asker::new(&genesis, &contact(&federation, "p0"), anyone()) });

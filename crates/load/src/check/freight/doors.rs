@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use jiff::Timestamp;
 
 use super::super::violation::Kind;
-use super::place::{Call, Found, Place};
+use super::place::{Call, Found, Placement};
 use crate::freight::{Booking, SLOT_MINUTES, Slots, What, Wish, door_name, door_number};
 use crate::history::Ending;
 use crate::trace::Follows;
@@ -52,7 +52,7 @@ impl Stay<'_> {
     }
 }
 
-pub fn judge(place: &Place, found: &Found) {
+pub fn judge(place: &Placement, found: &Found) {
     let (mut doors, mut appointments) = (None, BTreeMap::<u64, Vec<&Call>>::new());
     for call in &place.calls {
         match call.op.ask.what {
@@ -88,7 +88,7 @@ pub fn judge(place: &Place, found: &Found) {
 }
 
 struct Appointment<'a> {
-    place: &'a Place<'a>,
+    place: &'a Placement<'a>,
     first: &'a Call,
     /// How many the facility has, if its owner's history is here.
     doors: Option<u32>,
@@ -189,7 +189,7 @@ impl<'a> Appointment<'a> {
     }
 }
 
-fn find_overlaps(place: &Place, stays: &[Stay]) {
+fn find_overlaps(place: &Placement, stays: &[Stay]) {
     let mut certain =
         Vec::from_iter(stays.iter().filter_map(|stay| Some((stay.door?, stay.heights()?, stay))));
     certain.sort_by_key(|&(door, heights, _)| (door, heights));
@@ -206,7 +206,7 @@ fn find_overlaps(place: &Place, stays: &[Stay]) {
     }
 }
 
-fn judge_taken(place: &Place, call: &Call, wish: Wish, doors: u32, stays: &[Stay]) {
+fn judge_taken(place: &Placement, call: &Call, wish: Wish, doors: u32, stays: &[Stay]) {
     let is_in_the_way = |stay: &&Stay| {
         let is_own = Some(stay.appointment) == call.op.ask.follows();
         !is_own && stay.wish.slots() & wish.slots() != 0 && stay.may_stand_during(call)
@@ -225,7 +225,7 @@ fn judge_taken(place: &Place, call: &Call, wish: Wish, doors: u32, stays: &[Stay
     }
 }
 
-fn judge_search(place: &Place, call: &Call, minutes: u32, doors: u32, stays: &[Stay]) {
+fn judge_search(place: &Placement, call: &Call, minutes: u32, doors: u32, stays: &[Stay]) {
     let starts_around = |held: &dyn Fn(&Stay) -> bool| {
         let free =
             stays.iter().filter(|stay| held(stay)).fold(Slots::MAX, |free, stay| free & !stay.wish.slots());

@@ -11,7 +11,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use self::place::{Call, Place};
+use self::place::{Call, Placement};
 use super::fact::Path;
 use super::roll::Roll;
 use super::slices::{Splitter, load_doubts, save_doubts};
@@ -60,7 +60,7 @@ pub fn judge(
     entries.par_sort_unstable_by_key(|entry| entry.0);
 
     let judge_place = |entries: &[Entry]| {
-        let mut place = Place { calls: Vec::new(), read_backs: Vec::new(), violations };
+        let mut place = Placement { calls: Vec::new(), read_backs: Vec::new(), violations };
         for &(_, file, span) in entries {
             let line = histories[file].line(span)?;
             if ReadBackLine::is(line.trim_ascii()) {

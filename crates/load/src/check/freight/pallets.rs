@@ -1,11 +1,11 @@
 //! Judges one trailer's run. No trace gives pallets back, so what is sold only grows.
 
 use super::super::violation::Kind;
-use super::place::{Call, Found, Place};
+use super::place::{Call, Found, Placement};
 use crate::freight::{Booking, What};
 use crate::history::Ending;
 
-pub fn judge(place: &Place, found: &Found) {
+pub fn judge(place: &Placement, found: &Found) {
     let (mut capacity, mut sold) = (None, 0);
     let (mut may_hold, mut refused) = (Vec::<(&Call, u64)>::new(), Vec::new());
     for call in &place.calls {

@@ -62,7 +62,7 @@ impl Call {
     }
 }
 
-pub struct Place<'a> {
+pub struct Placement<'a> {
     /// In the order in which they began.
     pub calls: Vec<Call>,
     pub read_backs: Vec<ReadBack>,
@@ -77,7 +77,7 @@ pub struct Found<'a> {
     read: HashSet<(u32, u32)>,
 }
 
-impl Place<'_> {
+impl Placement<'_> {
     /// Reports each booking that no request of its holder asked for, and each request with two bookings.
     pub fn match_read_backs(&self) -> Found<'_> {
         let requests = || self.calls.iter().filter_map(|call| Some((call, call.load()?)));

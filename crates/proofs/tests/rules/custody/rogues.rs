@@ -34,7 +34,7 @@ impl Dice {
     }
 }
 
-struct Run {
+struct Trial {
     world: World,
     dice: Dice,
     /// Says when a peer gets new keys, if any do.
@@ -48,7 +48,7 @@ struct Run {
     dead: Vec<PeerId>,
 }
 
-impl Run {
+impl Trial {
     /// A quarter of the stake is with one rogue or several, and two more rogues have none.
     fn new(seed: u64, has_rekeys: bool) -> Self {
         let mut dice = Dice(seed, 0);
@@ -193,11 +193,11 @@ impl Run {
     }
 }
 
-fn run(mut run: Run) {
+fn run(mut run: Trial) {
     let seed = run.dice.0;
     let shards =
         Vec::from_iter(run.world.settings.shards.all().filter(|shard| run.world.has_honest_copy(*shard)));
-    let block = |run: &mut Run, deeds| {
+    let block = |run: &mut Trial, deeds| {
         let world = &mut run.world;
         world.block(deeds);
         let (height, places) = (world.height(), world.fewest_places(|_| true));
@@ -229,7 +229,7 @@ fn run_seeds(usual: u64, has_rekeys: bool) {
     let work = || {
         std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| *seed < seeds)
-            .for_each(|seed| run(Run::new(seed, has_rekeys)))
+            .for_each(|seed| run(Trial::new(seed, has_rekeys)))
     };
     std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(work)));
 }

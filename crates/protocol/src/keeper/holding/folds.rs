@@ -25,7 +25,7 @@ const STEP_IN_BLOCKS_MAX: u64 = 24;
 const RESEND_BLOCKS: u64 = 32;
 
 /// When this keeper is to send a fold from the tree as of `from`.
-pub struct Turn {
+pub struct FoldDue {
     from: Link,
     at: Height,
     sent: usize,
@@ -58,7 +58,7 @@ impl Holding {
             let rank = lot % (self.fellows.len() as u64 + 1);
             let step_in =
                 context.pool.federation().settings.fold_period.clamp(STEP_IN_BLOCKS_MIN, STEP_IN_BLOCKS_MAX);
-            Turn {
+            FoldDue {
                 from: entry.folded,
                 at: newest.height.plus(step_in * u64::from((rank + 1).ilog2())),
                 sent: 0,

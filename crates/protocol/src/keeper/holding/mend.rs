@@ -13,7 +13,7 @@ use proofs::{Contact, Hash, Height, Key, PeerKey};
 
 use crate::keeper::chain::Chain;
 use crate::keeper::disk::Remains;
-use crate::keeper::draft::{Draft, Mended, bytes_of};
+use crate::keeper::guess::{Guess, Mended, bytes_of};
 use crate::keeper::job::{Job, Spell};
 use crate::keeper::{Context, Effect, aside};
 use crate::runtime::{Tick, ms};
@@ -44,8 +44,8 @@ enum Stage {
     Working,
     /// The blocks are being rebuilt whose runs the disk lacks.
     Replaying(Box<(Remains, Chain)>),
-    Comparing(Draft, Box<Pass>),
-    Mended(Draft),
+    Comparing(Guess, Box<Pass>),
+    Mended(Guess),
 }
 
 #[derive(Default)]
@@ -99,7 +99,7 @@ impl Pass {
     fn advance(
         &mut self,
         (spell, tree): (Spell, Hash),
-        draft: &Draft,
+        draft: &Guess,
         all: &[Contact],
         context: &mut Context,
     ) {
@@ -147,7 +147,7 @@ impl Mending {
     }
 
     /// This keeper's draft of the tree with this root, mended or not.
-    pub fn draft(&self, tree: Hash) -> Option<&Draft> {
+    pub fn draft(&self, tree: Hash) -> Option<&Guess> {
         match &self.stage {
             Stage::Comparing(draft, _) | Stage::Mended(draft) if self.tree == tree => Some(draft),
             _ => None,
@@ -170,7 +170,7 @@ impl Mending {
                 } else if chain.up_to(self.folded).is_some() {
                     let (remains, runs) = (remains.clone(), chain.between(Height(0), self.folded.height));
                     let (disk, shard) = (context.disk.clone(), self.spell.shard);
-                    let draft = move || Draft::of(remains, disk.imported(shard), &runs);
+                    let draft = move || Guess::of(remains, disk.imported(shard), &runs);
                     work(self.spell, context, move || draft().ok().map(Mended::Drafted));
                     self.stage = Stage::Working;
                 } else if chain.len() < RUNS_MAX {

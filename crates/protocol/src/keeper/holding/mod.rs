@@ -20,14 +20,14 @@ use proofs::tree::BadRows;
 use proofs::{Contact, Hash, Height};
 
 use self::catch_up::Search;
-use self::folds::Turn;
+use self::folds::FoldDue;
 use self::mend::Mending;
 use self::serve::Waiting;
 pub use self::serve::is_ample;
 use super::aside::Aside;
 use super::chain::Chain;
-use super::disk::{Mark, Save};
-use super::draft::Draft;
+use super::disk::{RowsLabel, Save};
+use super::guess::Guess;
 use super::job::{Errand, Finding, Job, Opening, Spell};
 use super::versions::Versions;
 use super::{Context, Effect, HEIGHTS_SERVED, Progress};
@@ -93,9 +93,9 @@ pub struct Holding {
     /// Runs whose feeds came before the feed of the block before. That one has the link to check them by.
     unlinked: BTreeMap<Height, Run>,
     /// The disk's, as it will be once all that is waiting has been written.
-    pub mark: Mark,
+    pub mark: RowsLabel,
     pub search: Search,
-    pub turn: Option<Turn>,
+    pub turn: Option<FoldDue>,
     pub waiting: Waiting,
     /// Whether the shard had no rows at genesis, so that an empty disk is merely an old one.
     began_empty: bool,
@@ -127,7 +127,7 @@ impl Holding {
             entries: BTreeMap::new(),
             chain: Chain::default(),
             unlinked: BTreeMap::new(),
-            mark: Mark::default(),
+            mark: RowsLabel::default(),
             search: Search::default(),
             turn: None,
             waiting: Waiting::default(),
@@ -231,10 +231,10 @@ impl Holding {
             (Finding::Opened { marked, has_aside, is_in_place, is_from_import }, _) => {
                 self.is_from_import = is_from_import;
                 (self.aside.exists, self.aside.is_in_place) = (has_aside, is_in_place);
-                let blank = if self.began_empty { Mark::genesis() } else { Mark::default() };
+                let blank = if self.began_empty { RowsLabel::genesis() } else { RowsLabel::default() };
                 let (mark, runs) = marked.unwrap_or((blank, Vec::new()));
                 self.chain.resume(mark.start(), &runs, mark.head, mark.through);
-                self.mark = Mark { head: self.chain.head(), ..mark };
+                self.mark = RowsLabel { head: self.chain.head(), ..mark };
                 self.stage = Stage::Filling { chunks: Vec::new() };
             }
             (Finding::Loaded(link, tree), _) if self.loading == Some(tree.root()) => {
@@ -298,7 +298,7 @@ impl Holding {
     }
 
     /// The tree with this root, if it has been pieced together here.
-    fn mended(&self, tree: Hash) -> Option<&Draft> {
+    fn mended(&self, tree: Hash) -> Option<&Guess> {
         self.mending.as_ref()?.draft(tree).filter(|draft| draft.tree.root() == tree)
     }
 

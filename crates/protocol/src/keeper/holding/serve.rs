@@ -67,16 +67,16 @@ impl From<BadRows> for Unanswered {
 }
 
 /// All that it takes to prove something at one height, but the disk.
-struct Snapshot<'a> {
+struct ProofBasis<'a> {
     entry: &'a EntryProof,
     runs: &'a [(Link, Run)],
     version: Version<'a>,
 }
 
 impl Holding {
-    fn snapshot<'a>(&'a self, entry: &'a EntryProof) -> Option<Snapshot<'a>> {
+    fn snapshot<'a>(&'a self, entry: &'a EntryProof) -> Option<ProofBasis<'a>> {
         let Stage::Serving(versions) = &self.stage else { return None };
-        Some(Snapshot {
+        Some(ProofBasis {
             entry,
             runs: self.chain.up_to(entry.entry.head)?,
             version: versions.of(&entry.entry)?,
@@ -179,7 +179,7 @@ impl Holding {
         }
     }
 
-    fn at(&self, at: At, context: &Context) -> Result<Snapshot<'_>, Unanswered> {
+    fn at(&self, at: At, context: &Context) -> Result<ProofBasis<'_>, Unanswered> {
         let is_near = self.is_about_to_serve(context) || self.lacks_only_recent_runs(context);
         let unserved = if is_near { Unanswered::NotYet } else { Unanswered::NotHeld };
         let served = self.served(context.tip()).ok_or(unserved)?;
@@ -200,7 +200,7 @@ impl Holding {
         context: &Context,
         prove: impl FnOnce(View) -> Result<Answer, Unanswered>,
     ) -> Result<(Answer, Option<Height>), Unanswered> {
-        let Snapshot { entry, runs, version } = self.at(at, context)?;
+        let ProofBasis { entry, runs, version } = self.at(at, context)?;
         let rows = Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
         Ok((prove(View { entry, runs, tree: version.tree, rows: &rows })?, Some(entry.height)))
     }

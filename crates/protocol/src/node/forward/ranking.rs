@@ -19,7 +19,7 @@ pub const HEDGES_AHEAD: u32 = 64;
 
 #[derive(Default)]
 pub struct Ranking {
-    marks: BTreeMap<PeerKey, Marks>,
+    marks: BTreeMap<PeerKey, Penalties>,
     sweep_at: Tick,
     /// A moving average of how long true answers take.
     answer_time: Option<Duration>,
@@ -29,7 +29,7 @@ pub struct Ranking {
 
 /// Until when each is held against a keeper.
 #[derive(Clone, Copy, Default)]
-struct Marks {
+struct Penalties {
     failed: Tick,
     outrun: Tick,
 }
@@ -40,7 +40,7 @@ impl Ranking {
     pub fn order(&self, now: Tick, keepers: impl Iterator<Item = PeerKey>) -> Vec<PeerKey> {
         let mut ranked = Vec::from_iter(keepers.enumerate());
         ranked.sort_by_key(|(rank, keeper)| {
-            let Marks { failed, outrun } = self.marks.get(keeper).copied().unwrap_or_default();
+            let Penalties { failed, outrun } = self.marks.get(keeper).copied().unwrap_or_default();
             (failed.max(now), *rank >= FRONT_KEEPERS, outrun.max(now))
         });
         ranked.into_iter().map(|(_, keeper)| keeper).collect()
@@ -56,7 +56,7 @@ impl Ranking {
         self.marks_of(now, keeper).outrun = now + SUSPICION;
     }
 
-    fn marks_of(&mut self, now: Tick, keeper: PeerKey) -> &mut Marks {
+    fn marks_of(&mut self, now: Tick, keeper: PeerKey) -> &mut Penalties {
         if now >= self.sweep_at {
             self.sweep_at = now + SUSPICION;
             self.marks.retain(|_, marks| now < marks.failed.max(marks.outrun));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixtures::claims::{dock, page};
 use harborline_protocol::ledger::State as Ledger;
 use proofs::claims::{
-    Area, Deed, Edit, Entry, Fact, Grants, Moment, PAGE_MINUTES, Party, Position, Shown, State, Tag, Target,
+    Area, Awards, Deed, Edit, Entry, Fact, Moment, PAGE_MINUTES, Party, Position, Shown, State, Tag, Target,
     View, Wish,
 };
 use proofs::row::Row;
@@ -54,7 +54,7 @@ impl World {
         }
     }
 
-    pub fn commit(&mut self, parent: &Ledger, sent: Sent, grants: Grants, rows: Vec<Row>) {
+    pub fn commit(&mut self, parent: &Ledger, sent: Sent, grants: Awards, rows: Vec<Row>) {
         for row in &rows {
             assert!(self.now.rows.iter().all(|it| it.key != row.key), "{} was written twice", row.key);
             assert!(

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use fixtures::claims::{dock, page};
 use fixtures::{Dice, Draft, Log, found, settings};
 use harborline_protocol::ledger::State;
-use proofs::claims::{Area, Claim, Entry, Hold, Limits, Old, Sheet, Tag, Target, View, Wish};
+use proofs::claims::{Area, Claim, Entry, Hold, Limits, Old, PageRows, Tag, Target, View, Wish};
 use proofs::outcome::Verdict;
 use proofs::row::Row;
 use proofs::settings::Settings;
@@ -143,9 +143,9 @@ impl World {
         *self.counts.entry(what.into()).or_default() += 1;
     }
 
-    fn sheets(&self, entries: &[Entry]) -> [Sheet; 2] {
+    fn sheets(&self, entries: &[Entry]) -> [PageRows; 2] {
         [0, 1].map(|nth| {
-            Sheet::within(self.limits, dock().owner, page(nth), entries.to_vec(), self.old.clone())
+            PageRows::within(self.limits, dock().owner, page(nth), entries.to_vec(), self.old.clone())
         })
     }
 

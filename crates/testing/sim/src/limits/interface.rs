@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use links::spare::{Stamp, Window};
-use links::{LANES, Lane, REPEATS_COMPARED_MAX};
+use links::spare::{SendWindow, Stamp};
+use links::{CHANNELS, Channel, REPEATS_COMPARED_MAX};
 use protocol::Message;
 
 /// What one connection sends before the next has its turn.
@@ -12,12 +12,12 @@ const TURN_BYTES: u64 = 16 << 10;
 /// one and then the other, so each has a window.
 const ECHO_MS: u64 = 70;
 
-pub fn lane_of(message: &Message, bytes: u64) -> Lane {
+pub fn channel_of(message: &Message, bytes: u64) -> Channel {
     match message {
-        _ if message.can_wait() => Lane::Spare,
-        _ if message.is_background() => Lane::background(bytes as usize),
-        _ if message.is_bulk() => Lane::Bulk,
-        _ => Lane::Urgent,
+        _ if message.can_wait() => Channel::Spare,
+        _ if message.is_background() => Channel::background(bytes as usize),
+        _ if message.is_bulk() => Channel::Bulk,
+        _ => Channel::Urgent,
     }
 }
 
@@ -46,29 +46,29 @@ enum Written<T> {
 
 struct Connection<T> {
     /// Each item has the bytes that it has left to write.
-    lanes: [VecDeque<(u64, T)>; LANES],
+    channels: [VecDeque<(u64, T)>; CHANNELS],
     /// What has been written, which nothing can pass.
     socket: VecDeque<Written<T>>,
     unsent: u64,
-    /// Once the spare lane has been used.
-    window: Option<Window>,
+    /// Once the spare channel has been used.
+    window: Option<SendWindow>,
 }
 
 impl<T> Connection<T> {
     fn write(&mut self, writes: Writes, now_ms: u64) {
         while self.unsent < writes.unsent_max {
             let shares =
-                links::shares(writes.bulk_bytes, self.window.as_ref().map_or(usize::MAX, Window::room));
+                links::shares(writes.bulk_bytes, self.window.as_ref().map_or(usize::MAX, SendWindow::room));
             let (before, mut spare_bytes) = (self.socket.len(), 0);
-            for (lane, share) in self.lanes.iter_mut().zip(shares) {
+            for (channel, share) in self.channels.iter_mut().zip(shares) {
                 let mut room = share as u64;
-                while let Some((left, _)) = lane.front_mut().filter(|_| room > 0) {
+                while let Some((left, _)) = channel.front_mut().filter(|_| room > 0) {
                     let bytes = room.min(*left);
                     (*left, room, self.unsent) = (*left - bytes, room - bytes, self.unsent + bytes);
-                    let ended = if *left == 0 { lane.pop_front() } else { None };
+                    let ended = if *left == 0 { channel.pop_front() } else { None };
                     self.socket.push_back(Written::Fragment(bytes, ended.map(|(_, item)| item)));
                 }
-                // The spare lane is the last.
+                // The spare channel is the last.
                 spare_bytes = share - room as usize;
             }
             if self.window.as_mut().is_some_and(|window| window.sent(spare_bytes, now_ms)) {
@@ -102,7 +102,7 @@ impl<T> Connection<T> {
 }
 
 /// One direction of a machine's network interface. Connections share it equally, whatever they carry: as on a real link,
-/// lanes order only what one connection has yet to write.
+/// channels order only what one connection has yet to write.
 ///
 /// A full downlink holds a real sender back. Here there is no flow control, and all that was sent waits for the downlink.
 pub struct Line<K, T> {
@@ -125,7 +125,7 @@ impl<K: Copy + Ord, T> Line<K, T> {
 
     fn write(&mut self, key: K, change: impl FnOnce(&mut Connection<T>)) {
         let new =
-            || Connection { lanes: Default::default(), socket: VecDeque::new(), unsent: 0, window: None };
+            || Connection { channels: Default::default(), socket: VecDeque::new(), unsent: 0, window: None };
         let connection = self.connections.entry(key).or_insert_with(new);
         let was_idle = connection.socket.is_empty();
         change(connection);
@@ -133,18 +133,18 @@ impl<K: Copy + Ord, T> Line<K, T> {
         self.turns.extend((was_idle && !connection.socket.is_empty()).then_some(key));
     }
 
-    pub fn push(&mut self, key: K, lane: Lane, bytes: u64, item: T) {
+    pub fn push(&mut self, key: K, channel: Channel, bytes: u64, item: T) {
         self.write(key, |connection| {
-            if lane == Lane::Spare {
+            if channel == Channel::Spare {
                 connection.window.get_or_insert_default();
             }
-            connection.lanes[lane as usize].push_back((bytes, item));
+            connection.channels[channel as usize].push_back((bytes, item));
         });
     }
 
     /// The items among which a link looks for a repeat. It forgets each once its socket has all of it.
-    pub fn unwritten(&self, key: K, lane: Lane) -> impl Iterator<Item = &T> {
-        let items = self.connections.get(&key).into_iter().flat_map(move |it| &it.lanes[lane as usize]);
+    pub fn unwritten(&self, key: K, channel: Channel) -> impl Iterator<Item = &T> {
+        let items = self.connections.get(&key).into_iter().flat_map(move |it| &it.channels[channel as usize]);
         items.rev().take(REPEATS_COMPARED_MAX).map(|(_, item)| item)
     }
 
@@ -175,17 +175,19 @@ impl<K: Copy + Ord, T> Line<K, T> {
 
 #[cfg(test)]
 mod tests {
-    use links::Lane::{Bulk, LongBackground, Urgent};
+    use links::Channel::{Bulk, LongBackground, Urgent};
 
     use super::*;
 
     #[test]
-    fn a_vote_overtakes_only_unwritten_bulk_and_each_lane_keeps_its_order() {
+    fn a_vote_overtakes_only_unwritten_bulk_and_each_channel_keeps_its_order() {
         let limit = links::Limit::new(250_000.try_into().unwrap());
         for (limit, written) in [(None, 65_535), (Some(&limit), 4100)] {
             let mut line = Line::new(Writes::under(limit));
-            for (lane, bytes, name) in [(Bulk, 150_000, "long"), (Bulk, 10, "short"), (Urgent, 200, "vote")] {
-                line.push(0, lane, bytes, name);
+            for (channel, bytes, name) in
+                [(Bulk, 150_000, "long"), (Bulk, 10, "short"), (Urgent, 200, "vote")]
+            {
+                line.push(0, channel, bytes, name);
             }
             let carried = [written + 199, 1, 150_000].map(|room| line.carry(room));
             assert_eq!(carried, [vec![], vec!["vote"], vec!["long", "short"]]);
@@ -193,7 +195,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_lane_nor_a_connection_can_starve_another() {
+    fn neither_a_channel_nor_a_connection_can_starve_another() {
         let mut line = Line::new(Writes::under(None));
         (0..1000).for_each(|_| line.push(0, Urgent, 1000, "flood"));
         line.push(0, Bulk, 1000, "behind the flood");

@@ -1,7 +1,7 @@
 //! Limited cores and links. Without them a message takes as long whatever its size, and no machine is ever busy.
 //!
 //! A message takes its sender's core, that machine's uplink, the distance between two sites, the receiver's downlink
-//! and core, and then its turn in an inbox. Each step keeps the order of one sender's lane. A machine moves a
+//! and core, and then its turn in an inbox. Each step keeps the order of one sender's channel. A machine moves a
 //! millisecond at a time, and shares its cores equally among the threads of its peers that have work.
 
 mod costs;
@@ -14,24 +14,24 @@ use std::rc::Rc;
 
 use proofs::{Federation, Hash, PeerKey, Shards};
 use protocol::Message;
-use protocol::keeper::Lane;
+use protocol::keeper::Worker;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
 use self::costs::{Costs, KEEPER_JOB_US, Pace, Price};
-use self::interface::{Line, Writes, lane_of};
+use self::interface::{Line, Writes, channel_of};
 use self::threads::{Queue, THREADS, Task, Threads, rank};
 use crate::event::{Event, HostTask};
-use crate::network::{Network, Place};
+use crate::network::{MachineId, Network};
 
 const TICK_US: u64 = 1000;
 const STOLEN_MS_MAX: u64 = 150;
 const SLICE_US: u64 = 250;
 /// What a booking adds to a batcher's part.
 const BOOKING_BYTES: usize = 340;
-/// A link drops what is sent while a lane holds this much.
-const LANE_BYTES_MAX: u64 = 16 << 20;
+/// A link drops what is sent while a channel holds this much.
+const CHANNEL_BYTES_MAX: u64 = 16 << 20;
 
 /// Serves its senders in turn, and each sender's items in order.
 type Senders<K, T> = fair::Queue<(), (), K, T>;
@@ -100,18 +100,18 @@ pub struct Usage {
 
 /// One copy of a message.
 pub struct Packet {
-    from: (Place, PeerKey),
-    to: (Place, PeerKey),
+    from: (MachineId, PeerKey),
+    to: (MachineId, PeerKey),
     message: Rc<Message>,
     price: Price,
-    lane: links::Lane,
+    channel: links::Channel,
     /// The hash of a message whose repeats a link drops: a long one, from one peer to another.
     long: Option<Hash>,
     /// When the receiver's socket had all of it.
     since_ms: Option<u64>,
 }
 
-/// One lane of one connection.
+/// One channel of one connection.
 #[derive(Default)]
 struct Flow {
     /// What has been sent and not yet read.
@@ -120,8 +120,8 @@ struct Flow {
 }
 
 struct Machine {
-    uplink: Line<(Place, Place), Packet>,
-    downlink: Line<(Place, Place), Packet>,
+    uplink: Line<(MachineId, MachineId), Packet>,
+    downlink: Line<(MachineId, MachineId), Packet>,
     /// How many threads have been offered a core, which says whose turn is next.
     turns: usize,
     /// The speed of its links, if that is not the others'.
@@ -138,7 +138,7 @@ pub struct Machines {
     costs: Costs,
     machines: Vec<Machine>,
     peers: Vec<Threads>,
-    flows: HashMap<(Place, Place, usize), Flow>,
+    flows: HashMap<(MachineId, MachineId, usize), Flow>,
     /// What has left an uplink or a client, and has yet to be given its delay.
     leaving: Vec<Packet>,
     travelling: BTreeMap<u64, Vec<Packet>>,
@@ -174,20 +174,20 @@ impl Machines {
     /// Sends `message`, whose encoding is `bytes`, to each of these places.
     pub fn send(
         &mut self,
-        from: (Place, PeerKey),
-        to: Vec<(Place, PeerKey)>,
+        from: (MachineId, PeerKey),
+        to: Vec<(MachineId, PeerKey)>,
         message: &Rc<Message>,
         bytes: &[u8],
     ) {
         let price = self.costs.of_message(message, bytes.len());
         let is_long = bytes.len() >= links::REPEAT_BYTES_MIN && from.0 < self.peers.len();
         let long = is_long.then(|| Hash::of_bulk(bytes));
-        let lane = lane_of(message, price.bytes);
+        let channel = channel_of(message, price.bytes);
         for to in to {
             let long = long.filter(|_| to.0 < self.peers.len() && to.1 != from.1);
-            let packet = Packet { from, to, message: message.clone(), price, lane, long, since_ms: None };
+            let packet = Packet { from, to, message: message.clone(), price, channel, long, since_ms: None };
             let flow = self.flow(&packet);
-            if flow.bytes >= LANE_BYTES_MAX {
+            if flow.bytes >= CHANNEL_BYTES_MAX {
                 continue;
             }
             flow.bytes += price.bytes;
@@ -201,7 +201,7 @@ impl Machines {
     }
 
     /// Queues a job of the process that is in its `life` at `place`.
-    pub fn work(&mut self, place: Place, life: u64, host_task: HostTask) {
+    pub fn work(&mut self, place: MachineId, life: u64, host_task: HostTask) {
         match host_task {
             HostTask::Job(job) => self.peers[place].push_job(life, job),
             host_task => {
@@ -213,22 +213,27 @@ impl Machines {
 
     /// Gives the machine of the peer at `place` links of its own speed.
     #[cfg(test)]
-    pub fn throttle(&mut self, place: Place, mbit_s: u64) {
+    pub fn throttle(&mut self, place: MachineId, mbit_s: u64) {
         self.machines[place % self.limits.machines].mbit_s = Some(mbit_s);
     }
 
     /// Stands in for flow control at the machine of the peer at `place`, as if nothing were queued in the network.
     #[cfg(test)]
-    pub fn hold_senders_back(&mut self, place: Place) {
+    pub fn hold_senders_back(&mut self, place: MachineId) {
         self.machines[place % self.limits.machines].holds_senders_back = true;
     }
 
-    pub fn kill(&mut self, place: Place) {
+    pub fn kill(&mut self, place: MachineId) {
         self.peers[place].drop_jobs();
     }
 
     /// Runs every machine until `now_ms`, and returns what the peers and clients are to be told.
-    pub fn advance(&mut self, now_ms: u64, network: &Network, rng: &mut ChaCha8Rng) -> Vec<(Place, Event)> {
+    pub fn advance(
+        &mut self,
+        now_ms: u64,
+        network: &Network,
+        rng: &mut ChaCha8Rng,
+    ) -> Vec<(MachineId, Event)> {
         let mut events = Vec::new();
         while self.now_ms < now_ms {
             self.now_ms += 1;
@@ -263,7 +268,7 @@ impl Machines {
     }
 
     /// Shares a tick of the machine's cores among its threads, none of which can use more than one core.
-    fn compute(&mut self, machine: usize, events: &mut Vec<(Place, Event)>) {
+    fn compute(&mut self, machine: usize, events: &mut Vec<(MachineId, Event)>) {
         let places = (machine..self.peers.len()).step_by(self.machines.len());
         let busy = places.filter(|place| !self.peers[*place].is_idle());
         let mut threads =
@@ -293,16 +298,18 @@ impl Machines {
     fn enqueue(
         &mut self,
         packet: Packet,
-        line: fn(&mut Machine) -> &mut Line<(Place, Place), Packet>,
+        line: fn(&mut Machine) -> &mut Line<(MachineId, MachineId), Packet>,
         at: usize,
     ) {
         let (from, to) = (packet.from.0, packet.to.0);
         let bytes = if self.machine(from) == self.machine(to) { 0 } else { packet.price.bytes };
         let line = line(&mut self.machines[at]);
-        if packet.long.is_some() && line.unwritten((from, to), packet.lane).any(|it| it.long == packet.long) {
+        if packet.long.is_some()
+            && line.unwritten((from, to), packet.channel).any(|it| it.long == packet.long)
+        {
             return self.flow(&packet).bytes -= packet.price.bytes;
         }
-        line.push((from, to), packet.lane, bytes, packet);
+        line.push((from, to), packet.channel, bytes, packet);
     }
 
     /// The weather may delay a packet further, or lose it. It never passes the one before it.
@@ -320,7 +327,7 @@ impl Machines {
         self.travelling.entry(arrival_ms).or_default().push(packet);
     }
 
-    fn arrive(&mut self, packet: Packet, events: &mut Vec<(Place, Event)>) {
+    fn arrive(&mut self, packet: Packet, events: &mut Vec<(MachineId, Event)>) {
         match self.machine(packet.to.0) {
             Some(machine) => {
                 let long = packet.long.filter(|_| self.machines[machine].holds_senders_back);
@@ -338,7 +345,7 @@ impl Machines {
             self.usage[to].client_bytes += price.bytes;
         }
         let queue =
-            if Lane::of(&packet.message, self.shards, 1).is_some() { Queue::Keeper } else { Queue::Node };
+            if Worker::of(&packet.message, self.shards, 1).is_some() { Queue::Keeper } else { Queue::Node };
         let (rank, event) = (rank(&packet.message), self.read(packet));
         self.peers[to].push((queue, rank), from, price.handle_us, Task::Deliver(event));
     }
@@ -355,11 +362,11 @@ impl Machines {
     }
 
     fn flow(&mut self, packet: &Packet) -> &mut Flow {
-        self.flows.entry((packet.from.0, packet.to.0, packet.lane as usize)).or_default()
+        self.flows.entry((packet.from.0, packet.to.0, packet.channel as usize)).or_default()
     }
 
     /// A client has none.
-    fn machine(&self, place: Place) -> Option<usize> {
+    fn machine(&self, place: MachineId) -> Option<usize> {
         (place < self.peers.len()).then(|| place % self.machines.len())
     }
 }

@@ -7,14 +7,14 @@ use protocol::wire::Message;
 use super::costs::{Costs, Pace};
 use super::{Packet, Senders, senders};
 use crate::event::{Event, HostTask};
-use crate::network::Place;
+use crate::network::MachineId;
 
 /// A rank that has been passed over this often is served next.
 const PASSES_MAX: usize = 64;
 const RANKS: usize = 4;
 /// A job's result goes before any message.
 const OWN: usize = 0;
-/// A client's link is read and written only in its turn, with both lanes together. A peer's link needs no turn.
+/// A client's link is read and written only in its turn, with both channels together. A peer's link needs no turn.
 const CLIENTS_LINKS: usize = 2;
 /// Turns that take this long together are given out at once, and a peer's link then waits for them all.
 const TURNS_US: u64 = 1000;
@@ -53,7 +53,7 @@ pub enum Task {
 }
 
 /// One rank of a queue: tasks with their microseconds, by sender, and how often the rank has been passed over.
-type Rank = (Senders<Place, (u64, Task)>, usize);
+type Rank = (Senders<MachineId, (u64, Task)>, usize);
 
 pub struct Threads {
     queues: [[Rank; RANKS]; 6],
@@ -89,25 +89,25 @@ impl Threads {
         self.tasks == 0
     }
 
-    pub fn push(&mut self, (queue, rank): (Queue, usize), sender: Place, us: u64, task: Task) {
+    pub fn push(&mut self, (queue, rank): (Queue, usize), sender: MachineId, us: u64, task: Task) {
         self.tasks += 1;
         _ = self.queues[queue as usize][rank].0.push(((), (), sender), (us, task), 1);
     }
 
     /// Queues the sending or the receiving of a packet. Places from `peers` up are clients'.
     pub fn push_packet(&mut self, queue: Queue, packet: Packet, peers: usize) {
-        let (lane, price) = (usize::from(packet.message.is_bulk()), packet.price);
+        let (channel, price) = (usize::from(packet.message.is_bulk()), packet.price);
         let (other, us, task) = match queue {
             Queue::Send => (packet.to.0, price.send_us, Task::Send(packet)),
             _ => (packet.from.0, price.receive_us, Task::Receive(packet)),
         };
-        let lane = if other < peers { lane } else { CLIENTS_LINKS };
-        let call_us = if self.queues[queue as usize][lane].0.weight_of(&((), (), other)) > 0 {
+        let channel = if other < peers { channel } else { CLIENTS_LINKS };
+        let call_us = if self.queues[queue as usize][channel].0.weight_of(&((), (), other)) > 0 {
             0
         } else {
             price.call_us
         };
-        self.push((queue, lane), other, call_us + us, task);
+        self.push((queue, channel), other, call_us + us, task);
     }
 
     pub fn push_job(&mut self, life: u64, job: Job) {

@@ -15,11 +15,11 @@ use proofs::registry::{Assignment, Bundle, Registry, Renewal, Vault};
 use proofs::table::Table;
 use proofs::{Epoch, Genesis, Header, Height, Leaf, PeerId};
 use protocol::archive::packing::{read_manifest, read_stripe};
-use protocol::storage::archive::{Disk, Page, Volume};
+use protocol::storage::archive::{Disk, Segment, Volume};
 
 use super::checkpoints::Checkpoints;
 use super::{Oracle, QUORUM};
-use crate::network::Place;
+use crate::network::MachineId;
 
 const PIECES_NEEDED: usize = 50;
 
@@ -39,7 +39,7 @@ pub struct Archive {
 }
 
 /// A machine's archive, if it is to be looked at.
-pub type Disks<'a> = &'a dyn Fn(Place) -> Option<Box<dyn Disk>>;
+pub type Disks<'a> = &'a dyn Fn(MachineId) -> Option<Box<dyn Disk>>;
 
 impl Archive {
     pub fn new(genesis: &Genesis) -> Self {
@@ -60,7 +60,7 @@ impl Archive {
 /// Each item's share in `volume`, of which there are `count`.
 fn shares(disk: &dyn Disk, volume: Volume, count: usize) -> impl Iterator<Item = (usize, Share)> {
     let pages =
-        (0..count).filter_map(move |first| Some((first, disk.read(volume, Page::Stripe(first as u32))?)));
+        (0..count).filter_map(move |first| Some((first, disk.read(volume, Segment::Stripe(first as u32))?)));
     pages.flat_map(|(first, page)| {
         let pieces = read_stripe(&page).expect("a page decodes").into_iter();
         pieces.map(move |(nth, share)| (first + usize::from(nth), share))
@@ -96,7 +96,7 @@ impl Oracle {
         let (Archive { registry, checkpoints, table, last, newly_safe, lag_max, .. }, shards) =
             (&mut self.archive, self.settings.shards);
         let Header { height, time, .. } = leaf.header;
-        let deeds = Vec::from_iter(body.deeds());
+        let deeds = Vec::from_iter(body.actions());
         let next = registry.next(self.settings, last, time, &deeds, &table.stalled());
         checkpoints.receive(registry, &deeds);
         if self.settings.is_checkpoint(height) {
@@ -150,14 +150,14 @@ impl Oracle {
     }
 
     /// The machine of a peer that has an entry, or an assignment in `vault`.
-    fn place_of(&self, vault: &Vault, id: PeerId) -> Option<Place> {
+    fn place_of(&self, vault: &Vault, id: PeerId) -> Option<MachineId> {
         let revoked = vault.revoked.iter().find(|(other, _)| *other == id).map(|(_, contact)| contact.key);
         let key = self.registry().peer(id).map(|peer| peer.key).or(revoked)?;
         self.machines.iter().position(|machine| machine.key == key)
     }
 
     /// The assignments that say that they hold `bundle`, each with its machine.
-    fn holders(&self, bundle: Bundle) -> impl Iterator<Item = (&Assignment, Option<Place>)> {
+    fn holders(&self, bundle: Bundle) -> impl Iterator<Item = (&Assignment, Option<MachineId>)> {
         let (shards, vault) =
             (self.settings.shards, self.registry().vault(bundle.vault(self.settings.shards)));
         vault.into_iter().flat_map(move |vault| {
@@ -169,8 +169,8 @@ impl Oracle {
 
     /// Whether the archive's promise would still apply if only the peers that `stay` did: 50 of each safe bundle's
     /// places are honest and there, and so are 50 pieces of each block that is in none.
-    pub fn is_covered_by(&self, stay: impl Fn(Place) -> bool) -> bool {
-        let is_left = |place: Place| stay(place) && !self.is_faulty(place);
+    pub fn is_covered_by(&self, stay: impl Fn(MachineId) -> bool) -> bool {
+        let is_left = |place: MachineId| stay(place) && !self.is_faulty(place);
         let is_held = |bundle| {
             let left = self.holders(bundle).filter(|(_, place)| place.is_some_and(is_left));
             BTreeSet::from_iter(left.flat_map(|(assignment, _)| assignment.places.iter())).len()
@@ -226,7 +226,7 @@ impl Oracle {
             let (volume, lacks) = (Volume { vault, bundle, assignment: assignment.since }, || {
                 format!("{assignment:?} lacks {bundle}")
             });
-            let contents = disk.read(volume, Page::Manifest).unwrap_or_else(|| panic!("{}", lacks()));
+            let contents = disk.read(volume, Segment::Manifest).unwrap_or_else(|| panic!("{}", lacks()));
             let (_, items) = found.get_or_insert_with(|| {
                 let contents = read_manifest(self.federation, &contents).expect("a page decodes");
                 let items = Vec::from_iter(self.codings(bundle, &contents).into_iter().map(Gathered::new));

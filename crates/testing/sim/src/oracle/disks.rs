@@ -11,7 +11,7 @@ use protocol::runtime::Disk;
 use protocol::storage::{AbstainReason, BlockStore, BlockStoreItem, Record};
 
 use super::Oracle;
-use crate::network::Place;
+use crate::network::MachineId;
 
 #[derive(Default)]
 struct Stored {
@@ -46,23 +46,23 @@ enum Written {
 }
 
 #[derive(Default)]
-pub struct Disks(BTreeMap<Place, Stored>);
+pub struct Disks(BTreeMap<MachineId, Stored>);
 
 impl Disks {
-    pub fn has_vote(&self, place: Place, statement: Statement) -> bool {
+    pub fn has_vote(&self, place: MachineId, statement: Statement) -> bool {
         self.0[&place].votes.contains(&statement)
     }
 
-    pub fn has_lost_vote(&self, place: Place, statement: Statement) -> bool {
+    pub fn has_lost_vote(&self, place: MachineId, statement: Statement) -> bool {
         self.0[&place].lost_votes.contains(&statement)
     }
 
-    pub fn has_share(&self, place: Place, block: BlockId) -> bool {
+    pub fn has_share(&self, place: MachineId, block: BlockId) -> bool {
         self.0[&place].shares.contains_key(&block)
     }
 
     /// Whether the store has not even been handed the pieces of a block that it was not told to drop.
-    pub fn lacks_share(&self, place: Place, block: BlockId) -> bool {
+    pub fn lacks_share(&self, place: MachineId, block: BlockId) -> bool {
         let stored @ Stored { unsynced, pruned, .. } = &self.0[&place];
         let is_it = |written: &Written| matches!(written, Written::Share(other, _) if *other == block);
         block.height > *pruned
@@ -71,15 +71,15 @@ impl Disks {
             && !unsynced.iter().any(is_it)
     }
 
-    pub fn has_wal(&self, place: Place) -> bool {
+    pub fn has_wal(&self, place: MachineId) -> bool {
         self.0[&place].has_wal
     }
 
-    pub fn complete(&mut self, place: Place) {
+    pub fn complete(&mut self, place: MachineId) {
         self.0.entry(place).or_default().has_wal = true;
     }
 
-    pub fn is_settled(&self, place: Place) -> bool {
+    pub fn is_settled(&self, place: MachineId) -> bool {
         self.0[&place].unsynced.is_empty()
     }
 
@@ -92,18 +92,18 @@ impl Disks {
         self.0.values().flat_map(|stored| &stored.pruned_among).map(|(start, end)| *start..*end)
     }
 
-    pub fn doubt(&mut self, place: Place) {
+    pub fn doubt(&mut self, place: MachineId) {
         let stored = self.0.entry(place).or_default();
         (stored.is_in_doubt, stored.was_tampered_with) = (true, true);
     }
 
     /// A false alarm would keep a peer from voting in a stuck log.
-    pub fn check_doubt(&self, place: Place) {
+    pub fn check_doubt(&self, place: MachineId) {
         assert!(self.0[&place].was_tampered_with, "peer {place} doubts a journal that is sound");
     }
 
     /// As many of a block's pieces as it takes, if honest disks have that many.
-    pub fn pieces(&self, leaf: &Leaf, is_honest: impl Fn(Place) -> bool) -> Gathered {
+    pub fn pieces(&self, leaf: &Leaf, is_honest: impl Fn(MachineId) -> bool) -> Gathered {
         let (block, mut pieces) = (leaf.id(), Gathered::new(leaf.header.body));
         let sound = self.0.iter().filter(|(place, stored)| is_honest(**place) && !stored.is_in_doubt);
         for share in sound.filter_map(|(_, stored)| stored.shares.get(&block)) {
@@ -122,17 +122,17 @@ impl Oracle {
     }
 
     /// Its operator has vouched for its WAL.
-    pub fn trust(&mut self, place: Place) {
+    pub fn trust(&mut self, place: MachineId) {
         self.disks.complete(place);
     }
 
     /// Its disk is swapped for another, and it is excused nothing else.
-    pub fn swap_disk(&mut self, place: Place) {
+    pub fn swap_disk(&mut self, place: MachineId) {
         self.disks.doubt(place);
     }
 
     /// Notes a group of writes. Returns how many of all those unsynced come before its last request to sync.
-    pub fn writing(&mut self, place: Place, writes: &[Disk]) -> usize {
+    pub fn writing(&mut self, place: MachineId, writes: &[Disk]) -> usize {
         let (Stored { unsynced, pruned, pruned_among, .. }, mut promised) =
             (self.disks.0.entry(place).or_default(), 0);
         for write in writes {
@@ -154,7 +154,7 @@ impl Oracle {
         promised
     }
 
-    pub fn synced(&mut self, place: Place, promised: usize) {
+    pub fn synced(&mut self, place: MachineId, promised: usize) {
         let stored = self.disks.0.entry(place).or_default();
         for written in stored.unsynced.drain(..promised) {
             match written {
@@ -165,7 +165,7 @@ impl Oracle {
         }
     }
 
-    pub fn reopened(&mut self, place: Place, wal: &[Record], block_store: &dyn BlockStore) {
+    pub fn reopened(&mut self, place: MachineId, wal: &[Record], block_store: &dyn BlockStore) {
         let stored = self.disks.0.entry(place).or_default();
         let found = self.leaves.keys().filter_map(|block| Some((*block, block_store.share(*block)?.1)));
         let shares: BTreeMap<_, _> = found.collect();

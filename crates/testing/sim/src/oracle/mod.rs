@@ -31,7 +31,7 @@ use self::archive::Archive;
 use self::disks::Disks;
 pub use self::model::Model;
 use self::votes::Votes;
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::plan::{FAULTY_SEATS_MAX, FOUNDED};
 
 /// The design's numbers, written out so that a change to the code's own does not go unseen.
@@ -134,7 +134,7 @@ impl Oracle {
         self.last_signed.get(&(header.epoch, header.round.next())).is_some_and(|last| *last > count)
     }
 
-    pub fn watch(&mut self, now: u64, place: Place, effect: &Effect) {
+    pub fn watch(&mut self, now: u64, place: MachineId, effect: &Effect) {
         let lies = self.machines[place].lies;
         match effect {
             Effect::Send(_, Message::Seat(SeatMessage::Vote { vote, .. })) => {
@@ -178,7 +178,7 @@ impl Oracle {
     }
 
     /// A script has `place` send this instead of what its node meant to. A liar's vote counts towards quorums like any other.
-    pub fn note_substitute(&mut self, place: Place, message: &Message) {
+    pub fn note_substitute(&mut self, place: MachineId, message: &Message) {
         if let Message::Seat(SeatMessage::Vote { vote, .. }) = message
             && self.machines.get(place).is_some_and(|machine| machine.lies)
         {
@@ -216,7 +216,7 @@ impl Oracle {
         }
     }
 
-    fn vote(&mut self, place: Place, statement: Statement) {
+    fn vote(&mut self, place: MachineId, statement: Statement) {
         let Suspect { key, lies, is_damaged, .. } = self.machines[place];
         if !lies {
             // Others hand a peer the votes that it lost with its disk, and it sends them again without their pieces.
@@ -322,7 +322,7 @@ impl Oracle {
         self.evidence += 1;
     }
 
-    fn honest(&self) -> impl Fn(Place) -> bool {
+    fn honest(&self) -> impl Fn(MachineId) -> bool {
         |place| !self.machines[place].lies
     }
 
@@ -334,15 +334,15 @@ impl Oracle {
         self.splits.remove(&fault);
     }
 
-    pub fn rekey(&mut self, place: Place, key: PeerKey) {
+    pub fn rekey(&mut self, place: MachineId, key: PeerKey) {
         self.machines[place].key = key;
     }
 
-    pub fn is_faulty(&self, place: Place) -> bool {
+    pub fn is_faulty(&self, place: MachineId) -> bool {
         self.machines[place].lies || self.machines[place].is_damaged
     }
 
-    pub fn damage(&mut self, place: Place, has_old_note: bool) {
+    pub fn damage(&mut self, place: MachineId, has_old_note: bool) {
         self.machines[place].is_damaged = true;
         self.machines[place].was_damaged = true;
         self.swap_disk(place);
@@ -359,7 +359,7 @@ impl Oracle {
 
     /// The peer says that it has mended its disk. It is held to that at once, and it counts once it has synced.
     /// It owes nothing that its own block store was told to drop, which [`Self::audit_archive`] finds in the archive.
-    pub fn pardon(&mut self, place: Place) {
+    pub fn pardon(&mut self, place: MachineId) {
         let is_lost = |block: &&BlockId| self.disks.lacks_share(place, **block) && self.log.contains(block);
         let lost = self.machines[place].owed.iter().find(is_lost);
         assert_eq!(lost, None, "peer {place} says that it has caught up, and lacks pieces that it voted for");

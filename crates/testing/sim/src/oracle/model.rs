@@ -72,9 +72,9 @@ impl Model {
         for (index, decided) in (0..).zip(&body.transactions) {
             self.run(Position { height: header.height, index }, stamp, header, decided);
         }
-        body.deeds().for_each(|deed| self.roll.check_signer(&deed));
+        body.actions().for_each(|deed| self.roll.check_signer(&deed));
         // Only now, since rights come from the block before.
-        for deed in body.deeds() {
+        for deed in body.actions() {
             let what = self.roll.take(header.height, &deed);
             self.count(what);
         }

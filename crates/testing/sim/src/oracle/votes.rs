@@ -7,11 +7,11 @@ use proofs::certificate::{Statement, VoteKind};
 use proofs::pool::Pool;
 use proofs::{Epoch, Header, PeerKey, Round};
 
-use crate::network::Place;
+use crate::network::MachineId;
 
 #[derive(Default)]
 pub struct Votes {
-    honest: BTreeMap<(Place, Epoch, Round), BTreeSet<Statement>>,
+    honest: BTreeMap<(MachineId, Epoch, Round), BTreeSet<Statement>>,
     /// Who voted for each statement, and how many seats they hold.
     tallies: BTreeMap<Statement, (BTreeSet<PeerKey>, usize)>,
     notarized: BTreeMap<(Epoch, Round), VoteKind>,
@@ -25,7 +25,7 @@ pub fn conflict(first: Statement, second: Statement) -> bool {
 }
 
 impl Votes {
-    pub fn has_sent(&self, place: Place, statement: Statement) -> bool {
+    pub fn has_sent(&self, place: MachineId, statement: Statement) -> bool {
         let cast = self.honest.get(&(place, statement.epoch, statement.round));
         cast.is_some_and(|cast| cast.contains(&statement))
     }
@@ -37,7 +37,7 @@ impl Votes {
         of_round.any(|(_, (voters, _))| voters.contains(&voter))
     }
 
-    pub fn check_honest(&mut self, place: Place, statement: Statement) {
+    pub fn check_honest(&mut self, place: MachineId, statement: Statement) {
         let cast = self.honest.entry((place, statement.epoch, statement.round)).or_default();
         if let Some(earlier) = cast.iter().find(|earlier| conflict(**earlier, statement)) {
             panic!("honest peer {place} voted for both {earlier:?} and {statement:?}");
@@ -84,7 +84,7 @@ impl Votes {
         passed.filter(|(statement, _)| statement.vote_kind == VoteKind::Skip).count() as u64
     }
 
-    pub fn cast_by(&self, place: Place) -> Vec<Statement> {
+    pub fn cast_by(&self, place: MachineId) -> Vec<Statement> {
         self.honest
             .iter()
             .filter(|((voter, ..), _)| *voter == place)
@@ -93,7 +93,7 @@ impl Votes {
             .collect()
     }
 
-    pub fn excuse(&mut self, place: Place, statements: &[Statement]) {
+    pub fn excuse(&mut self, place: MachineId, statements: &[Statement]) {
         for statement in statements {
             self.honest.entry((place, statement.epoch, statement.round)).or_default().remove(statement);
         }

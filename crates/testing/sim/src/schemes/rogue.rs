@@ -8,7 +8,7 @@ use proofs::transaction::{Basis, Offer, Part, Transaction, Write};
 use proofs::{CertifiedHeader, FederationId, Key, PeerKey, SecretKey};
 use protocol::wire::{AskId, Message, Query, Submission};
 
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::plan::text;
 use crate::world::Sim;
 
@@ -20,13 +20,13 @@ pub struct Rogue<'a> {
     pub broker: usize,
     pub tip: CertifiedHeader,
     pool: Arc<Pool>,
-    place: Place,
+    place: MachineId,
     secret: SecretKey,
 }
 
 impl<'a> Rogue<'a> {
     /// The liar at `place`, unless it is down.
-    pub fn at(sim: &'a Sim, place: Place) -> Option<Self> {
+    pub fn at(sim: &'a Sim, place: MachineId) -> Option<Self> {
         let (status, _) = sim.with(|world| world.hosts[place].status())?;
         let (broker, secret) = (sim.plan.peers[place].broker, sim.plan.secrets(place).0);
         Some(Self { sim, broker, tip: status.tip, pool: status.pool, place, secret })

@@ -14,7 +14,7 @@ fn assert_fails(wanted: &'static [u32], change: fn(&Answer) -> Option<Answer>) {
     (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (100, u8::MAX);
     play(plan, async |sim| {
         reach(sim, 350).await;
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Answer { id, answer: answer @ (Answer::Pieces(_) | Answer::Cannot(_)), .. } =
                 message
             else {
@@ -36,7 +36,7 @@ fn assert_fails(wanted: &'static [u32], change: fn(&Answer) -> Option<Answer>) {
     });
 }
 
-/// Pieces go in a background lane, where they may wait for any time.
+/// Pieces go in a background channel, where they may wait for any time.
 #[test]
 fn a_holder_whose_pieces_are_still_on_their_way_fails_no_audit() {
     assert_fails(&[], |answer| matches!(answer, Answer::Cannot(_)).then(|| answer.clone()));

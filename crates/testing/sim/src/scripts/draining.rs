@@ -10,13 +10,13 @@ use super::*;
 use crate::host::{Disks, Restore};
 use crate::ordeals::insist;
 
-fn restart_with_room(sim: &Sim, place: Place, archive_bytes_max: Option<u64>) {
+fn restart_with_room(sim: &Sim, place: MachineId, archive_bytes_max: Option<u64>) {
     kill(sim, place);
     sim.with(|world| world.hosts[place].options.archive_bytes_max = archive_bytes_max);
     start(sim, place);
 }
 
-fn says_mended(world: &mut World, place: Place) -> bool {
+fn says_mended(world: &mut World, place: MachineId) -> bool {
     world.hosts[place].status().is_some_and(|(status, _)| status.mending.is_none())
 }
 
@@ -173,7 +173,7 @@ fn wipe_a_full_peer(is_refill_slow: bool) {
         });
         start(sim, 0);
         if is_refill_slow {
-            let withhold = |from: Place, _: &[PeerKey], message: &Message| match message {
+            let withhold = |from: MachineId, _: &[PeerKey], message: &Message| match message {
                 Message::Ask {
                     query: Query::Archive(archive::Query::Manifest(Bundle::Epoch(epoch))),
                     ..

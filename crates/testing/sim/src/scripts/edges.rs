@@ -38,7 +38,7 @@ fn cross_an_edge(peers: usize, mbit_s: u64, row_bytes: usize, faults: impl Async
         let (sent, tenth) =
             (Rc::new(RefCell::new((BTreeMap::new(), BTreeMap::new()))), Rc::new(Cell::new(0)));
         let (seen, seen_tenth) = (sent.clone(), tenth.clone());
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let (bytes, parcels) = &mut *seen.borrow_mut();
             for to in to.iter().filter(|to| keys.get(from) != Some(*to)) {
                 match message {

@@ -9,7 +9,7 @@ use client::Booked;
 use proofs::codec::{List, decode, encode};
 use proofs::fold::FoldResult;
 use proofs::{Height, Key, PeerKey};
-use protocol::dissemination::Sealed;
+use protocol::dissemination::ShreddedPayload;
 use protocol::keeper::{Change, Disk, Save};
 use protocol::ledger::{FoldCertificate, Payload};
 use protocol::wire::{Message, SeatMessage};
@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use super::{PATIENCE, book, calm, kill, play, propose, reach, seconds, start, with_liar, within};
 use crate::brokers::Office;
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::plan::text;
 use crate::world::Sim;
 
@@ -46,11 +46,11 @@ struct FalseFolder {
     forged: Vec<FoldResult>,
 }
 
-fn forge_folds(sim: &Sim, liar: Place) -> Rc<RefCell<FalseFolder>> {
+fn forge_folds(sim: &Sim, liar: MachineId) -> Rc<RefCell<FalseFolder>> {
     let (secret, pool) = (sim.plan.secrets(liar).0, sim.with(|world| world.outside.genesis.pool().clone()));
     let (state, key) = (Rc::<RefCell<FalseFolder>>::default(), secret.peer_key());
     let shared = state.clone();
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         let FalseFolder { given, forged } = &mut *shared.borrow_mut();
         let Message::Seat(message) = message else { return None };
         if let SeatMessage::FoldCertificate { certificate, .. } = message
@@ -72,10 +72,11 @@ fn forge_folds(sim: &Sim, liar: Place) -> Rc<RefCell<FalseFolder>> {
         let payloads = [0, 1, 2].map(|slice| {
             let mut folds = vec![spent.clone(); 3];
             folds[slice] = FoldCertificate { round: proposal.round, result, signatures: List::default() };
-            Sealed::new(&committee, &secret, Payload::encode(pool.federation().id, [], folds))
+            ShreddedPayload::new(&committee, &secret, Payload::encode(pool.federation().id, [], folds))
         });
         let tell = |(member, seats)| {
-            let passes = |sealed: &&Sealed| Payload::check(sealed.bytes(), &committee, seats).is_some();
+            let passes =
+                |sealed: &&ShreddedPayload| Payload::check(sealed.bytes(), &committee, seats).is_some();
             let sealed = payloads.iter().find(passes).unwrap_or(&payloads[0]);
             let messages = propose(proposal, sealed).into_iter().flatten();
             Vec::from_iter(messages.map(|message| (vec![pool.key(member)], message)))
@@ -87,7 +88,7 @@ fn forge_folds(sim: &Sim, liar: Place) -> Rc<RefCell<FalseFolder>> {
 }
 
 /// Has `liar` keep the shard as its false fold says that it is.
-fn keep_nothing(sim: &Sim, liar: Place, FoldResult { shard, to, .. }: FoldResult) {
+fn keep_nothing(sim: &Sim, liar: MachineId, FoldResult { shard, to, .. }: FoldResult) {
     let mark = decode(&encode(&(Some(to), None::<Key>, to.height, to, to.height))).unwrap();
     let save = Save { shard, rows: Vec::new(), runs: Vec::new(), forgotten: to.height, mark };
     kill(sim, liar);
@@ -97,11 +98,11 @@ fn keep_nothing(sim: &Sim, liar: Place, FoldResult { shard, to, .. }: FoldResult
 }
 
 /// The lot may give any other peer no term for minutes.
-fn first_leader(peers: usize) -> Place {
+fn first_leader(peers: usize) -> MachineId {
     let leader = Rc::new(Cell::new(None));
     play(calm(peers), async |sim| {
         let seen = leader.clone();
-        let tap = move |from: Place, _: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, _: &[PeerKey], message: &Message| {
             if let Message::Seat(SeatMessage::Proposal(_)) = message {
                 seen.set(seen.get().or(Some(from)));
             }
@@ -161,7 +162,7 @@ fn a_busy_log_with_slow_rounds_folds_though_its_epochs_are_short() {
     play(plan, async |sim| {
         let (_load, starts) = (keep_busy(sim), Rc::new(RefCell::new(BTreeSet::new())));
         let noted = starts.clone();
-        let tap = move |_: Place, _: &[PeerKey], message: &Message| {
+        let tap = move |_: MachineId, _: &[PeerKey], message: &Message| {
             if let Message::Seat(SeatMessage::Witness { fold, .. }) = message {
                 noted.borrow_mut().insert(fold.span().0.height);
             }

@@ -6,12 +6,12 @@ use store::{Files, Store};
 
 use super::*;
 
-fn is_mending(world: &World, place: Place) -> bool {
+fn is_mending(world: &World, place: MachineId) -> bool {
     world.hosts[place].status().expect("it is up").0.mending.is_some()
 }
 
 /// The blocks up to `last` whose header, pool or pieces the peer's disk lacks.
-fn lacked(sim: &Sim, place: Place, last: Height) -> Vec<Height> {
+fn lacked(sim: &Sim, place: MachineId, last: Height) -> Vec<Height> {
     let stored = sim.with(|World { hosts, outside, .. }| {
         let files = hosts[place].disks.files.copy();
         // Opening the store would put back the WAL's copies, which a peer that runs on does not read.
@@ -35,7 +35,7 @@ fn an_epoch_in_which_every_voter_skipped_blocks_is_archived() {
         for place in 0..4 {
             let key = sim.with(|world| world.hosts[place].key);
             let until = sim.oracle().saved.plus(150);
-            let cut_off = move |from: Place, to: &[PeerKey], message: &Message| {
+            let cut_off = move |from: MachineId, to: &[PeerKey], message: &Message| {
                 let others = to.iter().copied().filter(|to| (*to == key) == (from == place));
                 Some(vec![(others.collect(), message.clone())])
             };

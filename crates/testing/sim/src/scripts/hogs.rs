@@ -84,7 +84,7 @@ fn slow_down_folds(sim: &Sim) {
             }
         });
     }
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         message
             .is_fold()
             .then(|| lanes.borrow_mut()[from].extend(to.iter().map(|to| (*to, message.clone()))))?;

@@ -26,7 +26,7 @@ fn space_evenly(sim: &Sim) {
     });
 }
 
-fn set_tap(sim: &Sim, mut tap: impl FnMut(Place, &Message) -> Option<Option<Message>> + 'static) {
+fn set_tap(sim: &Sim, mut tap: impl FnMut(MachineId, &Message) -> Option<Option<Message>> + 'static) {
     let tap = move |from, to: &[PeerKey], message: &Message| {
         tap(from, message).map(|other| Vec::from_iter(other.map(|other| (to.to_vec(), other))))
     };
@@ -36,7 +36,7 @@ fn set_tap(sim: &Sim, mut tap: impl FnMut(Place, &Message) -> Option<Option<Mess
 /// A test's own requests for signatures, and the roots that seats have signed.
 struct Asker<'a> {
     sim: &'a Sim,
-    signed: Rc<RefCell<Vec<(Place, Hash)>>>,
+    signed: Rc<RefCell<Vec<(MachineId, Hash)>>>,
     /// While this is set, no peer's heartbeat reaches a batcher.
     loses_heartbeats: Rc<Cell<bool>>,
 }
@@ -57,7 +57,7 @@ impl<'a> Asker<'a> {
     }
 
     /// A true statement about the round after the present one, and that round's leader.
-    fn statement(&self) -> (Unvoted, Place) {
+    fn statement(&self) -> (Unvoted, MachineId) {
         let date = Time(FOUNDED.0 + self.sim.now_ms());
         self.sim.with(|world| {
             let (status, _) = world.hosts[0].status().expect("it is up");
@@ -68,7 +68,7 @@ impl<'a> Asker<'a> {
         })
     }
 
-    fn ask(&self, from: Place, statement: Unvoted) {
+    fn ask(&self, from: MachineId, statement: Unvoted) {
         self.sim.with(|World { hosts, outside, .. }| {
             let seats = Vec::from_iter(hosts.iter().map(|host| host.key));
             outside.send((from, hosts[from].key), &seats, &SeatMessage::WantIndex(statement).into());
@@ -76,7 +76,7 @@ impl<'a> Asker<'a> {
     }
 
     /// How many peers sign `statement` when it comes `from` that one.
-    async fn signers(&self, from: Place, statement: Unvoted) -> usize {
+    async fn signers(&self, from: MachineId, statement: Unvoted) -> usize {
         self.ask(from, statement);
         sleep(Duration::from_millis(2 * HOP_MS)).await;
         self.signed.take().iter().filter(|(_, root)| *root == statement.root).count()
@@ -201,7 +201,7 @@ enum Failure {
 /// What is sent in place of `message`, unless that goes as it is.
 fn fail(
     failure: Failure,
-    from: Place,
+    from: MachineId,
     message: &Message,
     last: &mut Option<ReadIndex>,
 ) -> Option<Option<Message>> {

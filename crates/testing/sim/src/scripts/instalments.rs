@@ -13,7 +13,7 @@ use crate::plan::text;
 
 /// The rounds that had instalments, each with its leader, and how many rounds were skipped under the load.
 struct Streamed {
-    rounds: BTreeSet<(Round, Place)>,
+    rounds: BTreeSet<(Round, MachineId)>,
     skipped: u64,
 }
 
@@ -25,7 +25,7 @@ fn stream(mut plan: Plan, loses_instalments: bool) -> Streamed {
     play(plan, async |sim| {
         reach(sim, 12).await;
         let (seen, mut wanted) = (rounds.clone(), BTreeSet::new());
-        let tap = move |from: Place, _: &[PeerKey], message: &Message| match message {
+        let tap = move |from: MachineId, _: &[PeerKey], message: &Message| match message {
             Message::Seat(SeatMessage::Instalment { number, shred, relay }) => {
                 seen.borrow_mut().extend(relay.then_some((shred.round(), from)));
                 (loses_instalments && !wanted.contains(&(shred.round(), *number))).then(Vec::new)

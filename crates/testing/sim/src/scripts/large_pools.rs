@@ -58,10 +58,10 @@ struct Seen {
     answers: BTreeMap<AskId, Message>,
 }
 
-fn watch(sim: &Sim, drops: impl Fn(Place, &Message) -> bool + 'static) -> Rc<RefCell<Seen>> {
+fn watch(sim: &Sim, drops: impl Fn(MachineId, &Message) -> bool + 'static) -> Rc<RefCell<Seen>> {
     let all = Rc::new(RefCell::new(Seen::default()));
     let seen = all.clone();
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         let seen = &mut *seen.borrow_mut();
         match message {
             _ if drops(from, message) => return Some(Vec::new()),
@@ -184,7 +184,7 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
     plan.peers[1].is_faulty = true;
     play(plan, async |sim| {
         let forgery = fixtures::voting("a forger").sign(&proofs::Hash::ZERO);
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let shown = match message {
                 Message::Seat(SeatMessage::Certificates(all)) => all.to_vec(),
                 Message::Seat(SeatMessage::Proposal(proposal)) => proposal.certificates.to_vec(),
@@ -212,7 +212,7 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
         let script = async {
             reach(sim, RESTED).await;
-            let mut tips = BTreeMap::<Place, BTreeSet<Height>>::new();
+            let mut tips = BTreeMap::<MachineId, BTreeSet<Height>>::new();
             while sim.oracle().saved < Height(RESTED + 40) {
                 sleep(Duration::from_millis(20)).await;
                 sim.with(|world| {
@@ -344,7 +344,8 @@ fn no_member_defers_a_block_that_revokes_a_key() {
         let script = async {
             reach(sim, 100).await;
             let pool = sim.with(|world| world.outside.genesis.pool().clone());
-            let is_outside = |peer: &Place| sim.with(|world| pool.find(&world.hosts[*peer].key).is_none());
+            let is_outside =
+                |peer: &MachineId| sim.with(|world| pool.find(&world.hosts[*peer].key).is_none());
             let (outsiders, members): (Vec<_>, Vec<_>) = (0..164).rev().partition(is_outside);
             for (client, peer) in (1..4).cycle().zip([&outsiders[..3], &members[..4]].concat()) {
                 let root = sim.connect(client, PATIENCE).broker(sim.plan.root(peer));
@@ -394,7 +395,7 @@ fn a_member_that_trickles_true_headers_unasked_holds_no_peer_back() {
 #[test]
 fn members_that_send_backlogs_of_one_header_are_replaced() {
     play(large(1000), async |sim| {
-        let tap = |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Backlog { headers, changed, .. } = message else { return None };
             let headers = List::first_of(headers.first().cloned());
             let short = Message::Backlog { headers, feed: Default::default(), changed: *changed };
@@ -423,7 +424,7 @@ fn a_member_does_not_take_its_own_deferring_for_a_stall_and_pace_its_clients() {
             let client = *hosts.iter().find(|(_, key)| pool.find(key).is_none()).unwrap();
             let proxies = pool.members().filter(|(id, _)| !pool.is_batcher(*id));
             let proxies = Vec::from_iter(proxies.map(|(id, _)| pool.key(id)));
-            let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
                 let is_limited = to == [client.1] && matches!(message, Message::Allowance(..));
                 assert!(!is_limited, "peer {from} sent {message:?}");
                 None
@@ -449,7 +450,7 @@ fn an_epoch_whose_collector_forged_votes_is_archived_and_a_member_that_was_down_
     plan.peers[1].is_faulty = true;
     play(plan, async |sim| {
         let signature = fixtures::voting("a forger").sign(&proofs::Hash::ZERO);
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Seat(SeatMessage::Certificates(all)) = message else { return None };
             let votes = *all.first().filter(|it| matches!(it.statement.vote_kind, VoteKind::Certify(_)))?;
             let forged = List::first_of([proofs::certificate::Aggregate { signature, ..votes }]);
@@ -482,7 +483,7 @@ fn a_second_request_for_a_backlog_is_answered_however_soon_it_comes() {
         let (answers, [member, peer]) =
             (Rc::new(RefCell::new(0)), sim.with(|world| [0, 1].map(|at| world.hosts[at].key)));
         let counted = answers.clone();
-        let tap = move |_: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |_: MachineId, to: &[PeerKey], message: &Message| {
             *counted.borrow_mut() += u32::from(to == [peer] && matches!(message, Message::Backlog { .. }));
             None
         };
@@ -501,7 +502,7 @@ fn folds_keep_up_with_few_spare_witnesses_though_some_seats_never_sign() {
     play(large(1000), async |sim| {
         let all = Rc::new(RefCell::new(BTreeMap::<_, BTreeSet<PeerKey>>::new()));
         let shown = all.clone();
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| match message {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| match message {
             Message::Seat(SeatMessage::Witness { round, fold, .. }) => {
                 shown.borrow_mut().entry((fold.shard, fold.span().1, *round)).or_default().extend(to);
                 None

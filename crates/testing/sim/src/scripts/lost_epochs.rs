@@ -13,7 +13,7 @@ use crate::host::{Disks, Restore};
 const FOUNDERS: usize = 4;
 const LOST: RangeInclusive<Epoch> = Epoch(3)..=Epoch(5);
 
-fn deny_the_lost(_: Place, to: &[PeerKey], message: &Message) -> Option<Vec<(Vec<PeerKey>, Message)>> {
+fn deny_the_lost(_: MachineId, to: &[PeerKey], message: &Message) -> Option<Vec<(Vec<PeerKey>, Message)>> {
     let Message::Answer { id, advance, answer } = message else { return None };
     let is_lost = match answer {
         Answer::Header => LOST.contains(&advance.as_ref()?.header.leaf.header.epoch),

@@ -2,7 +2,7 @@
 
 use proofs::registry::Bundle;
 use proofs::{Epoch, Shard};
-use protocol::storage::archive::Page;
+use protocol::storage::archive::Segment;
 use store::Files;
 
 use super::*;
@@ -20,7 +20,7 @@ fn a_running_peer_refills_the_volumes_that_it_has_lost() {
                 let disk = world.hosts[3].disks.archive(world.outside.genesis.id());
                 (1..=8).all(|epoch| {
                     let volumes = disk.volumes(Shard(0), Some(Bundle::Epoch(Epoch(epoch))));
-                    volumes.into_iter().any(|volume| disk.read(volume, Page::Stripe(0)).is_some())
+                    volumes.into_iter().any(|volume| disk.read(volume, Segment::Stripe(0)).is_some())
                 })
             };
             reach(sim, 265).await;

@@ -32,12 +32,12 @@ use std::time::Duration;
 
 use client::{Booked, Booking, Error};
 use proofs::{Height, Key, Shards};
-use protocol::dissemination::Sealed;
+use protocol::dissemination::ShreddedPayload;
 use protocol::wire::{Content, Message, Proposal, SeatMessage};
 use tokio::time::sleep;
 
 use crate::brokers::Office;
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::world::{Sim, World};
 use crate::{Character, Plan, story};
 
@@ -63,7 +63,7 @@ fn calm(peers: usize) -> Plan {
     }
 }
 
-fn with_liar(peers: usize, liar: Place) -> Plan {
+fn with_liar(peers: usize, liar: MachineId) -> Plan {
     let mut plan = calm(peers);
     plan.peers[liar].is_faulty = true;
     plan
@@ -91,16 +91,16 @@ async fn reach(sim: &Sim, height: u64) {
     assert!(within(sim, 600, |world| world.outside.oracle.saved >= Height(height)).await);
 }
 
-fn kill(sim: &Sim, place: Place) {
+fn kill(sim: &Sim, place: MachineId) {
     sim.with(|World { hosts, outside, .. }| hosts[place].kill(outside, false));
 }
 
-fn start(sim: &Sim, place: Place) {
+fn start(sim: &Sim, place: MachineId) {
     sim.with(|World { hosts, outside, .. }| hosts[place].release(outside, 0));
 }
 
 /// The messages that put `sealed` in place of the payload of an honest proposal.
-fn propose(proposal: &Proposal, sealed: &Sealed) -> Option<impl Iterator<Item = Message>> {
+fn propose(proposal: &Proposal, sealed: &ShreddedPayload) -> Option<impl Iterator<Item = Message>> {
     let content = Some(Content { payload: sealed.id(), ..proposal.content.clone()? });
     let proposal = SeatMessage::Proposal(Arc::new(Proposal { content, ..proposal.clone() }));
     let shreds =

@@ -16,7 +16,7 @@ const FAR_MS: u64 = 30;
 
 /// Has each of `clients` make ten fresh reads and bookings, one client after another. Returns where the last five's nonces and
 /// transactions were sent, by clients and then by members. Only the peers that are `near` get a message at once.
-fn hops(plan: Plan, clients: usize, is_near: impl Fn(Place) -> bool) -> [BTreeMap<Place, usize>; 2] {
+fn hops(plan: Plan, clients: usize, is_near: impl Fn(MachineId) -> bool) -> [BTreeMap<MachineId, usize>; 2] {
     let hops = Rc::new(RefCell::new([BTreeMap::new(), BTreeMap::new()]));
     play(Plan { latency_ms: 0, ..plan }, async |sim| {
         let peers = sim.plan.peers.len();
@@ -28,7 +28,7 @@ fn hops(plan: Plan, clients: usize, is_near: impl Fn(Place) -> bool) -> [BTreeMa
             let office = Office::open(sim, 0, books.clone(), PATIENCE);
             for nth in 0..10 {
                 let (hops, places) = (hops.clone(), sim.with(|world| world.outside.places.clone()));
-                let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+                let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
                     let is_booking = match message {
                         Message::Ask { query: Query::Fresh { is_urgent, .. }, .. } => *is_urgent,
                         Message::Submit { transactions, .. } => transactions[0].transaction.writes_max() > 0,

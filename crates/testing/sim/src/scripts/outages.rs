@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use super::{PATIENCE, book, calm, kill, play, reach, seconds, start, with_liar, within};
 use crate::brokers::Office;
 use crate::event::Event;
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::plan::text;
 use crate::world::{Sim, World};
 use crate::{Character, Limits, Load, Plan};
@@ -142,7 +142,7 @@ fn uncertified_blocks(world: &mut World) -> u64 {
 /// Has the liars send only those of their votes that `is_sent`.
 fn filter_votes(sim: &Sim, is_sent: fn(VoteKind) -> bool) {
     let plan = sim.plan.clone();
-    let tap = move |from: Place, _: &[PeerKey], message: &Message| match message {
+    let tap = move |from: MachineId, _: &[PeerKey], message: &Message| match message {
         Message::Seat(SeatMessage::Vote { vote, .. })
             if plan.peers[from].is_faulty && !is_sent(vote.statement.vote_kind) =>
         {
@@ -208,7 +208,7 @@ fn the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds() {
 /// As above, but only a member that is seldom in a committee gives the certificates that the sleeper has missed.
 #[test]
 fn a_certificate_is_fetched_from_its_one_holder_though_that_is_not_in_the_present_committee() {
-    const HOLDER: Place = 4;
+    const HOLDER: MachineId = 4;
     let mut plan = with_liar(5, 3);
     plan.stakes[HOLDER] = 12;
     play(plan, async |sim| {
@@ -220,7 +220,7 @@ fn a_certificate_is_fetched_from_its_one_holder_though_that_is_not_in_the_presen
             |world: &mut World| world.outside.oracle.skipped_rounds() >= 30 && !seat(world).is_on_duty;
         assert!(within(sim, 3600, is_due).await);
         let old = sim.with(seat).round.unwrap().minus(15);
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| match message {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| match message {
             Message::Seat(SeatMessage::Certificates(all)) if from != HOLDER => {
                 let late = List::first_of(all.iter().copied().filter(|each| each.statement.round > old));
                 Some(vec![(to.to_vec(), SeatMessage::Certificates(late).into())])
@@ -247,7 +247,7 @@ fn come_back_to_600_blocks_and_false_deltas(limit: u64) {
         assert!(within(sim, 600, |world| world.outside.oracle.skipped_rounds() > skipped + 6).await);
         let (sleeper, deltas) = (sim.with(|world| world.hosts[0].key), Rc::<RefCell<Vec<_>>>::default());
         let seen = deltas.clone();
-        let tap = move |from: Place, _: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, _: &[PeerKey], message: &Message| {
             if let Message::Seat(SeatMessage::StateDelta(step)) = message {
                 seen.borrow_mut().push(step.clone());
             }
@@ -296,7 +296,7 @@ fn the_log_resumes_when_a_brokers_peers_come_back_to_both_and_seats_change_hands
     let character =
         |peer: usize| Character { broker: peer % 4, is_faulty: peer % 4 == 3, ..Character::default() };
     play(Plan { peers: (0..16).map(character).collect(), ..calm(4) }, async |sim| {
-        let peers_of = |broker: Place| (broker..16).step_by(4);
+        let peers_of = |broker: MachineId| (broker..16).step_by(4);
         reach(sim, 5).await;
         peers_of(0).for_each(|place| kill(sim, place));
         filter_votes(sim, |vote_kind| !matches!(vote_kind, VoteKind::Certify(_)));

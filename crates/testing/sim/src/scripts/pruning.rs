@@ -14,7 +14,7 @@ use crate::plan::text;
 const LACKED: Bundle = Bundle::Epoch(Epoch(2));
 
 /// Restarts the peer, and says whether its block store has its pieces of each of these blocks.
-fn restart_with(sim: &Sim, place: Place, heights: [Height; 2]) -> [bool; 2] {
+fn restart_with(sim: &Sim, place: MachineId, heights: [Height; 2]) -> [bool; 2] {
     kill(sim, place);
     let block_store = sim.with(|World { hosts, outside, .. }| {
         Store::open(Arc::new(hosts[place].disks.files.copy()), outside.genesis.id()).unwrap().0.block_store()
@@ -31,7 +31,7 @@ fn an_epoch_that_the_archive_lacks_stays_with_its_seats_while_later_ones_are_pru
     (plan.settings.epoch_blocks, plan.settings.checkpoint_epochs, plan.settings.presence_epochs) =
         (100, 2, 2);
     play(plan, async |sim| {
-        let tap = |_: Place, _: &[_], message: &Message| {
+        let tap = |_: MachineId, _: &[_], message: &Message| {
             let Message::Ask { query: Query::Archive(query), .. } = message else { return None };
             matches!(query, archive::Query::Pieces { bundle: LACKED, .. }).then(Vec::new)
         };

@@ -20,7 +20,7 @@ fn read_among(seed: u64, liars: usize) -> [u64; 2] {
     }
     play(plan, async |sim| {
         // An old value is made by leaving out a run, so none may be folded.
-        let tap = |_: Place, _: &[_], message: &Message| {
+        let tap = |_: MachineId, _: &[_], message: &Message| {
             matches!(message, Message::Seat(SeatMessage::Fold(_))).then(Vec::new)
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
@@ -104,7 +104,7 @@ fn a_silent_keeper_does_not_use_up_the_patience_of_a_read_at_a_height_that_the_o
         play(calm(4), async |sim| {
             let (folder, key) = (text("dock/1/"), text::<Key>("dock/1/1"));
             let before = write_and_restart(sim, &key).await;
-            let tap = |from: Place, _: &[_], message: &Message| {
+            let tap = |from: MachineId, _: &[_], message: &Message| {
                 let is_keepers =
                     matches!(message, Message::Answer { answer: Answer::Keeper(_) | Answer::Cannot(_), .. });
                 (from == 3 && is_keepers).then(Vec::new)

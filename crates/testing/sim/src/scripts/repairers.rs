@@ -21,7 +21,7 @@ fn a_full_block_is_archived_within_its_turn_though_no_courier_delivers() {
     play(plan, async |sim| {
         let full = Rc::new(Cell::new(None));
         let seen = full.clone();
-        let tap = move |_: Place, _: &[_], message: &Message| {
+        let tap = move |_: MachineId, _: &[_], message: &Message| {
             let Message::Parcel(parcel) = message else { return None };
             let Bundle::Epoch(epoch) = parcel.volume.bundle else { return None };
             seen.set(seen.get().or((encoded_len(parcel) > 1 << 20).then_some(epoch)));
@@ -45,13 +45,13 @@ fn couriers_open_full_epochs_promptly(protocol: Protocol, bookings: u64) -> [boo
     play(plan, async |sim| {
         let sent = Rc::new(RefCell::new(Vec::new()));
         let seen = sent.clone();
-        let tap = move |from: Place, _: &[_], message: &Message| {
+        let tap = move |from: MachineId, _: &[_], message: &Message| {
             let Message::Parcel(parcel) = message else { return None };
             seen.borrow_mut().extend((encoded_len(parcel) > 1 << 20).then_some((from, parcel.volume.bundle)));
             None
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
-        let opened = |place: Place| {
+        let opened = |place: MachineId| {
             let volumes = sim.with(|world| {
                 world.hosts[place].disks.archive(world.outside.genesis.id()).volumes(Shard(0), None)
             });

@@ -19,7 +19,7 @@ use store::Store;
 use super::{calm, kill, play, reach, seconds, start, within};
 use crate::brokers::Office;
 use crate::host::{Disks, Restore};
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::plan::text;
 use crate::world::{Sim, World};
 use crate::{Character, churn};
@@ -31,12 +31,12 @@ async fn book(sim: &Sim, office: usize) -> bool {
     office.book(&booking, false).await == Ok(Booked::Choice(0))
 }
 
-fn back_up(sim: &Sim) -> [(Place, Disks); 2] {
+fn back_up(sim: &Sim) -> [(MachineId, Disks); 2] {
     sim.with(|world| [1, 2].map(|place| (place, world.hosts[place].disks.copy())))
 }
 
 /// Leaves them down. The oracle still holds them to every vote that they have sent.
-fn put_back(sim: &Sim, backups: impl IntoIterator<Item = (Place, Disks)>, restore: Restore) {
+fn put_back(sim: &Sim, backups: impl IntoIterator<Item = (MachineId, Disks)>, restore: Restore) {
     sim.with(|World { hosts, outside, .. }| {
         for (place, backup) in backups {
             hosts[place].kill(outside, true);
@@ -46,7 +46,7 @@ fn put_back(sim: &Sim, backups: impl IntoIterator<Item = (Place, Disks)>, restor
     });
 }
 
-fn restart(sim: &Sim, place: Place) {
+fn restart(sim: &Sim, place: MachineId) {
     kill(sim, place);
     start(sim, place);
 }
@@ -245,7 +245,7 @@ fn an_empty_disk_is_mended_though_a_liar_answers_with_a_roster_that_it_has_alrea
         let (key, pool) = sim.with(|world| (world.hosts[0].key, world.outside.genesis.pool().clone()));
         let liar = Rc::new(Cell::new(None));
         let chosen = liar.clone();
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Answer { id: id @ AskId(1), .. } = *message else { return None };
             if to != [key] || from == 0 || chosen.get().is_some_and(|liar| liar != from) {
                 return None;
@@ -275,7 +275,7 @@ fn an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header() {
         let key = sim.with(|world| world.hosts[0].key);
         let lie = Rc::new(OnceCell::new());
         let chosen = lie.clone();
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Answer { id: id @ AskId(1), answer: Answer::Headers(headers), .. } = message else {
                 return None;
             };
@@ -318,7 +318,7 @@ fn mend_beside_a_stingy_liar(epoch_blocks: u64, picks: fn(usize, Height) -> bool
         let key = sim.with(|world| world.hosts[0].key);
         let (liar, held) = (OnceCell::new(), Rc::new(Cell::new(None)));
         let hold = held.clone();
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Answer { id: id @ AskId(1), answer: Answer::Headers(headers), .. } = message else {
                 return None;
             };
@@ -353,7 +353,7 @@ fn an_empty_disk_is_mended_though_old_headers_come_late_or_never() {
         let key = sim.with(|world| world.hosts[0].key);
         let (answers, held) = (Cell::new(0), Rc::new(Cell::new(None)));
         let hold = held.clone();
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Answer { id: AskId(1), answer: Answer::Headers(_), .. } = message else {
                 return None;
             };
@@ -379,7 +379,7 @@ fn an_empty_disk_is_mended_though_old_headers_come_late_or_never() {
     });
 }
 
-fn send_past_the_tap(sim: &Sim, from: Place, to: PeerKey, message: &Message) {
+fn send_past_the_tap(sim: &Sim, from: MachineId, to: PeerKey, message: &Message) {
     sim.with(|World { hosts, outside, .. }| {
         let tap = outside.tap.take();
         outside.send((from, hosts[from].key), &[to], message);
@@ -387,7 +387,7 @@ fn send_past_the_tap(sim: &Sim, from: Place, to: PeerKey, message: &Message) {
     });
 }
 
-fn start_moved(sim: &Sim, place: Place) {
+fn start_moved(sim: &Sim, place: MachineId) {
     sim.with(|World { hosts, outside, .. }| {
         outside.oracle.swap_disk(place);
         hosts[place].disks.files.renumber();
@@ -496,14 +496,14 @@ fn a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer
 
 /// These peers lose their data, which stops the log, and must get the state that the next peer has. The log goes on
 /// once they are vouched for. Even if they then `may_contradict` the votes that they lost, they must not fork it.
-async fn come_back_empty(sim: &Sim, places: Range<Place>, may_contradict: bool) {
+async fn come_back_empty(sim: &Sim, places: Range<MachineId>, may_contradict: bool) {
     sim.with(|world| (world.outside.oracle.has_lost_a_block, world.outside.tap) = (true, None));
     places.clone().for_each(|place| sim.with(|world| world.outside.oracle.damage(place, may_contradict)));
     put_back(sim, places.clone().map(|place| (place, Disks::default())), Restore::Data);
     seconds(5).await;
     places.clone().for_each(|place| start(sim, place));
     let window =
-        |world: &World, place: Place| world.hosts[place].status().map(|(it, _)| it.seat.window_bytes);
+        |world: &World, place: MachineId| world.hosts[place].status().map(|(it, _)| it.seat.window_bytes);
     let has_come =
         |world: &mut World| places.clone().all(|place| window(world, place) == window(world, places.end));
     assert!(!sim.with(has_come));

@@ -9,7 +9,7 @@ use super::*;
 use crate::churn;
 
 const FOUNDERS: usize = 4;
-const SLEEPER: Place = 2 * FOUNDERS;
+const SLEEPER: MachineId = 2 * FOUNDERS;
 
 /// The last peer is enrolled, and is told of the founders. It is off while they are all replaced. If it `has_run`, it
 /// was present before that. If it `has_moved`, only a peer that it has called can reach it.
@@ -45,7 +45,7 @@ fn wake_among_strangers(has_run: bool, has_moved: bool) {
 
         let (mut called, keys) =
             (BTreeSet::new(), sim.with(|world| Vec::from_iter(world.hosts.iter().map(|it| it.key))));
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             called.extend(to.iter().copied().filter(|_| from == SLEEPER));
             let is_lost = to.contains(&key) && keys.get(from).is_some_and(|from| !called.contains(from));
             is_lost.then(|| vec![(to.iter().copied().filter(|to| *to != key).collect(), message.clone())])

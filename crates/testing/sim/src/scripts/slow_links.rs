@@ -59,7 +59,7 @@ async fn book_during(sim: &Sim, work: impl Future<Output = ()>) -> Vec<u64> {
 fn count_bytes(sim: &Sim, wanted: fn(&Message) -> bool) -> Rc<RefCell<usize>> {
     let bytes = Rc::new(RefCell::new(0));
     let counted = bytes.clone();
-    let tap = move |_: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |_: MachineId, to: &[PeerKey], message: &Message| {
         *counted.borrow_mut() += if wanted(message) { to.len() * encoded_len(message) } else { 0 };
         None
     };
@@ -155,9 +155,9 @@ fn pose_as_slow(sim: &Sim, liars: usize, mut withheld: usize) {
     let value = |_| String::from_iter((0..16_000).map(|_| sim.within('!'..='~')));
     let values = Vec::from_iter((0..45).map(value));
     // Which liar has led each round, and the rounds whose blocks have been extended.
-    let (mut led, mut parents) = (BTreeMap::<Round, Place>::new(), Vec::new());
-    let mut late: Vec<(Instant, Place, Vec<PeerKey>, Message)> = Vec::new();
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let (mut led, mut parents) = (BTreeMap::<Round, MachineId>::new(), Vec::new());
+    let mut late: Vec<(Instant, MachineId, Vec<PeerKey>, Message)> = Vec::new();
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         if let Message::Seat(SeatMessage::Proposal(proposal)) = message {
             parents.push(proposal.parent.0);
         }
@@ -185,7 +185,7 @@ fn pose_as_slow(sim: &Sim, liars: usize, mut withheld: usize) {
             let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
             let transaction = Admissible::clone(&offer.sign(federation, secret).unwrap());
             let bytes = Payload::encode(federation, &[transaction], Vec::new());
-            let sealed = Sealed::new(&pool.committee(round), secret, bytes);
+            let sealed = ShreddedPayload::new(&pool.committee(round), secret, bytes);
             let mut messages = propose(proposal, &sealed)?;
             sent.extend(messages.next().map(|proposal| (to.to_vec(), proposal)));
             let at = Instant::now() + Duration::from_secs(4);

@@ -20,7 +20,7 @@ fn a_hundred_archivists_inspect_a_snapshot_at_one_shared_pace_and_over_few_links
     play(plan.with_rows(4000), async |sim| {
         let all = Rc::new(RefCell::new((0, BTreeSet::new())));
         let seen = all.clone();
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let (bytes, links) = &mut *seen.borrow_mut();
             match message {
                 Message::Answer { answer: Answer::Pieces(pieces), .. } => *bytes += encoded_len(pieces),
@@ -54,7 +54,7 @@ fn many_archivists_fetch_most_of_a_large_snapshot_in_large_pieces() {
         // The bytes of pieces in answers, and how many of those bytes were in large pieces.
         let all = Rc::new(RefCell::new((0, 0)));
         let seen = all.clone();
-        let tap = move |_: Place, _: &[PeerKey], message: &Message| {
+        let tap = move |_: MachineId, _: &[PeerKey], message: &Message| {
             if let Message::Answer { answer: Answer::Pieces(pieces), .. } = message
                 && let [(_, share)] = &pieces[..]
             {

@@ -9,20 +9,20 @@ use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
 use proofs::transaction::{Admissible, Basis, Offer, Part, Write};
 use proofs::{Height, PeerKey, Round, Shards};
-use protocol::dissemination::Sealed;
+use protocol::dissemination::ShreddedPayload;
 use protocol::ledger::Payload;
 use protocol::wire::{Message, Proposal, SeatMessage};
 
 use super::{calm, kill, play, propose, reach, seconds, start, with_liar, within};
 use crate::Plan;
 use crate::event::Event;
-use crate::network::Place;
+use crate::network::MachineId;
 use crate::plan::text;
 use crate::story;
 use crate::world::{Sim, World};
 
 /// Votes that a tap has taken off the network, with their senders and receivers.
-type HeldVotes = Rc<RefCell<Vec<(Place, Vec<PeerKey>, Message)>>>;
+type HeldVotes = Rc<RefCell<Vec<(MachineId, Vec<PeerKey>, Message)>>>;
 
 fn deliver(held: &HeldVotes, after_ms: u64, World { hosts, outside, .. }: &mut World) {
     for (from, to, message) in held.take() {
@@ -44,7 +44,7 @@ fn expect_blocks_to_be_saved(vote_ms: u64, minutes: u64) {
         let held = HeldVotes::default();
         let notarized = Rc::new(Cell::new(Height(0)));
         let (holding, highest) = (held.clone(), notarized.clone());
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             if let Message::Seat(SeatMessage::Certificates(all)) = message {
                 let blocks = all.iter().filter_map(|each| each.statement.vote_kind.block());
                 highest.set(blocks.map(|block| block.height).fold(highest.get(), Height::max));
@@ -94,14 +94,18 @@ fn blocks_are_saved_though_every_vote_takes_five_minutes() {
 }
 
 /// A liar votes at once, and only to skip, so each round needs the votes of the `slow` peers, which take `vote_ms`.
-fn expect_blocks_to_be_saved_beside_a_liar_that_skips(slow: &'static [Place], vote_ms: u64, minutes: u64) {
+fn expect_blocks_to_be_saved_beside_a_liar_that_skips(
+    slow: &'static [MachineId],
+    vote_ms: u64,
+    minutes: u64,
+) {
     play(with_liar(4, 3), async |sim| {
         reach(sim, 5).await;
         let held = HeldVotes::default();
         let holding = held.clone();
         let voting = sim.plan.secrets(3).1;
         let federation = sim.with(|world| world.outside.genesis.pool().federation().id);
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Message::Seat(SeatMessage::Vote { vote, is_resent }) = *message else { return None };
             if from == 3 {
                 let vote =
@@ -146,7 +150,7 @@ fn expect_the_log_to_resume_after_a_last_proposal(plan: Plan, late_ms: u64, last
         let (held, voted) = (HeldVotes::default(), Rc::new(Cell::new(Round(0))));
         let (holding, voting, led) = (held.clone(), voted.clone(), Rc::new(Cell::new((Round(0), Height(0)))));
         let (leading, liar) = (led.clone(), sim.with(|world| world.hosts[3].key));
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
             let Statement { round, vote_kind, .. } = match (from, message) {
                 (3, Message::Seat(SeatMessage::Vote { vote, .. })) => vote.statement,
                 (3, Message::Seat(SeatMessage::Proposal(proposal))) => {
@@ -228,7 +232,7 @@ fn seats_ask_ever_more_seldom_for_a_certificate_that_no_one_has() {
         reach(sim, 5).await;
         let (asked, mut has_lied) = (Rc::new(Cell::new(0)), false);
         let counted = asked.clone();
-        let tap = move |from: Place, to: &[PeerKey], message: &Message| match (from, message) {
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| match (from, message) {
             (3, Message::Seat(SeatMessage::Proposal(honest))) => {
                 has_lied = true;
                 let lie = Proposal { parent: (honest.round, honest.parent.1), ..Proposal::clone(honest) };
@@ -274,14 +278,14 @@ static ALLOCATOR: Counting = Counting;
 /// these `writes` of its own broker's rows.
 fn fill_blocks(
     sim: &Sim,
-    liar: Place,
+    liar: MachineId,
     is_sent: fn(VoteKind) -> bool,
     count: u32,
     writes: fn(u32) -> Vec<Write>,
 ) {
     let (secret, pool) = (sim.plan.secrets(liar).0, sim.with(|world| world.outside.genesis.pool().clone()));
     let (federation, mut led) = (pool.federation().id, Round(0));
-    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+    let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
         let (true, Message::Seat(message)) = (from == liar, message) else { return None };
         let proposal = match message {
             SeatMessage::Proposal(proposal) if proposal.round > led => proposal,
@@ -300,7 +304,7 @@ fn fill_blocks(
             Admissible::clone(&offer.sign(federation, &secret).unwrap())
         };
         let bytes = Payload::encode(federation, &Vec::from_iter((0..count).map(transaction)), Vec::new());
-        let sealed = Sealed::new(&pool.committee(led), &secret, bytes);
+        let sealed = ShreddedPayload::new(&pool.committee(led), &secret, bytes);
         Some(Vec::from_iter(propose(proposal, &sealed)?.map(|message| (to.to_vec(), message))))
     };
     sim.with(|world| world.outside.tap = Some(Box::new(tap)));

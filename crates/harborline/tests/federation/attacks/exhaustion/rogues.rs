@@ -4,8 +4,8 @@ use std::net::TcpListener;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use links::{Lane, RELAYS_MAX};
-use proofs::registry::{Action, Card, Terms};
+use links::{Channel, RELAYS_MAX};
+use proofs::registry::{Action, Card, InvitationRights};
 use proofs::transaction::Offer;
 use proofs::{Address, Epoch, SecretKey};
 
@@ -19,7 +19,7 @@ fn one_members_unasked_answers_do_not_take_gigabytes() {
     let (ann, rogue, message) = (&siege.federation.peers[0], siege.rogue(), bushy_registry_proof(17, 4));
     let before = ann.peak_megabytes();
     for _ in 0..10 {
-        rogue.links.send(&rogue.peers[0], Lane::Bulk, message.clone());
+        rogue.links.send(&rogue.peers[0], Channel::Bulk, message.clone());
         thread::sleep(Duration::from_millis(500));
     }
     let after = ann.peak_megabytes();
@@ -35,7 +35,7 @@ fn a_members_message_is_given_up_before_it_is_decoded_to_many_times_its_length()
     let siege = Siege::start("");
     let (ann, rogue) = (&siege.federation.peers[0], siege.rogue());
     let before = ann.peak_megabytes();
-    rogue.links.send(&rogue.peers[0], Lane::Bulk, bushy_patch(17, 4));
+    rogue.links.send(&rogue.peers[0], Channel::Bulk, bushy_patch(17, 4));
     eventually("it is refused", || (ann.metric("malformed_messages_total") > 0.0).then_some(()));
     let after = ann.peak_megabytes();
     assert!(after < before + 400, "it took the peer from {before} MB to {after} MB");
@@ -50,7 +50,10 @@ impl Siege {
         let join = |(key, address): (&SecretKey, Address)| {
             let whose = (self.genesis.id(), model.broker);
             let card = Card::sign(whose, key, "idle".parse().unwrap(), Some(address), None);
-            Action::Join(Terms { key: key.peer_key(), ..model }.sign(self.genesis.id(), &root), card)
+            Action::Join(
+                InvitationRights { key: key.peer_key(), ..model }.sign(self.genesis.id(), &root),
+                card,
+            )
         };
         let joins = Vec::from_iter(keys.iter().zip(keys.iter().zip(addresses).map(join)));
         let sign = |key, height, action| self.sign(key, Offer::to_act(rand::random(), height, action));

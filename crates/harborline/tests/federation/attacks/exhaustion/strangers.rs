@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use bytes::Bytes;
-use links::Lane;
+use links::Channel;
 use proofs::Height;
 use proofs::codec::List;
 use proofs::pass::Pass;
@@ -87,7 +87,7 @@ fn stays_within_the_strangers_budget(message: Bytes) {
     let ann = &siege.federation.peers[0];
     let (before, strangers) = (ann.peak_megabytes(), Vec::from_iter((0..200).map(|_| siege.stranger())));
     for Caller { links, peers, .. } in &strangers {
-        (0..8).for_each(|_| links.send(&peers[0], Lane::Urgent, message.clone()));
+        (0..8).for_each(|_| links.send(&peers[0], Channel::Urgent, message.clone()));
     }
     for slot in 0..5 {
         let began = Instant::now();

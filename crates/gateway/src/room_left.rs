@@ -33,7 +33,7 @@ pub struct DaysLeft {
 
 /// The bytes that were left at one time.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Note {
+struct Sample {
     unix_ms: u64,
     disk_free: Option<u64>,
     /// What was used, since an operator may change the limit.
@@ -43,14 +43,14 @@ struct Note {
 
 /// Oldest first.
 #[derive(Default, Serialize, Deserialize)]
-struct Notes {
-    notes: Vec<Note>,
+struct Samples {
+    notes: Vec<Sample>,
 }
 
 #[derive(Default)]
-pub struct Forecast(Mutex<DaysLeft>);
+pub struct RoomLeft(Mutex<DaysLeft>);
 
-impl Forecast {
+impl RoomLeft {
     pub fn days_left(&self) -> DaysLeft {
         *self.0.lock()
     }
@@ -83,17 +83,17 @@ impl DaysLeft {
     }
 }
 
-impl Notes {
+impl Samples {
     /// Also drops those that a clock which was fast has left. The last from before the week stays, for a laptop that has slept.
-    fn add(&mut self, now: Note) {
+    fn add(&mut self, now: Sample) {
         self.notes.retain(|note| note.unix_ms + HOUR_MS / 2 < now.unix_ms);
         let old = self.notes.partition_point(|note| note.unix_ms + WEEK_MS < now.unix_ms);
         self.notes.drain(..old.saturating_sub(1));
         self.notes.push(now);
     }
 
-    fn days_left(&self, now: Note, archive_max: Option<u64>) -> DaysLeft {
-        let days = |left_at: &dyn Fn(&Note) -> Option<u64>| {
+    fn days_left(&self, now: Sample, archive_max: Option<u64>) -> DaysLeft {
+        let days = |left_at: &dyn Fn(&Sample) -> Option<u64>| {
             let left = left_at(&now)?;
             let earlier = self.notes.iter().filter(|note| note.unix_ms.saturating_add(DAY_MS) <= now.unix_ms);
             let earlier = earlier.filter_map(|note| Some((left_at(note)?, now.unix_ms - note.unix_ms)));
@@ -112,11 +112,11 @@ impl Notes {
 /// Keeps the gateway's forecast current. Notes that cannot be read or written only put the forecast off.
 pub async fn keep(gateway: Arc<Gateway>) {
     let file = gateway.home.data().join(FILE);
-    let mut notes: Notes = home::read_optional_toml(&file).ok().flatten().unwrap_or_default();
+    let mut notes: Samples = home::read_optional_toml(&file).ok().flatten().unwrap_or_default();
     let (began, mut gap) = (tokio::time::Instant::now(), Duration::from_secs(1));
     loop {
         let node = gateway.peer.status().node;
-        let now = Note {
+        let now = Sample {
             unix_ms: home::now().0,
             disk_free: system::fs::free_bytes(&gateway.home.data()).ok(),
             archive_used: node.archive.bytes,
@@ -137,13 +137,13 @@ pub async fn keep(gateway: Arc<Gateway>) {
 mod tests {
     use super::*;
 
-    fn at(hour: u64, disk_free: u64) -> Note {
-        Note { unix_ms: hour * HOUR_MS, disk_free: Some(disk_free), ..Note::default() }
+    fn at(hour: u64, disk_free: u64) -> Sample {
+        Sample { unix_ms: hour * HOUR_MS, disk_free: Some(disk_free), ..Sample::default() }
     }
 
     /// The disk's days, after `hours` of notes.
     fn days(hours: u64, disk_free: impl Fn(u64) -> u64) -> Option<u32> {
-        let mut notes = Notes::default();
+        let mut notes = Samples::default();
         (0..hours).for_each(|hour| notes.add(at(hour, disk_free(hour))));
         assert!(notes.notes.len() <= 7 * 24 + 2);
         notes.days_left(at(hours, disk_free(hours)), None).disk
@@ -163,8 +163,8 @@ mod tests {
 
     #[test]
     fn the_archive_goes_by_its_present_limit() {
-        let notes = Notes { notes: vec![Note { archive_used: 100, ..at(0, 0) }] };
-        let left = |most| notes.days_left(Note { archive_used: 200, ..at(24, 0) }, Some(most));
+        let notes = Samples { notes: vec![Sample { archive_used: 100, ..at(0, 0) }] };
+        let left = |most| notes.days_left(Sample { archive_used: 200, ..at(24, 0) }, Some(most));
         assert_eq!([left(1050).archive, left(10_050).archive], [Some(8), Some(98)]);
         assert!(left(1050).warning().unwrap().contains("in 8 days: raise archive_megabytes"));
         assert_eq!(left(10_050).warning(), None);
@@ -172,7 +172,7 @@ mod tests {
 
     #[test]
     fn notes_from_a_clock_that_was_fast_are_dropped() {
-        let mut notes = Notes { notes: vec![at(0, 1000), at(9000, 1)] };
+        let mut notes = Samples { notes: vec![at(0, 1000), at(9000, 1)] };
         notes.add(at(24, 900));
         assert_eq!(notes.days_left(at(48, 800), None).disk, Some(8));
     }

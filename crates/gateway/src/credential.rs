@@ -94,7 +94,7 @@ pub struct Revoked<T> {
 
 /// The token that came with a request.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Grant {
+pub struct Credential {
     #[serde(flatten, serialize_with = "store")]
     pub token: Token,
     #[serde(skip)]
@@ -115,7 +115,7 @@ pub struct Grant {
     pub body_bytes: Total,
 }
 
-impl Grant {
+impl Credential {
     pub(super) fn new(token: Token, secret: &str, made_by: String) -> Self {
         let (revoked, connections, body_bytes) = Default::default();
         Self { token, digest: digest(secret), is_from_disk: false, made_by, revoked, connections, body_bytes }

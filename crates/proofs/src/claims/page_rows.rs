@@ -35,7 +35,7 @@ pub struct Old {
 
 /// One page of one resource, or one holder's copies of that. Clones share their rows.
 #[derive(Clone, Debug)]
-pub struct Sheet {
+pub struct PageRows {
     pub(super) owner: BrokerId,
     pub(super) page: Page,
     pub(super) old: Vec<Old>,
@@ -56,7 +56,7 @@ struct Account {
     has_flooded: bool,
 }
 
-impl Sheet {
+impl PageRows {
     /// `entries` may come in any order, and whatever is not on `page` is left out. They must be all of the page's rows at
     /// some height, but for any that precede a bulk eviction of their holder, or are past [`Limits::counted_rows`]
     /// plus the holder's `old` claims. Beside an [inherited](Old::is_inherited) claim, the former are needed too.

@@ -22,8 +22,8 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::credential::Credential;
 use super::drain::Drain;
-use super::grant::Grant;
 use super::https::Certificate;
 use super::shares::{Share, Total};
 use super::unread::{Explaining, HEAD_TIME_MAX, Phase};
@@ -73,8 +73,8 @@ impl Strangers {
 impl Caller {
     /// Says whether the connection has a place, or has just been given one by `grant`. Only a request without a token
     /// waits its turn: one that is over its token's share could be displaced meanwhile, and never hear its refusal.
-    pub async fn let_in(&self, grant: Option<&Grant>, connections: &Total) -> bool {
-        let take = |grant: &Grant| {
+    pub async fn let_in(&self, grant: Option<&Credential>, connections: &Total) -> bool {
+        let take = |grant: &Credential| {
             let mut share = connections.share(&grant.connections);
             let has_room = share.grow(1, files::share(CONNECTIONS_MAX, 4));
             has_room.then(|| self.place.send_replace(Some((share, grant.revoked.clone())))).is_some()

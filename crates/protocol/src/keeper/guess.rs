@@ -21,7 +21,7 @@ const DIFFERENCES_BYTES: usize = 32 << 20;
 const MEMORY_FOR_A_LOST_BYTE: usize = 16;
 
 #[derive(Clone)]
-pub struct Draft {
+pub struct Guess {
     pub tree: Tree,
     pub rows: SharedRows,
     /// Whether checksums have found the damage and left it out, so that each row is true or merely old.
@@ -34,7 +34,7 @@ pub struct Draft {
 #[derive(Clone)]
 pub enum Mended {
     Read(Box<Remains>),
-    Drafted(Draft),
+    Drafted(Guess),
     /// How one page of a fellow's differs, and the key after which its next begins.
     Compared(Differences, Option<Key>),
 }
@@ -44,7 +44,7 @@ pub fn bytes_of(kept: Option<&Kept>) -> usize {
     256 + kept.map_or(0, Kept::bytes)
 }
 
-impl Draft {
+impl Guess {
     /// `runs` lead from the start of the `remains` to the tree that is wanted. An `imported` row is true or merely old, and no
     /// key ever leaves a tree, so each stands in for a key that the remains lack.
     pub fn of(remains: Remains, imported: Option<SharedRows>, runs: &[Run]) -> Result<Self, BadRows> {

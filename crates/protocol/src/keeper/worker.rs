@@ -1,23 +1,23 @@
-//! A lane is one of a peer's keepers. They share out its shards and nothing else, so that each can have a thread.
+//! A worker is one of a peer's keepers. They share out its shards and nothing else, so that each can have a thread.
 
 use proofs::{Shard, Shards};
 
 use crate::wire;
 use crate::wire::{AskId, Message};
 
-/// Every lane needs every input but `Received` and `Done`.
+/// Every worker needs every input but `Received` and `Done`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lane {
+pub struct Worker {
     pub index: usize,
     pub count: usize,
 }
 
-impl Lane {
+impl Worker {
     pub const ONLY: Self = Self { index: 0, count: 1 };
     /// Tells a keeper's queries from those of the peer's other roles.
     const ASKER: u64 = 1 << 63;
 
-    /// Which of `count` lanes `message` is for, if it is for a keeper.
+    /// Which of `count` workers `message` is for, if it is for a keeper.
     pub fn of(message: &Message, shards: Shards, count: usize) -> Option<usize> {
         match message {
             Message::Ask { query: wire::Query::Keeper(query), .. } => {

@@ -20,7 +20,7 @@ fn tip_of(log: &Log) -> Arc<State> {
 
 /// Returns how many of a part's transactions are let in.
 fn offer(
-    draft: &mut Draft,
+    draft: &mut OpenPayload,
     log: &Log,
     (batcher, number): (u16, u8),
     part: Vec<SignedTransaction>,
@@ -38,7 +38,7 @@ fn offer(
 
 /// What each batcher is told, and the payload.
 fn seal(
-    mut draft: Draft,
+    mut draft: OpenPayload,
     log: &Log,
     [payload, one_broker]: [usize; 2],
     lot: u64,
@@ -60,7 +60,7 @@ fn a_share_is_what_the_modest_leave_divided_among_the_rest_by_stake() {
 
 #[test]
 fn a_flood_from_one_batcher_costs_the_leader_one_cap_and_crowds_out_no_other() {
-    let (log, mut draft) = (Log::default(), Draft::default());
+    let (log, mut draft) = (Log::default(), OpenPayload::default());
     let cap = 100 * weight(&log.sign(0, "dock/a=1"));
     let mut offer =
         |at, number, count| offer(&mut draft, &log, (at, number), bookings(&log, at.into(), count), cap);
@@ -71,7 +71,7 @@ fn a_flood_from_one_batcher_costs_the_leader_one_cap_and_crowds_out_no_other() {
 
 #[test]
 fn a_broker_that_floods_every_batcher_has_one_share_and_its_batchers_are_told_to_throttle_it() {
-    let (log, mut draft) = (Log::default(), Draft::default());
+    let (log, mut draft) = (Log::default(), OpenPayload::default());
     let each = weight(&log.sign(0, "dock/a=1"));
     for batcher in 0..4 {
         offer(&mut draft, &log, (batcher, 0), bookings(&log, 0, 100), BLOCK_WEIGHT_MAX);
@@ -97,7 +97,7 @@ fn what_a_leader_had_no_time_to_check_comes_out_of_a_floods_share_and_no_equal_b
     let log = Log::new(fixtures::found(&[(1, 1); 8], fixtures::settings()));
     let each = weight(&log.sign(0, "dock/a=1"));
     let first_broker = |count, unchecked| {
-        let mut draft = Draft::default();
+        let mut draft = OpenPayload::default();
         for broker in 0..8 {
             let part = bookings(&log, broker.into(), if broker == 0 { count } else { 10 });
             offer(&mut draft, &log, (0, broker), part, BLOCK_WEIGHT_MAX);
@@ -112,7 +112,7 @@ fn what_a_leader_had_no_time_to_check_comes_out_of_a_floods_share_and_no_equal_b
 
 #[test]
 fn copies_and_replays_spend_nothing_of_a_brokers_share() {
-    let (mut log, mut draft) = (Log::default(), Draft::default());
+    let (mut log, mut draft) = (Log::default(), OpenPayload::default());
     let (old, new) = (bookings(&log, 0, 3), bookings(&log, 0, 3));
     old.iter().for_each(|each| _ = log.submit(each.clone()));
     for (batcher, part) in (0..).zip([&old, &new, &new]) {
@@ -127,7 +127,7 @@ fn copies_and_replays_spend_nothing_of_a_brokers_share() {
 fn heavy_transactions_take_turns_in_a_full_payload_and_take_nothing_from_light_ones() {
     let (log, mut winners) = (Log::default(), BTreeSet::new());
     for lot in 0..12 {
-        let mut draft = Draft::default();
+        let mut draft = OpenPayload::default();
         for broker in 0..3 {
             let heavy = log.sign(broker.into(), &format!("@b0/a={} ", "x".repeat(16_000)).repeat(12));
             offer(&mut draft, &log, (broker, 0), vec![heavy], BLOCK_WEIGHT_MAX);
@@ -144,7 +144,7 @@ fn heavy_transactions_take_turns_in_a_full_payload_and_take_nothing_from_light_o
 
 #[test]
 fn a_payload_is_filled_though_no_share_has_room_for_a_transaction() {
-    let (log, mut draft) = (Log::default(), Draft::default());
+    let (log, mut draft) = (Log::default(), OpenPayload::default());
     let cap = 5 * weight(&log.sign(0, "dock/a=1")) / 2;
     for batcher in 0..4 {
         assert_eq!(offer(&mut draft, &log, (batcher, 0), bookings(&log, batcher.into(), 1), cap), 1);
@@ -154,7 +154,7 @@ fn a_payload_is_filled_though_no_share_has_room_for_a_transaction() {
 
 #[test]
 fn copies_of_what_an_earlier_payload_has_are_not_taken_and_use_no_room() {
-    let (log, mut draft) = (Log::default(), Draft::default());
+    let (log, mut draft) = (Log::default(), OpenPayload::default());
     let all = bookings(&log, 0, 6);
     let ids = Vec::from_iter(all.iter().map(|each| each.id()));
     offer(&mut draft, &log, (0, 0), all.clone(), BLOCK_WEIGHT_MAX);
@@ -168,7 +168,7 @@ fn copies_of_what_an_earlier_payload_has_are_not_taken_and_use_no_room() {
 #[test]
 #[should_panic(expected = "seats must trim")]
 fn a_leader_seals_no_more_forbidden_writes_than_seats_keep() {
-    let (mut log, mut draft) = (Log::default(), Draft::default());
+    let (mut log, mut draft) = (Log::default(), OpenPayload::default());
     let steps = format!("nowhere/a={}", "x".repeat(1000));
     let flood = Vec::from_iter((0..600).map(|_| log.sign(0, &steps)));
     offer(&mut draft, &log, (0, 0), flood, BLOCK_WEIGHT_MAX);
@@ -182,7 +182,7 @@ fn padded(log: &Log, broker: u32, count: usize) -> Vec<SignedTransaction> {
     (0..count).map(|_| log.sign(broker, &format!("dock/a={}", "x".repeat(16_000)))).collect()
 }
 
-fn cut_all(draft: &mut Draft, log: &Log, limits: Limits) -> Vec<SignedTransaction> {
+fn cut_all(draft: &mut OpenPayload, log: &Log, limits: Limits) -> Vec<SignedTransaction> {
     std::iter::from_fn(|| draft.has_instalment(log.genesis.pool(), limits).then(|| draft.take_instalment()))
         .flatten()
         .collect()
@@ -190,7 +190,7 @@ fn cut_all(draft: &mut Draft, log: &Log, limits: Limits) -> Vec<SignedTransactio
 
 #[test]
 fn instalments_leave_half_of_a_payload_for_brokers_that_come_late_and_repeat_nothing() {
-    let (log, mut draft, cap) = (Log::default(), Draft::default(), 4 * INSTALMENT_WEIGHT);
+    let (log, mut draft, cap) = (Log::default(), OpenPayload::default(), 4 * INSTALMENT_WEIGHT);
     for broker in 0..2 {
         offer(&mut draft, &log, (broker, 0), padded(&log, broker.into(), 60), BLOCK_WEIGHT_MAX);
     }
@@ -207,7 +207,7 @@ fn instalments_leave_half_of_a_payload_for_brokers_that_come_late_and_repeat_not
 #[test]
 fn a_broker_gets_no_more_of_a_payload_by_coming_early() {
     let limits = Limits { payload: BLOCK_WEIGHT_MAX, one_broker: INSTALMENT_WEIGHT * 5 / 4 };
-    let (log, mut draft, mut sent) = (Log::default(), Draft::default(), Vec::new());
+    let (log, mut draft, mut sent) = (Log::default(), OpenPayload::default(), Vec::new());
     draft.open_part(MemberId(1), 0);
     for part in 0..4 {
         offer(&mut draft, &log, (0, part), padded(&log, 0, 35), BLOCK_WEIGHT_MAX);
@@ -220,7 +220,7 @@ fn a_broker_gets_no_more_of_a_payload_by_coming_early() {
 
 #[test]
 fn a_batcher_that_sends_first_has_no_more_cut_into_instalments_than_its_stakes_share() {
-    let (log, mut draft, cap) = (Log::default(), Draft::default(), 4 * INSTALMENT_WEIGHT);
+    let (log, mut draft, cap) = (Log::default(), OpenPayload::default(), 4 * INSTALMENT_WEIGHT);
     let limits = Limits { payload: cap, one_broker: cap };
     for broker in 0..2 {
         offer(&mut draft, &log, (0, broker), padded(&log, broker.into(), 60), BLOCK_WEIGHT_MAX);
@@ -235,8 +235,8 @@ fn a_batcher_that_sends_first_has_no_more_cut_into_instalments_than_its_stakes_s
 fn instalments_and_the_heaviest_transaction_do_not_together_shut_bookings_out() {
     let (log, limits) = (Log::default(), [BLOCK_WEIGHT_MAX; 2]);
     for comes_first in [true, false] {
-        let (mut draft, huge) = (Draft::default(), log.sign(3, "dock/huge=1"));
-        let add_huge = |draft: &mut Draft| {
+        let (mut draft, huge) = (OpenPayload::default(), log.sign(3, "dock/huge=1"));
+        let add_huge = |draft: &mut OpenPayload| {
             draft.taken.insert(huge.id(), Some(huge.clone()));
             draft.heavy.entry(Some(BrokerId(3))).or_default().push((huge.id(), BLOCK_WEIGHT_MAX * 11 / 20));
         };
@@ -248,7 +248,7 @@ fn instalments_and_the_heaviest_transaction_do_not_together_shut_bookings_out() 
         assert_eq!(draft.instalments, if comes_first { 0 } else { 8 });
         (!comes_first).then(|| add_huge(&mut draft));
         offer(&mut draft, &log, (3, 0), bookings(&log, 3, 10), BLOCK_WEIGHT_MAX);
-        let has_huge = |draft: &Draft| draft.taken.contains_key(&huge.id());
+        let has_huge = |draft: &OpenPayload| draft.taken.contains_key(&huge.id());
         let told = draft.seal(
             log.genesis.pool(),
             Round(1),

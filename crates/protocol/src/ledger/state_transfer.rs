@@ -31,7 +31,7 @@ type ForWindow<T> = List<T, { WINDOW_BLOCKS as usize }>;
 
 /// A claim about the whole state at one height, of which some may be left out.
 #[derive(Clone, Debug)]
-pub struct Snapshot {
+pub struct StateTransfer {
     table: Table,
     window: ForWindow<(Summary, Option<Fingerprints>)>,
     registry: RegistryProof,
@@ -42,7 +42,7 @@ pub struct Snapshot {
     debts: Debts,
 }
 
-proofs::extended!(Snapshot { table, window, registry, next_pool, draw, frozen } + { debts }, marked EXTENDED_OUTER);
+proofs::extended!(StateTransfer { table, window, registry, next_pool, draw, frozen } + { debts }, marked EXTENDED_OUTER);
 
 /// What a snapshot lacks next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,10 +75,10 @@ fn fits(taken: &mut usize, fingerprints: &Fingerprints) -> bool {
 
 impl State {
     /// With nothing left out, and so of any size.
-    pub fn snapshot(&self) -> Snapshot {
+    pub fn snapshot(&self) -> StateTransfer {
         let (registry, fingerprints) =
             (self.registry.all_rows(), self.window.iter().map(|it| Some(it.fingerprints.clone())));
-        Snapshot {
+        StateTransfer {
             table: self.table.clone(),
             window: List::first_of(self.window.summaries().into_iter().zip(fingerprints)),
             next_pool: self.next_pool.as_ref().map(|pool| pool.roster().clone()),
@@ -104,7 +104,7 @@ impl Sources {
 
     /// The first message of `state`, for a member whose own state is at height `known`. One that fell behind while
     /// it fetched a large state is so sent only what has changed since.
-    pub fn first_part(&self, state: &State, known: Height) -> Snapshot {
+    pub fn first_part(&self, state: &State, known: Height) -> StateTransfer {
         let (mut snapshot, mut taken) = (state.snapshot(), 0);
         let shown = |(summary, fingerprints): (Summary, Option<Fingerprints>)| {
             (
@@ -147,7 +147,7 @@ impl Sources {
     }
 }
 
-impl Snapshot {
+impl StateTransfer {
     pub fn height(&self) -> Height {
         self.table.height()
     }

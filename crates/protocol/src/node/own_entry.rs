@@ -30,7 +30,7 @@ const UNFED_BLOCKS: u64 = 4;
 const FEED_BLOCKS: u64 = 32;
 
 #[derive(Default)]
-pub struct Place {
+pub struct OwnEntry {
     pub enrolled: Option<Arc<Enrolled>>,
     /// Whether clients ask this peer first for one of its shards.
     pub is_front: bool,
@@ -79,7 +79,7 @@ fn precarious(registry: &Registry, me: PeerId, shards: Shards) -> Vec<(Shard, Ve
     precarious.map(|shard| (shard, registry.holders(shard).collect())).collect()
 }
 
-impl Place {
+impl OwnEntry {
     /// That cannot be proved, so nothing is done about it but to tell the operator.
     pub fn seems_revoked(&self) -> bool {
         self.omissions >= 4

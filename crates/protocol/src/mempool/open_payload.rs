@@ -54,7 +54,7 @@ struct Offer {
     checked: usize,
 }
 
-pub struct Draft {
+pub struct OpenPayload {
     offers: BTreeMap<MemberId, Offer>,
     /// What the payload has, and without a transaction what the log or an instalment has already.
     taken: HashMap<TransactionId, Option<SignedTransaction>>,
@@ -65,7 +65,7 @@ pub struct Draft {
     sent: BTreeMap<Option<BrokerId>, usize>,
 }
 
-impl Default for Draft {
+impl Default for OpenPayload {
     fn default() -> Self {
         let (offers, taken, heavy, instalments, sent) = Default::default();
         Self { offers, taken, light: fair::Queue::new(BLOCK_WEIGHT_MAX), heavy, instalments, sent }
@@ -92,7 +92,7 @@ fn has_room_for_heavy(sent: usize, heavy: usize, limits: Limits) -> bool {
     sent + heavy + limits.payload / 2 <= BLOCK_WEIGHT_MAX
 }
 
-impl Draft {
+impl OpenPayload {
     pub fn is_empty(&self) -> bool {
         self.light.is_empty() && self.heavy.is_empty() && self.instalments == 0
     }

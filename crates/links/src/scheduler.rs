@@ -31,7 +31,7 @@ const FIRST_STEP_TIME: Duration = Duration::from_micros(150);
 const RATION_PARTS: u32 = 2;
 const RATION_BURST: Duration = Duration::from_secs(1);
 
-pub struct Turns {
+pub struct Scheduler {
     state: Mutex<State>,
     /// Told when turns wait only for the ration.
     starved: Notify,
@@ -63,8 +63,8 @@ struct Line {
 }
 
 /// One link's wait for a turn, and that turn. Either may be cut short.
-struct Turn<'a> {
-    turns: &'a Turns,
+struct Ticket<'a> {
+    turns: &'a Scheduler,
     party: Party,
     ticket: u64,
     counts_for: Duration,
@@ -72,7 +72,7 @@ struct Turn<'a> {
     took: Option<Duration>,
 }
 
-impl Drop for Turn<'_> {
+impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         let (mut state, is_anonymous) = (self.turns.state.lock(), self.party.0.is_anonymous());
         let is_own = |waiter: &Waiter| waiter.ticket == self.ticket;
@@ -100,7 +100,7 @@ impl State {
     }
 }
 
-impl Default for Turns {
+impl Default for Scheduler {
     fn default() -> Self {
         let waiting = fair::Queue::new(usize::MAX).with_shares(Tier::share, |_| 1);
         let state = Mutex::new(State { waiting, out: Duration::ZERO, tickets: 0, paid_at: None });
@@ -108,7 +108,7 @@ impl Default for Turns {
     }
 }
 
-impl Turns {
+impl Scheduler {
     /// Does `work`, each step in a turn of the party that `party` then names. If it names none, only a step that
     /// follows a long one waits.
     pub async fn take<F>(&self, mut party: impl FnMut() -> Option<Party>, mut work: F) -> F::Output
@@ -139,14 +139,14 @@ impl Turns {
         }
     }
 
-    async fn wait(&self, party: Party, cost: Duration) -> Turn<'_> {
+    async fn wait(&self, party: Party, cost: Duration) -> Ticket<'_> {
         self.line.send_if_modified(|line| {
             line.proved += usize::from(!party.0.is_anonymous());
             false
         });
         let counts_for = cost.clamp(TURNS_TIME_MAX / TURNS_MAX as u32, TURNS_TIME_MAX / TURNS_MIN);
         let (ticket, granted) = self.join(party, cost, counts_for);
-        let turn = Turn { turns: self, party, ticket, counts_for, took: None };
+        let turn = Ticket { turns: self, party, ticket, counts_for, took: None };
         futures::future::OptionFuture::from(granted).await;
         turn
     }
@@ -230,12 +230,12 @@ mod tests {
 
     #[tokio::test]
     async fn strangers_that_have_used_their_ration_wait_for_more_and_a_brokers_link_does_not() {
-        let turns = Turns::default();
+        let turns = Scheduler::default();
         turns.ration(true);
         while turns.state.lock().overdraft() < RATION_BURST {
             turns.state.lock().out += TURN_TIME_MIN;
             let took = Some(GIVEN_WAY_MAX);
-            drop(Turn { turns: &turns, party: CALLERS, ticket: 0, counts_for: TURN_TIME_MIN, took });
+            drop(Ticket { turns: &turns, party: CALLERS, ticket: 0, counts_for: TURN_TIME_MIN, took });
         }
         let order = Mutex::new(Vec::new());
         let serve = async |party| {
@@ -251,7 +251,7 @@ mod tests {
 
     #[tokio::test]
     async fn waits_that_are_given_up_leave_nothing_behind() {
-        let turns = Turns::default();
+        let turns = Scheduler::default();
         let mut waits = Vec::from_iter((0..100).map(|_| Box::pin(turns.take(|| Some(CALLERS), ready(())))));
         for wait in &mut waits {
             assert!(futures::poll!(wait).is_pending());
@@ -264,7 +264,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_stranger_is_served_beside_links_that_always_wait_and_links_that_never_do() {
-        let turns = Arc::<Turns>::default();
+        let turns = Arc::<Scheduler>::default();
         let parties = (0..TURNS_MAX as u32).map(|broker| Some(enrolled(BrokerId(broker))));
         for party in parties.chain([None, Some(STRANGERS)]).flat_map(|party| [party; TURNS_MAX]) {
             let busy = poll_fn(|cx| {
@@ -292,7 +292,7 @@ mod tests {
     /// How many of a thousand links that are in `party_of` their number, and take a millisecond each, are served before
     /// the second step of a link of `party`. Its first step is long.
     async fn served_before(party: Option<Party>, party_of: fn(u32) -> Party) -> u32 {
-        let (turns, served) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));
+        let (turns, served) = (Arc::<Scheduler>::default(), Arc::new(Mutex::new(0)));
         for nth in 0..1000 {
             let (turns, served) = (turns.clone(), served.clone());
             let step = poll_fn(move |_| {
@@ -327,7 +327,7 @@ mod tests {
     /// A broker's links are always in line and take no time, while a lying member's steps are just short of long.
     #[tokio::test]
     async fn a_known_peers_long_step_does_not_make_it_wait_for_hundreds_of_anothers_short_steps() {
-        let (turns, short_steps) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));
+        let (turns, short_steps) = (Arc::<Scheduler>::default(), Arc::new(Mutex::new(0)));
         for _ in 0..TURNS_MAX {
             let (turns, party) = (turns.clone(), enrolled(BrokerId(0)));
             let busy = poll_fn(|cx| {
@@ -374,7 +374,7 @@ mod tests {
 
     /// Serves hundreds of links once each, beside a known peer that floods.
     async fn few_long_steps_pass_links_of(broker_of: fn(u32) -> BrokerId) {
-        let (turns, long_steps) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));
+        let (turns, long_steps) = (Arc::<Scheduler>::default(), Arc::new(Mutex::new(0)));
         let (flooders_turns, count) = (turns.clone(), long_steps.clone());
         let flood = poll_fn(move |cx| {
             *count.lock() += 1;
