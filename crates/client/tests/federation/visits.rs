@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freight::{Appointment, ChangeKind, Error, State};
+use freight::{Appointment, ChangeKind, Error, State, StopChange};
 use proofs::BrokerId;
 use proofs::claims::{
     Amendment, Area, Change, Claims, Edit, Entry, Fact, Kind, Name, Note, Resource, Tag, Take, Target, Wish,
@@ -225,6 +225,49 @@ async fn a_stops_cancellation_shows_no_earlier_reason_or_move_of_the_owners() {
 }
 
 impl Dock {
+    async fn sync(&self, load: &str, start: u32, minutes: u32, rebook: bool) -> freight::Synced {
+        let request =
+            parse(json!({"facility": "F", "start": time(start), "minutes": minutes, "rebook": rebook}));
+        Box::pin(self.desks[1].put_stop((load, "1"), &request, None)).await.unwrap().value
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_visit_that_its_stop_has_replaced_is_not_moved_after_its_mark_is_taken_back() {
+    let (mut dock, ..) = Dock::with_an_appointment().await;
+    let id = dock.sync("S", 60, 30, false).await.appointment.unwrap().id;
+    dock.marks(&id, json!({"state": "completed"})).await.unwrap();
+    dock.wait_until(100).await;
+    assert_ne!(dock.sync("S", 300, 30, true).await.appointment.unwrap().id, id);
+    dock.marks(&id, json!({"state": "booked"})).await.unwrap();
+    assert_refused(dock.owner_moves(&id, json!({"start": time(420)})).await, "has been given another");
+    assert_refused(dock.holder_moves(&id, json!({"start": time(480)})).await, "has been given another");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_undoes_no_move_of_an_owners_that_follows_a_move_or_an_extension_that_its_record_has() {
+    let (mut dock, ..) = Dock::with_an_appointment().await;
+    let stays = async |dock: &Dock, load, start, minutes, at, why| {
+        let synced = dock.sync(load, start, minutes, false).await;
+        assert_eq!((synced.change, synced.appointment.unwrap().start), (StopChange::None, time(at)));
+        assert!(synced.notice.as_ref().is_some_and(|it| it.contains(why)), "{:?}", synced.notice);
+    };
+    let id = dock.sync("S", 120, 30, false).await.appointment.unwrap().id;
+    dock.owner_moves(&id, json!({"start": time(180)})).await.unwrap();
+    assert_eq!(dock.sync("S", 180, 30, false).await.change, StopChange::None);
+    dock.owner_moves(&id, json!({"start": time(240)})).await.unwrap();
+    stays(&dock, "S", 180, 30, 240, "owner has moved").await;
+    assert_eq!(dock.sync("S", 180, 30, true).await.change, StopChange::Moved);
+    assert_eq!(dock.sync("S", 240, 30, false).await.change, StopChange::Moved);
+
+    dock.wait_until(245).await;
+    assert_eq!(dock.sync("S", 240, 60, false).await.change, StopChange::Moved);
+    stays(&dock, "S", 240, 30, 240, "has been extended").await;
+    dock.owner_moves(&id, json!({"start": time(420)})).await.unwrap();
+    stays(&dock, "S", 240, 60, 420, "owner has moved").await;
+}
+
+impl Dock {
     async fn change_f(&self, changes: Value) {
         let (changes, allow) = (parse(changes), freight::Stranding::Allow);
         self.desks[0].change_facility("F", &changes, Default::default(), allow, None).await.unwrap();
@@ -284,6 +327,27 @@ async fn moving_a_truck_that_waits_erases_none_of_its_detention() {
     let (days, desk) = (parse::<freight::Detention>(json!({"from": DAY})), &dock.desks[1]);
     let csv = days.csv("b1", |search| async move { desk.search(&search).await }).await.unwrap();
     assert!(csv.ends_with(",270\n"), "{csv}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owners_move_rewrites_no_earlier_revisions_due_time() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(605).await;
+    dock.holder_moves(&id, json!({"start": time(630)})).await.unwrap();
+    dock.marks(&id, json!({"state": "arrived", "at": time(580)})).await.unwrap();
+    let before = dock.holders(&id).await;
+    let moved = dock.owner_moves(&id, json!({"door": "A"})).await.unwrap();
+    let history = dock.desks[1].history(&id).await.unwrap().revisions;
+    let [.., marked, last] = &history[..] else { panic!("{history:?}") };
+    assert_eq!([&marked.appointment.due_at, &last.appointment.due_at, &moved.due_at], [&before.due_at; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holders_move_to_just_where_the_owner_has_put_it_is_answered_as_the_log_has_it() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    dock.owner_moves(&id, json!({"start": time(720)})).await.unwrap();
+    let answer = dock.holder_moves(&id, json!({"start": time(720)})).await.unwrap();
+    assert_eq!(answer, dock.holders(&id).await);
 }
 
 impl Dock {

@@ -105,8 +105,11 @@ impl Synced {
                     .order
                     .as_ref()
                     .is_some_and(|order| !order.describes(&it.found.placed, &it.found.load));
-                synced.notice =
-                    is_elsewhere.then(|| "The facility's owner has moved it, and it stays there.".into());
+                let why = match it.found.placed.remarks.is_moved_by_owner {
+                    true => "The facility's owner has moved it, and it stays there.",
+                    false => "It has been extended, and stays so.",
+                };
+                synced.notice = is_elsewhere.then(|| why.into());
             }
             _ => {}
         }

@@ -69,13 +69,18 @@ fn stretch(claims: &[&Claim], are_done: impl Fn(Moment) -> bool) -> Option<(clai
 
 /// Whether a move of `claims` at `moment` to `span` neither revives what is over nor puts it in the past.
 fn is_in_time(claims: &[&Claim], moment: Moment, span: Span, owner: BrokerId) -> bool {
-    let earlier =
-        || claims.iter().filter(|it| made(it) < moment && ended(it).is_none_or(|end| moment <= end));
-    let is_replaced =
-        |it: &Entry| it.moment() < moment && matches!(Remark::valid_in(it, owner), Some(Remark::Replaced));
+    let mut earlier =
+        claims.iter().filter(|it| made(it) < moment && ended(it).is_none_or(|end| moment <= end));
     moment.time <= span.end.time()
-        && earlier().any(|it| moment.time <= Span::of_claim(it.area.span).end.plus(LATE_MINUTES_MAX).time())
-        && !earlier().flat_map(|it| &it.amendments).any(is_replaced)
+        && earlier.any(|it| moment.time <= Span::of_claim(it.area.span).end.plus(LATE_MINUTES_MAX).time())
+        && replaced_at(claims.iter().copied(), owner).is_none_or(|at| moment <= at)
+}
+
+/// When the holder noted that the appointment of `claims` [is replaced](Remark::Replaced). The note outlasts the claim that it is
+/// beside, which an owner releases when it takes a mark back.
+pub fn replaced_at<'a>(claims: impl IntoIterator<Item = &'a Claim>, owner: BrokerId) -> Option<Moment> {
+    let notes = claims.into_iter().flat_map(|claim| &claim.amendments);
+    notes.filter(|it| Remark::valid_in(it, owner) == Some(Remark::Replaced)).map(Entry::moment).min()
 }
 
 /// Follows the links of one id's `claims` from the pages that its holder has `filed`, and drops the gifts that do not count.

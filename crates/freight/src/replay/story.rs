@@ -24,7 +24,7 @@ use crate::model::time::{Minute, Span};
 use crate::model::version;
 use crate::replay::frozen::Recorded;
 use crate::replay::generation::Generation;
-use crate::replay::moves::{Links, vacated};
+use crate::replay::moves::{Links, replaced_at, vacated};
 use crate::replay::stretch::{is_confirmation, is_holders, page_of};
 use crate::replay::survey::Survey;
 use crate::replay::timeline::{self, Waits, ended, lapse, made};
@@ -208,8 +208,7 @@ impl Step {
         if self.ruled.is_some() || self.by_holder {
             remarks.reason = self.remarks.reason.clone();
         }
-        remarks.is_moved_by_owner =
-            self.is_owners_move || remarks.is_moved_by_owner && !(self.by_holder && self.has_moved);
+        remarks.is_moved_by_owner = self.is_owners_move || remarks.is_moved_by_owner && !self.by_holder;
         remarks.is_load_in_version |= self.remarks.is_load_in_version;
         Remarks { load: sealed(&self.edit).or(remarks.load), ..remarks }
     }
@@ -234,6 +233,8 @@ pub struct Placed {
     pub change: ChangeKind,
     /// Whether it was evicted while it waited for approval.
     pub is_declined: bool,
+    /// See [`Remark::Replaced`]. Only the newest revision says so.
+    pub is_replaced: bool,
     /// The state that the owner's ruling gave in this revision.
     pub ruled: Option<State>,
     pub sequence: u32,
@@ -502,20 +503,29 @@ impl Story {
         self.revision(self.last())
     }
 
-    /// The appointment as its holder last booked, moved or cancelled it, whatever the facility's owner has done since. To extend a
-    /// running visit is none of those.
-    pub fn as_holder_left(&self) -> Placed {
-        let own = (1..self.steps.len()).rev().filter(|index| self.steps[*index].by_holder);
+    /// The appointment as its holder last booked, moved or cancelled it, and after each owner's move or extension since. The
+    /// holder's own record may have any of those places, since a record that follows an owner's move writes nothing here.
+    pub fn places_since_holder(&self) -> Vec<Placed> {
         let is_extension = |it: &Placed| {
             it.state.is_mark() || it.state.holds_door() && it.span.start.time() <= it.moment.time
         };
-        own.map(|index| self.revision(index)).find(|it| !is_extension(it)).unwrap_or_else(|| self.revision(0))
+        let mut places = Vec::new();
+        for (index, step) in self.steps.iter().enumerate().rev() {
+            if index == 0 || step.by_holder || step.is_owners_move {
+                places.push(self.revision(index));
+                if step.by_holder && !places.last().is_some_and(is_extension) {
+                    break;
+                }
+            }
+        }
+        places
     }
 
     /// The remarks of revision `index`, which starts at `start`.
     fn remarks_at(&self, index: usize, start: Minute) -> Remarks {
         let remarks = self.steps[index].remarks.clone();
-        let due = remarks.arrived.filter(|_| self.links > 0).and_then(|arrived| {
+        // A holder cannot move a visit that is marked, so only an owner's move can follow an arrival that states no time.
+        let due = remarks.arrived.filter(|it| it.saved.is_some() || self.links > 0).and_then(|arrived| {
             let then = self.steps[..=index].iter().rposition(|step| step.moment.time <= arrived.at);
             Some(self.stretch_after(then.unwrap_or(0))?.1.start).filter(|due| *due != start)
         });
@@ -643,6 +653,7 @@ impl Story {
             state,
             change,
             is_declined: state == State::Evicted && self.was_requested_before(index),
+            is_replaced: is_newest && replaced_at(&self.claims, self.survey.site.resource().owner).is_some(),
             ruled: step.ruled,
             sequence: step.sequence_in_whole.unwrap_or(step.sequence),
             next_sequence: self

@@ -24,8 +24,8 @@ use crate::rules::stop_order::StopOrder;
 pub struct Found {
     pub placed: Placed,
     pub load: Load,
-    /// The same as its holder last placed it.
-    as_asked: Placed,
+    /// The same as its holder last placed it, and wherever it has been put since.
+    earlier: Vec<Placed>,
 }
 
 impl Found {
@@ -37,8 +37,8 @@ impl Found {
                 && *placed.site.id() == order.facility
                 && (order.wanted.span().start..=order.wanted.latest).contains(&placed.span.start)
         };
-        [&self.placed, &self.as_asked]
-            .iter()
+        std::iter::once(&self.placed)
+            .chain(&self.earlier)
             .any(|placed| order.describes(placed, &self.load) || is_refused(placed))
     }
 }
@@ -73,7 +73,7 @@ impl Attempt<'_> {
         for (story, (placed, load)) in stories.into_iter().zip(opened) {
             match load.clone() {
                 Some(load) => {
-                    found.push(Found { placed: placed.clone(), load, as_asked: story.as_holder_left() })
+                    found.push(Found { placed: placed.clone(), load, earlier: story.places_since_holder() })
                 }
                 None if placed.claims.is_empty() => {}
                 None => {

@@ -148,15 +148,9 @@ impl Placed {
         if self.claims.is_empty() { Err(self.why_gone()) } else { Ok(()) }
     }
 
-    /// See [`Remark::Replaced`].
-    pub fn is_replaced(&self) -> bool {
-        let mut notes = self.claims.iter().flat_map(|claim| &claim.amendments);
-        notes.any(|note| Remark::valid_in(note, self.site.resource().owner) == Some(Remark::Replaced))
-    }
-
     /// Fails if it is too late `now` for either party to move it.
     pub fn check_not_too_late(&self, now: time::Minute) -> Result<(), Error> {
-        let why = match self.is_replaced() {
+        let why = match self.is_replaced {
             true => "has ended, and its stop has been given another or has been cancelled".into(),
             false if now < self.span.end.plus(LATE_MINUTES_MAX) => return Ok(()),
             false => format!("has ended over {} hours ago", LATE_MINUTES_MAX / 60),

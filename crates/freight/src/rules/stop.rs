@@ -207,7 +207,7 @@ impl Attempt<'_> {
     /// Whether it is over, and seats would still let a move of it commit.
     fn may_come_back(&self, placed: &Placed) -> bool {
         !placed.claims.is_empty()
-            && !placed.is_replaced()
+            && !placed.is_replaced
             && self.is_over(placed)
             && !self.is_past(placed, LATE_MINUTES_MAX)
     }
