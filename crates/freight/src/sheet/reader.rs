@@ -78,6 +78,15 @@ pub fn read_sheet(text: &str, reading: Reading, choices: Choices) -> Result<Shee
         .left_out
         .retain(|name| reader.stated.iter().chain(&reader.stop).all(|at| table.header[*at] != **name));
     Arc::make_mut(&mut columns.all).extend(reader.fields[6].map(|_| COLUMNS[6].to_owned()));
+    for (number, record) in &table.rows {
+        let fits = |order| reader.dated(record, order).is_ok();
+        require!(
+            fits(date_order)
+                || ![DateOrder::Mdy, DateOrder::Dmy, DateOrder::Ymd].map(Some).into_iter().any(fits),
+            "row {number} has a date that is no day in the stated order, and is one in another, so the other rows' dates may be \
+             misread. Correct that date, or state the sheet's order (`date_order`, `--date-order`)"
+        );
+    }
     let row = |(number, record): &(usize, StringRecord)| {
         let cell = |at: Option<usize>| at.and_then(|at| record.get(at)).unwrap_or_default();
         let typed = reader.dated(record, date_order).and_then(|record| {
@@ -248,6 +257,10 @@ impl<'a> Reader<'a> {
             number.ok_or_else(|| Error::Invalid(format!("{} is not a whole number", quoted(&text))))
         };
         require!(!is_lenient || load.is_some(), "it names no load. If it is a row of totals, remove it");
+        require!(
+            !is_lenient || facility.is_some(),
+            "it names no facility. If it is a row of totals, remove it"
+        );
         Ok(AppointmentRequest {
             facility: facility.unwrap_or_default(),
             start: start.map(on_day).unwrap_or_default(),
