@@ -39,7 +39,9 @@ pub fn describe(genesis: &Genesis) -> String {
     if genesis.may_reuse_heights() {
         lines.push("It may use an earlier log's heights again, so programs must send `federation` with each `read_height`.".into());
     }
-    lines.extend(registry.namespaces().iter().map(|shared| match shared.sharing {
+    let writable =
+        registry.namespaces().iter().filter(|it| !registry.has_frozen(format!("{}/", it.name).as_bytes()));
+    lines.extend(writable.map(|shared| match shared.sharing {
         Sharing::Open => format!("Any broker may change any key under {}/.", shared.name),
         Sharing::Held { .. } => {
             format!("Any broker may take a free key under {}/, and then it is that broker's.", shared.name)
