@@ -580,6 +580,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)
 - [The documents said what was no longer so](testing/documents.md)
 - [A model's reading of the documents against the code](testing/reading-the-documents.md)
+- [Tried as a new user would](testing/tried-as-a-new-user.md)
 - [The last checks of protocol version 2](testing/last-checks-of-version-2.md)
 - [The checks of earlier commits](testing/earlier-checks.md)
 - [The outside check before the release, and 882db9df's guides](testing/outside-check-before-the-release.md)
