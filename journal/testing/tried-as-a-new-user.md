@@ -26,5 +26,6 @@ Not tried: a real network, NAT, a service manager, a second machine, or a browse
 - Three pages took an idle log to make a block a second or fewer, and sizing.md 1.2 a second. These peers made about 1.2, so two waits were a fifth too long.
 - checks.md said that machines had lost power only with no churn or imported rows. The run of 20,000 peers had both.
 - The diagram of freight's design still had a `Draft`, which is now an `Intent`.
+- mempool.md said that an idle leader waits a second, and it waits 800 ms. scale.md called 1,024 shards the default, which is 64. Both were reported.
 
-The design pages' figures were compared with the constants of `proofs`, `freight` and `operator` only, and not with those of `protocol`, `client` or `links`.
+Most pages' figures were compared by eye with a listing of the constants of `proofs`, `protocol`, `client`, `gateway`, `freight` and `operator`. That shows a number that has changed, and not a rule that has.
