@@ -5,7 +5,8 @@ use std::time::Duration;
 use freight::{Appointment, ChangeKind, Error, State, StopChange};
 use proofs::BrokerId;
 use proofs::claims::{
-    Amendment, Area, Change, Claims, Edit, Entry, Fact, Kind, Name, Note, Resource, Tag, Take, Target, Wish,
+    Amendment, Area, Change, Claims, Edit, Entry, Fact, Hold, Kind, Name, Note, Party, Resource, Tag, Take,
+    Target, Wish,
 };
 use proofs::codec::{List, encode};
 use serde::de::DeserializeOwned;
@@ -363,7 +364,12 @@ impl Dock {
     }
 
     /// A modified owner gives broker 1 `area` under `tag`. It may also link that to the first claim, which it then releases.
-    async fn give(&self, resource: Resource, tag: Tag, Area { span, lanes }: Area, is_linked: bool) {
+    async fn give(&self, resource: Resource, tag: Tag, area: Area, is_linked: bool) {
+        self.give_held(resource, tag, area, is_linked, None).await;
+    }
+
+    async fn give_held(&self, resource: Resource, tag: Tag, area: Area, is_linked: bool, hold: Option<Hold>) {
+        let Area { span, lanes } = area;
         let (first, _) = self.first_claim(&resource).await;
         let (page, target) = (first.page, Target::Claim(first.position));
         let to = span.pages().next().unwrap().0;
@@ -379,7 +385,7 @@ impl Dock {
         };
         let amendments = List::first_of(edits.map(|edit| Change::Of(target, edit)).chain([gift]).map(amend));
         let owner = resource.owner.0 as usize;
-        let take = Take { resource, tag, hold: None, wishes: List::first_of(Wish::new(span, lanes, 1)) };
+        let take = Take { resource, tag, hold, wishes: List::first_of(Wish::new(span, lanes, 1)) };
         self.sign(owner, Claims { amendments, ..fixtures::claims::taking([take]) }).await.unwrap();
     }
 }
@@ -395,6 +401,45 @@ async fn a_modified_owner_can_neither_revive_a_past_visit_nor_move_one_into_the_
         let expected = if counts { (State::Booked, time(start)) } else { (State::Evicted, time(600)) };
         assert_eq!((after.state, after.start), expected, "at {now}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_modified_owner_that_gives_a_hold_for_a_firm_booking_has_evicted_it_in_plain_sight() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    let (_, tag) = dock.first_claim(&resource()).await;
+    let hold = Hold { lapse: dock.federation.time() + Duration::from_secs(120), confirmer: Party::Holder };
+    dock.give_held(resource(), tag, area(0, 900, 30), true, Some(hold)).await;
+    dock.wait_until(10).await;
+    let listed = dock.desks[1].appointments(DAY).await.unwrap().appointments;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| (&it.id, it.state))), [(&id, State::Evicted)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_its_owner_moves_twice_stays_a_hold_until_it_is_confirmed() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    let hold = json!({"facility": "F", "start": time(120), "minutes": 60, "load": "H", "hold_seconds": 900});
+    let id = dock.desks[1].book(&parse(hold), None).await.unwrap().value.id;
+    for to in [json!({"minutes": 120}), json!({"start": time(90), "minutes": 90})] {
+        dock.owner_moves(&id, to).await.unwrap();
+        assert_eq!(dock.holders(&id).await.state, State::Held);
+    }
+    dock.desks[1].confirm(&id, None).await.unwrap();
+    let history = dock.desks[1].history(&id).await.unwrap().revisions;
+    assert_eq!(
+        Vec::from_iter(history.iter().map(|it| (it.appointment.state, it.appointment.minutes))),
+        [(State::Held, 60), (State::Held, 120), (State::Held, 90), (State::Booked, 90)]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_day_does_not_count_towards_the_limit_a_visit_that_the_owner_has_moved_within_it() {
+    let dock = Dock::with_two_facilities().await;
+    dock.change_f(json!({"limit_per_day": 1})).await;
+    let id = dock.book(1, ("A".into(), 120, 30)).await.unwrap().id;
+    dock.owner_moves(&id, json!({"start": time(240)})).await.unwrap();
+    dock.book(1, ("A".into(), 360, 30)).await.unwrap();
+    let holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
+    assert_eq!(Vec::from_iter(holdings.into_iter().map(|it| it.breaks)), [None, None]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,14 +58,14 @@ impl Lineage {
             let ((log, height), this_log) = (self.in_force_since(plan, rule), self.first_generation);
             at.generation >= log && at.height.0 > height || log < this_log && this_log <= at.generation
         };
-        // An appointment takes its turn in the day's limit when it first comes to that day, unless the owner has brought it.
+        // An appointment takes its turn in the day's limit when it first comes to that day, unless the owner has placed it there.
         let (mut first, mut turns) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for claim in
             survey.views.iter().flat_map(View::claims).filter(|it| Span::of_claim(it.area.span).overlaps(day))
         {
             let its = (claim.target, claim.origin.is_some());
             let earliest = first.entry((claim.holder, claim.tag)).or_insert(its);
-            *earliest = its.min(*earliest);
+            *earliest = (its.0.min(earliest.0), its.1 || earliest.1);
         }
         let turn = |it: &Stretch| {
             let (turn, is_given) = *first.get(&(it.holder, it.claims[0].tag))?;

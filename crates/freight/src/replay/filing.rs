@@ -123,7 +123,7 @@ pub fn claims_of(
     }
     let owner = survey.site.resource().owner;
     for (whose, claimed) in &mut all {
-        claimed.links = moves::follow(&mut claimed.claims, &filed[whose].pages, owner);
+        claimed.links = moves::follow(&mut claimed.claims, &claimed.holds, &filed[whose].pages, owner);
         settle(&mut claimed.claims, owner, survey.expelled.contains(&whose.0));
     }
     all

@@ -2,16 +2,16 @@
 //!
 //! Seats cannot tell whether a gift replaces anything, so readers follow links forward from the holder's own claims. A gift counts
 //! if its transaction puts a [link](Remark::Link) beside a live claim of that id, and leaves the id one stretch of time at one door.
-//! So no owner can make an appointment, revive one, or give one a second door. Any other gift only blocks its door.
+//! So no owner can make an appointment, revive one, give one a second door, or make one lapse. Any other gift only blocks its door.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::BrokerId;
-use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Moment, Page, Target};
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Page, Target};
 
 use crate::model::remark::Remark;
 use crate::model::time::Span;
-use crate::replay::stretch::{left_after, page_of};
+use crate::replay::stretch::{is_confirmation, left_after, page_of};
 use crate::replay::timeline::{ended, made};
 
 /// Only so many of one appointment's links are followed, since each may cost its readers another round of reads.
@@ -67,10 +67,14 @@ fn stretch(claims: &[&Claim], are_done: impl Fn(Moment) -> bool) -> Option<(clai
     Some((first.lanes.iter().next().filter(|_| is_whole)?, span, is_vacated))
 }
 
+/// Whether `claim` was live just before the transaction of `moment`.
+fn was_live(claim: &Claim, moment: Moment) -> bool {
+    made(claim) < moment && ended(claim).is_none_or(|end| moment <= end)
+}
+
 /// Whether a move of `claims` at `moment` to `span` neither revives what is over nor puts it in the past.
 fn is_in_time(claims: &[&Claim], moment: Moment, span: Span, owner: BrokerId) -> bool {
-    let mut earlier =
-        claims.iter().filter(|it| made(it) < moment && ended(it).is_none_or(|end| moment <= end));
+    let mut earlier = claims.iter().filter(|it| was_live(it, moment));
     moment.time <= span.end.time()
         && earlier.any(|it| moment.time <= Span::of_claim(it.area.span).end.plus(LATE_MINUTES_MAX).time())
         && replaced_at(claims.iter().copied(), owner).is_none_or(|at| moment <= at)
@@ -83,8 +87,25 @@ pub fn replaced_at<'a>(claims: impl IntoIterator<Item = &'a Claim>, owner: Broke
     notes.filter(|it| Remark::valid_in(it, owner) == Some(Remark::Replaced)).map(Entry::moment).min()
 }
 
+/// Whether each hold that `claims` were given at `moment` is one that they had just before. A holder's hold that lapses is in no
+/// list, so an owner that could add one could evict unseen.
+fn keeps_holds(claims: &[&Claim], holds: &BTreeMap<Target, Hold>, moment: Moment) -> bool {
+    let is_unconfirmed =
+        |it: &&&Claim| !it.amendments.iter().any(|entry| entry.moment() < moment && is_confirmation(entry));
+    let earlier = claims.iter().filter(|it| was_live(it, moment)).filter(is_unconfirmed);
+    let had = Vec::from_iter(earlier.filter_map(|it| holds.get(&it.target)));
+    let given = claims.iter().filter(|it| made(it) == moment);
+    given.filter_map(|it| holds.get(&it.target)).all(|hold| had.contains(&hold))
+}
+
 /// Follows the links of one id's `claims` from the pages that its holder has `filed`, and drops the gifts that do not count.
-pub fn follow(claims: &mut Vec<Claim>, filed: &BTreeSet<Page>, owner: BrokerId) -> Links {
+/// `holds` has the holds that the claims were made with.
+pub fn follow(
+    claims: &mut Vec<Claim>,
+    holds: &BTreeMap<Target, Hold>,
+    filed: &BTreeSet<Page>,
+    owner: BrokerId,
+) -> Links {
     let mut links = Links { origins: claims.iter().filter_map(|it| it.origin).collect(), ..Links::default() };
     let (mut gifts, mut last) = (BTreeSet::<Target>::new(), None);
     while links.count < LINKS_MAX {
@@ -107,7 +128,7 @@ pub fn follow(claims: &mut Vec<Claim>, filed: &BTreeSet<Page>, owner: BrokerId) 
         if let Some((lane, span, false)) = stretch(&all, |at| at <= moment) {
             let before = stretch(&all, |at| at < moment).map(|(lane, span, _)| (lane, span));
             let is_move = before != Some((lane, span));
-            if !is_move || is_in_time(&all, moment, span, owner) {
+            if (!is_move || is_in_time(&all, moment, span, owner)) && keeps_holds(&all, holds, moment) {
                 links.moves.insert(moment, is_move);
                 gifts.extend(claims.iter().filter(is_new).map(|it| it.target));
             }
