@@ -1,7 +1,9 @@
 /** A client of one broker's own gateway. The gateway verifies every answer, and this client trusts the gateway. */
 
 import createClient, { type Client } from "openapi-fetch";
+import { readingFiles } from "./files.js";
 import { takingAnyKey } from "./keys.js";
+import { type Page, type SearchPath, turn } from "./pages.js";
 import type { components, paths } from "./schema.js";
 import { fetchAt } from "./socket.js";
 import { type FollowOptions, resume, type StreamEvent, type Streams } from "./streams.js";
@@ -9,7 +11,7 @@ import { settle, takesRequestKey, type WriteOptions } from "./writes.js";
 
 export { GatewayError, UnknownOutcome } from "./errors.js";
 export type { Retry } from "./retry.js";
-export type { FollowOptions, paths, StreamEvent, Streams };
+export type { FollowOptions, Page, paths, SearchPath, StreamEvent, Streams };
 export type Schemas = components["schemas"];
 
 export interface Options extends Partial<WriteOptions> {
@@ -20,11 +22,13 @@ export interface Options extends Partial<WriteOptions> {
   socket?: string;
 }
 
-type Params<Path extends keyof Streams> = Omit<paths[Path]["get"]["parameters"], "header" | "cookie">;
-type FollowArguments<Path extends keyof Streams> =
+type Params<Path extends keyof Streams | SearchPath> = Omit<paths[Path]["get"]["parameters"], "header" | "cookie">;
+type Arguments<Path extends keyof Streams | SearchPath, More> =
   Params<Path> extends { path: object }
-    ? [options: FollowOptions & { params: Params<Path> }]
-    : [options?: FollowOptions & { params?: Params<Path> }];
+    ? [options: More & { params: Params<Path> }]
+    : [options?: More & { params?: Params<Path> }];
+type FollowArguments<Path extends keyof Streams> = Arguments<Path, FollowOptions>;
+type PagesArguments<Path extends SearchPath> = Arguments<Path, { signal?: AbortSignal }>;
 
 export interface Harborline extends Pick<Client<paths>, "GET" | "POST" | "PUT" | "PATCH" | "DELETE"> {
   /** Follows a stream, and resumes it whenever it breaks. It connects when the first event is asked for. */
@@ -32,6 +36,8 @@ export interface Harborline extends Pick<Client<paths>, "GET" | "POST" | "PUT" |
     path: Path,
     ...options: FollowArguments<Path>
   ): AsyncGenerator<StreamEvent<Streams[Path]>, void>;
+  /** Each page of a search. It throws a `GatewayError` if one is refused. */
+  pages<Path extends SearchPath>(path: Path, ...options: PagesArguments<Path>): AsyncGenerator<Page, void>;
 }
 
 /** Makes a client. Nothing is sent until it is used. */
@@ -65,12 +71,20 @@ export function connect({
       GET(path as "/v1/appointment-changes", { params, headers: { "Last-Event-ID": id }, parseAs: "stream", signal });
     return resume<Streams[Path]>(open, { ...options, silenceMs, onRetry });
   }
+
+  function pages<Path extends SearchPath>(path: Path, ...[options]: PagesArguments<Path>) {
+    const { query, ...rest } = (options?.params ?? {}) as Params<"/v1/appointments">;
+    const read = (after: string | undefined) =>
+      GET(path as "/v1/appointments", { params: { ...rest, query: { ...query, after } }, signal: options?.signal });
+    return turn(read, query?.after);
+  }
   return {
-    GET,
+    GET: readingFiles(GET),
     POST: takingAnyKey(POST),
     PUT: takingAnyKey(PUT),
     PATCH: takingAnyKey(PATCH),
     DELETE: takingAnyKey(DELETE),
     follow,
+    pages,
   };
 }

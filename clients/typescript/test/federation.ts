@@ -54,3 +54,8 @@ export async function typesOf(document: string): Promise<string> {
   const types = astToString(await openapiTS(document, { defaultNonNullable: false }));
   return `// Generated from /openapi.json by \`npm run generate\`. Do not edit.\n\n${types}`;
 }
+
+export async function ok<Data>(call: Promise<{ data?: Data; error?: unknown }>): Promise<Data> {
+  const { data, error } = await call;
+  return data ?? assert.fail(JSON.stringify(error));
+}

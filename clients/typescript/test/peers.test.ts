@@ -6,19 +6,15 @@ import { readFile } from "node:fs/promises";
 import { after, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { bodyOf } from "../src/files.js";
 import { connect, type Harborline, type Retry, type Streams, UnknownOutcome } from "../src/index.js";
 import { takesRequestKey } from "../src/writes.js";
-import { startFederation, typesOf } from "./federation.js";
+import { ok, startFederation, typesOf } from "./federation.js";
 
 const federation = await startFederation();
 const owner = connect(federation.gateway(0));
 const day = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
 const wish = (load: string) => ({ facility: "ORD-17", start: `${day}T15:00:00Z`, minutes: 60, load });
-
-async function ok<Data>(call: Promise<{ data?: Data; error?: unknown }>): Promise<Data> {
-  const { data, error } = await call;
-  return data ?? assert.fail(JSON.stringify(error));
-}
 
 const book = (client: Harborline, load: string, key?: string) =>
   ok(client.POST("/v1/appointments", { body: wish(load), headers: { "Idempotency-Key": key } }));
@@ -87,7 +83,7 @@ describe("real peers", { timeout: 600_000 }, () => {
     }
   });
 
-  test("the routes that get keys, and those that stream, are the document's", async () => {
+  test("the routes that get keys, those that stream and those that give files are the document's", async () => {
     const streams: Record<keyof Streams, true> = {
       "/v1/appointment-changes": true,
       "/v1/facilities/{id}/appointment-changes": true,
@@ -104,6 +100,10 @@ describe("real peers", { timeout: 600_000 }, () => {
           `${method} ${path}`,
         );
         assert.equal(path in streams, "text/event-stream" in (responses[200]?.content ?? {}), path);
+        const [type = ""] = Object.keys(responses[200]?.content ?? {});
+        if (method !== "get" || path in streams) continue;
+        const binary = type === "application/octet-stream" ? "arrayBuffer" : "json";
+        assert.equal(bodyOf(path), type.startsWith("text/") ? "text" : binary, path);
       }
     }
   });
