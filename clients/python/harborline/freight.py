@@ -5,7 +5,7 @@ import json
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, fields
-from datetime import date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from typing import Any, Literal, Self, TypeVar
 
 from . import _core
@@ -135,7 +135,7 @@ class Appointment(Dated):
     """From when its door is free for others, since it is completed or a no-show."""
     moved_by_owner: bool = False
     """Whether the facility's owner made its last move."""
-    due_at: str | None = None
+    due_at: datetime | None = None
     """The `start` when the truck arrived, if the owner has moved that since."""
     repeat: bool = field(default=False, compare=False, repr=False)
     """Whether an earlier request had done what this answers."""
@@ -153,6 +153,8 @@ class Revision:
     """In a feed, a stranding or its end that no one could save as a revision. The sequence is then as before."""
     peer: str | None = None
     """In a history, which of this firm's peers made the change, if this firm did."""
+    time: datetime | None = field(default=None, compare=False)
+    """When the change was saved, by the log's clock."""
 
 
 @dataclass(frozen=True)
@@ -807,7 +809,7 @@ class Dock:
         return str(json.loads(self._core.report(self._facility, str(first), str(last)))["csv"])
 
 
-_TIMES = {"start", "lapses_at", "arrived_at", "completed_at", "arrival_marked_at", "completion_marked_at", "freed_from"}
+_TIMES = {"start", "due_at", "lapses_at", "arrived_at", "completed_at", "arrival_marked_at", "completion_marked_at", "freed_from"}
 
 
 def _days(first: Day, last: Day, free_minutes: int | None) -> str:
@@ -852,6 +854,8 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
     for name in made.keys() & _TIMES:
         made[name] = datetime.fromisoformat(made[name])
+    if kind is Revision and made.get("time") is not None:
+        made["time"] = datetime.fromtimestamp(made["time"] / 1000, UTC)
     if made.get("by"):
         made["peer"] = made["by"]["peer"]
     if made.get("current"):
