@@ -285,3 +285,14 @@ def test_a_workbook_that_would_fill_memory_is_refused(federation: Federation) ->
         parts.writestr("xl/sharedStrings.xml", bytes(129 << 20))
     for file, words in [(sparse.getvalue(), "at most 20000 rows"), (packed.getvalue(), "unpacks to over"), (b"load,stop", "cannot be read")]:
         assert words in ask(federation, "POST /v1/appointment-batches", {"xlsx": base64.b64encode(file).decode()})["error"]
+
+
+def test_a_sheet_that_contradicts_its_stated_order_of_dates_changes_nothing(here: Dock) -> None:
+    rows = ["1,PU,9:00,10:00,New,Sam,1", "2,PU,11:00,12:00,New,Sam,1"]
+    here.sync(*rows)
+    day_first = here.export(*rows).replace("01/04/2100", "04/01/2100", 1).replace("01/04/2100", "13/01/2100")
+    for sync in (True, False):
+        assert "stated order" in batch(here.federation, day_first, sync=sync, **MAPPING).get("error", "")
+    # A slip that fits no order says nothing of the other rows.
+    slip = here.export(*rows).replace("01/04/2100", "02/30/2100", 1)
+    assert changes(batch(here.federation, slip, sync=True, **MAPPING)["rows"]) == ["invalid", "none"]
