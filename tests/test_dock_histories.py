@@ -30,6 +30,7 @@ ENDED = {"cancelled", "evicted", "lapsed"}
 SHARED = ["facility", "door", "start", "minutes", "state", "load", "details", "sequence", "arrived_at", "completed_at"]
 SHARED += ["moved_by_owner", "freed_from"]
 OWN = [*SHARED, "private", "stop"]
+COMMON = ["stop", "sheet", "trip", "plan", "owner's move", "repeat", "indexed", "is held", "is requested", "is evicted"]
 
 
 def gist(appointments: list[Json], fields: list[str] = OWN) -> dict[str, Json]:
@@ -123,7 +124,7 @@ class History:
         holder, facility = self.holder_of[id]
         own, visit = f"/v1/appointments/{id}", f"/v1/facilities/{facility}/appointments/{id}"
         moves = [{"start": self.start()}, {"door": pick(DOORS)}, {"minutes": 180}, {"start": self.hour.isoformat()}]
-        marks = ["booked", "booked", "arrived", "completed", "no_show", "evicted"]
+        marks = ["booked", "booked", "arrived", "completed", "no_show", "evicted", "evicted"]
         stated = {"state": "arrived", "at": (self.hour - timedelta(minutes=20)).isoformat()}
         choices = [
             ("move", holder, f"POST {own}/move", {"start": self.start(), "give_up_approval": True}),
@@ -265,12 +266,13 @@ def test_every_view_agrees_on_a_generated_history_through_two_restores(seed: int
                 federation.add_facility("b0", facility, DOORS, time_zone="UTC", slot_minutes=60, hours=ALWAYS)
             history.begin(federation)
             assert history.check() == last, "a restore has changed something"
-            for _ in range(2):
+            for round in range(8):
+                # Which holds lapse in time is luck, so the last generation goes on until nothing common is missing.
+                if round >= 2 and (generation < 2 or all(history.met[each] for each in COMMON)):
+                    break
                 for _ in range(25):
                     history.step()
                 last = history.check()
             federation.run("export", export := tmp_path / f"export-{generation}")
         origin = ["--import", export, "--accept-loss", "unclosed"]
-    print(history.met)
-    common = ["stop", "sheet", "trip", "plan", "owner's move", "repeat", "indexed", "is held", "is requested", "is evicted"]
-    assert all(history.met[each] for each in common), history.met
+    assert all(history.met[each] for each in COMMON), history.met
