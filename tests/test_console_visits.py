@@ -1,10 +1,14 @@
 """A visit in motion, as its facility's owner and its dispatcher see it."""
 
+import re
+from datetime import time
+
+import openpyxl
 import pytest
 import test_console
-from console import go
+from console import edit, go
 from playwright.sync_api import expect
-from test_console import at, button, cell, look_over
+from test_console import DAY, at, button, cell, field, look_over, result
 
 browser, size, visit = test_console.browser, test_console.size, test_console.visit
 desk = test_console.desk
@@ -58,3 +62,56 @@ def test_a_holder_saves_its_visits_as_a_file(federation, desk, facility):
         button(holder, "Save each visit").click()
     header, line = file.value.path().read_text().splitlines()
     assert header.endswith(",detention_minutes") and line.startswith(f"{id},JOL-1,b2,48214,3,")
+
+
+def test_an_owner_gives_directions_sees_how_many_requests_wait_and_saves_its_visits(federation, visit):
+    federation.add_facility("b3", "JOL-2", requires_approval=True)
+    for clock in ("08:00", "09:00"):
+        federation.book("b1", "JOL-2", at(clock), f"W{clock[:2]}")
+    owner, holder = (visit(federation.run("console", "--broker", each, "--facility", "JOL-2", "--day", DAY)) for each in ("b3", "b1"))
+    edit(owner, "JOL-2")
+    for name, text in {"Address": "2100 Laraway Rd", "Instructions for drivers": "Use the <east> gate"}.items():
+        field(owner, name).fill(text)
+    button(owner, "Save").click()
+    expect(result(owner)).to_contain_text("Saved JOL-2")
+    go(holder, "Facilities")
+    button(holder, re.compile("^JOL-2:")).click()
+    expect(holder.locator("#panel")).to_contain_text(re.compile("2100 Laraway Rd.*Use the <east> gate"))
+
+    go(owner, "Our dock")
+    expect(owner.get_by_role("link", name="Requests")).to_have_text("Requests (2)")
+    go(owner, "Brokers")
+    with owner.expect_download() as file:
+        button(owner, "Save each visit").click()
+    assert file.value.path().read_text().splitlines()[0].endswith(",detention_minutes")
+
+
+def test_a_history_names_the_token_that_made_a_change(federation, desk, facility):
+    token = federation.run("token", "create", "ann", "--scope", "book", "--broker", "b1")
+    wish = {"facility": facility, "start": at("16:00"), "minutes": 60, "load": "48215", "door": "1"}
+    federation.ask("b1", "POST /v1/appointments", wish, {"Authorization": f"Bearer {token}"})
+    page = desk("b1")
+    cell(page, "16:00", "1").get_by_text("48215").click()
+    page.get_by_text("History and receipt").click()
+    expect(page.locator(".story")).to_contain_text("by ann at p1")
+
+
+def test_a_workbook_is_synced_by_the_mapping_that_the_command_line_has_saved(federation, desk, facility, tmp_path):
+    workbook, sheet, mapping = openpyxl.Workbook(), tmp_path / "export.xlsx", tmp_path / "tms.json"
+    for row in [["Order #", "stop", "facility", "day", "start", "Appt End"], ["0098812", "DEL", facility, "01/04/2100", time(6), time(7, 30)]]:
+        workbook.active.append(row)
+    workbook.save(sheet)
+    layout = ["--column", "load=Order #", "--date-order", "mdy", "--save-mapping", mapping]
+    federation.run("appointment", "import", sheet, "--sync", "--dry-run", *layout)
+    page = desk("b0")
+    go(page, "Our day")
+    go(page, "Book a spreadsheet")
+    page.get_by_label("Keep each row's stop in step").check()
+    page.get_by_text("Mapping of columns: none").click()
+    page.get_by_label("Or open a mapping's file").set_input_files(mapping)
+    expect(page.get_by_text("Mapping of columns: a saved one is in use")).to_be_visible()
+    page.get_by_label("Spreadsheet").set_input_files(sheet)
+    button(page, "Change 1 stop").click()
+    expect(page.locator(".totals .tag")).to_have_text(["1 Booked"])
+    booked = federation.ask("b0", "GET /v1/loads/98812/stops/DEL")["appointment"]
+    assert (booked["start"], booked["minutes"]) == (at("06:00"), 90)
