@@ -71,6 +71,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [dev](decisions/dev.md), [gateway](decisions/gateway.md), [console](decisions/console.md), [console-dock](decisions/console-dock.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](testing/simulation.md), [model-check](testing/model-check.md), [fuzzing](testing/fuzzing.md), [torture](testing/torture.md), [torture-gateways](testing/torture-gateways.md) | Four kinds of evidence, and the bugs that each found |
 | [a-day-at-the-dock](testing/a-day-at-the-dock.md), [typescript-client](decisions/typescript-client.md) | An owner's and a dispatcher's day from the documents alone, and the client for TypeScript |
+| [stops-search-and-visits-by-each-client](testing/stops-search-and-visits-by-each-client.md) | What each client lacked, the one misread among 269 variants of a sheet, and why a plain import is slower than a sync |
 | [schemes](testing/schemes.md), [simulated-load](testing/simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [proxies](decisions/proxies.md), [one-fair-queue](decisions/one-fair-queue.md) | Submitting through three members of the pool, and sharing the mempool and the payload among brokers |
 | [many-clients](decisions/many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |

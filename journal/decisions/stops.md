@@ -47,7 +47,7 @@ It also gave a stop two doors, by booking anew after a no-show that the owner th
 
 ## Time
 
-An unoptimized build, with four peers on five shared cores of a busy machine, so the times are rough. An optimized build has not been timed.
+An unoptimized build, with four peers on five shared cores of a busy machine, so the times are rough. An optimized build was [timed later](../testing/stops-search-and-visits-by-each-client.md#time).
 The export has 5,000 rows of 18 columns at 500 facilities, of which a few are far busier than the rest. Each column is one run, in seconds.
 
 | run | each write a task of its own | writes in the request's task, as built |
@@ -60,5 +60,5 @@ The export has 5,000 rows of 18 columns at 500 facilities, of which a few are fa
 | a fifth moved, edited or cancelled | 8.2 | 6.6 |
 
 The runs that write nothing differ only by noise. Writes stay in the request's task because that counts what it sends.
-A plain import of the same export took 54 s on one core in the same build. It was not profiled, or timed against the release before.
+A plain import of the same export took 54 s on one core in the same build. In an optimized build, half of its time [goes to its steps](../testing/stops-search-and-visits-by-each-client.md#time).
 An unchanged row costs over half as much as a new one, since each replays its own appointment. A profile was flat. To open a facility's rows together is the next thing to try.
