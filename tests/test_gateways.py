@@ -53,3 +53,8 @@ def test_a_rate_of_appointments_is_measured_and_checked():
 def test_a_bad_mode_is_named(modes, words):
     ran = run("gateways", *modes.split())
     assert ran.returncode == 2 and words in ran.stderr
+
+
+def test_each_kind_of_search_is_timed_and_checked():
+    [figures] = lines_of("searches", "5000", "--seed=1")
+    assert figures["ok"] and {each["found"] for each in figures["load"] + figures["page"]} == {1, 200}

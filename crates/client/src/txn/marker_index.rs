@@ -7,19 +7,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use proofs::read::ListProof;
 use proofs::{Folder, Hash, Header, Height, Key, Rule};
-use tokio::sync::OnceCell;
 
-use crate::{At, Client, Error};
+use crate::{At, Client, Error, Fetched};
 
 const FOLDERS_AT_ONCE: usize = 16;
 const BLOCKS_AT_ONCE: usize = 4;
 
 /// Each folder is kept once it is listed, so a request that gives up leaves the next one less to do.
-pub struct MarkerIndex(Vec<OnceCell<HashSet<u128>>>);
+pub struct MarkerIndex(Vec<Fetched<HashSet<u128>, Error>>);
 
 impl Default for MarkerIndex {
     fn default() -> Self {
-        Self((0..=u8::MAX).map(|_| OnceCell::new()).collect())
+        Self((0..=u8::MAX).map(|_| Fetched::default()).collect())
     }
 }
 
@@ -47,8 +46,8 @@ impl MarkerIndex {
     #[boxed]
     pub async fn fill(&self, client: &Client, broker: &str, min_height: Height) -> Result<(), Error> {
         let mut lists = Vec::new();
-        for (number, folder) in self.0.iter().enumerate().filter(|(_, folder)| !folder.initialized()) {
-            lists.push(Box::pin(folder.get_or_try_init(move || list(client, broker, number, min_height))));
+        for (number, folder) in self.0.iter().enumerate().filter(|(_, folder)| folder.get().is_none()) {
+            lists.push(Box::pin(folder.get_or_fetch(move || list(client, broker, number, min_height))));
         }
         let mut lists = stream::iter(lists).buffer_unordered(FOLDERS_AT_ONCE);
         while lists.try_next().await?.is_some() {}
@@ -91,7 +90,7 @@ impl OldMarkers {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.is_final && self.index.0.iter().all(OnceCell::initialized)
+        self.is_final && self.index.0.iter().all(|folder| folder.get().is_some())
     }
 
     /// Those of `heights` whose markers it lacks, even once the index is full.

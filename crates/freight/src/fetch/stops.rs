@@ -32,9 +32,9 @@ impl Freight {
             kept.get_or_insert_with(|| Arc::new(EarlierStops::new(announced))).clone()
         };
         let (height, mut lists) = (announced.map_or(Height(0), |it| it.height), Vec::new());
-        for (first, folder) in (0..=u8::MAX).zip(&earlier.folders).filter(|(_, it)| !it.initialized()) {
+        for (first, folder) in (0..=u8::MAX).zip(&earlier.folders).filter(|(_, it)| it.get().is_none()) {
             lists.push(
-                folder.get_or_try_init(move || self.stops_in(first, height)).map(|it| it.map(drop)).boxed(),
+                folder.get_or_fetch(move || self.stops_in(first, height)).map(|it| it.map(drop)).boxed(),
             );
         }
         stream::iter(lists).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;

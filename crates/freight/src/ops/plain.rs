@@ -1,10 +1,9 @@
 //! Keeping one request key from serving both a request of freight's and one of plain keys.
 
-use client::{Broker, HiddenMarkers, RequestKey, Tx};
+use client::{Broker, Fetched, HiddenMarkers, RequestKey, Tx};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use proofs::Key;
-use tokio::sync::OnceCell;
 
 use crate::model::ask::Ask;
 use crate::model::keys;
@@ -13,21 +12,21 @@ use crate::{Error, Freight, Secret};
 struct Markers {
     broker: Broker,
     secret: Secret,
-    opened: OnceCell<Freight>,
+    opened: Fetched<Freight, Error>,
 }
 
 impl Secret {
     /// `broker`, for a firm that also books freight. Its plain requests refuse a request key that freight has used, and freight
     /// refuses theirs.
     pub fn guard_request_keys(&self, broker: Broker) -> Broker {
-        broker.clone().beside(Markers { broker, secret: self.clone(), opened: OnceCell::new() })
+        broker.clone().beside(Markers { broker, secret: self.clone(), opened: Fetched::default() })
     }
 }
 
 impl Markers {
     async fn find(&self, tx: &Tx, key: &RequestKey<'_>) -> Result<Vec<Key>, Error> {
         let open = || Freight::open(self.broker.clone(), self.secret.clone()).boxed();
-        let freight = self.opened.get_or_try_init(open).await?;
+        let freight = self.opened.get_or_fetch(open).await?;
         if let Some(newest) = freight.keyring().keys().last().filter(|_| tx.height().is_none()) {
             let broker = freight.broker_name();
             tx.prefetch(&[keys::record(broker, newest.id_for(key)), keys::seal_to(broker)]).await?;

@@ -26,6 +26,7 @@ use crate::{Error, SealingKey};
 
 type CellsRead = (claims::Name, [Page; 2], Option<usize>);
 type Sweep = Arc<OnceCell<Arc<Retold>>>;
+type OldBookings = BTreeMap<claims::Label, Vec<(Page, Id)>>;
 
 #[derive(Default)]
 pub struct Known {
@@ -75,7 +76,7 @@ pub struct Known {
     /// Each broker's name, and the keys of its [sealing terms](crate::model::keys::sealing_terms).
     pub brokers: Cache<BrokerId, Arc<(String, [proofs::Key; 2])>, 4096>,
     /// The last page of each appointment that version 1 booked for this broker, by facility.
-    pub old_bookings: OnceCell<BTreeMap<claims::Label, Vec<(Page, Id)>>>,
+    pub old_bookings: client::Fetched<OldBookings, crate::Error>,
     /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
     pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
     pub batches: Batches,

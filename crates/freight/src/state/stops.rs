@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
+use client::Fetched;
 use proofs::Position;
-use tokio::sync::OnceCell;
 
 use crate::model::name::Id;
 
@@ -12,12 +12,12 @@ use crate::model::name::Id;
 pub struct EarlierStops {
     pub announced: Option<Position>,
     /// By the first byte of a name. Each is kept once it is listed, so a request that gives up leaves the next one less to do.
-    pub folders: Vec<OnceCell<HashSet<Id>>>,
+    pub folders: Vec<Fetched<HashSet<Id>, crate::Error>>,
 }
 
 impl EarlierStops {
     pub fn new(announced: Option<Position>) -> Self {
-        Self { announced, folders: (0..=u8::MAX).map(|_| OnceCell::new()).collect() }
+        Self { announced, folders: (0..=u8::MAX).map(|_| Fetched::default()).collect() }
     }
 
     pub fn contains(&self, name: Id) -> bool {

@@ -17,7 +17,6 @@ use freight::{
     StopChange,
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -32,7 +31,7 @@ use super::{Gateway, Reply};
 /// The gateway's handle on freight, which is opened by the first request that needs it.
 pub struct Lazy {
     secret: Secret,
-    opened: OnceCell<Freight>,
+    opened: client::Fetched<Freight, freight::Error>,
     index: Index,
 }
 
@@ -106,7 +105,7 @@ pub struct Over {
 
 impl Lazy {
     pub fn new(secret: Secret, home: &home::Home) -> Self {
-        Self { secret, opened: OnceCell::new(), index: Index::in_file(home.index()) }
+        Self { secret, opened: Default::default(), index: Index::in_file(home.index()) }
     }
 
     pub fn guard(&self, broker: client::Broker) -> client::Broker {
@@ -126,7 +125,7 @@ impl Gateway {
         let (Lazy { secret, opened, .. }, writer) = (&self.freight, self.writer().await?);
         let least = self.least(since.min_height).await?;
         let open = || Box::pin(Freight::open(writer.clone(), secret.clone()));
-        Ok(opened.get_or_try_init(open).await?.at_least(least))
+        Ok(opened.get_or_fetch(open).await?.at_least(least))
     }
 
     /// The same, for reads that are all proved fresh.

@@ -56,7 +56,7 @@ impl Freight {
         Ok(self
             .known()
             .old_bookings
-            .get_or_try_init(read)
+            .get_or_fetch(read)
             .await?
             .get(&resource.name.label)
             .map_or(&[], |some| some))
