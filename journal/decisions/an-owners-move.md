@@ -43,7 +43,8 @@ A check from outside then saw three more on real peers, with honest clients.
 | The day showed a completed visit as booked, once it had been called forward | The mark was beside only the first claim, all of which it freed | Marks and their notices go beside every claim |
 | A stop's cancellation showed the owner's earlier reason | The answer kept it, and the log's revision did not | The answer drops it |
 
+[A later check](../bugs/freight/where-stops-and-moves-met.md) found seven more.
+
 ## What is left
 
 - A modified owner that a broker has once visited can add gifts to that broker's range without end, and the broker cannot release them. Only a day's list that names another facility is spared. Searches over several days, warnings after a booking, the list of what is stranded, a feed's start and a new index still read them. Filing gifts under their owner would fix that, at the price above.
-- The outside checkers know neither gifts nor vacated time.
