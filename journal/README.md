@@ -496,6 +496,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An import showed the firm's rates to a rival](bugs/freight/an-import-showed-rates-to-a-rival.md)
 - [A sheet's time zone, door or status was ignored](bugs/freight/columns-that-were-ignored.md)
 - [An edited receipt said that a standing appointment had ended](bugs/freight/receipt-ended-by-a-note.md)
+- [Where stops, marks and owners' moves met](bugs/freight/where-stops-and-moves-met.md)
 - [A slow double tap evicted everything](bugs/gateway/console-slow-double-tap.md)
 - [The console gave a load a second door, and a rival the firm's rates](bugs/gateway/console-second-doors.md)
 - [Six things that the console said late, faintly or not at all](bugs/gateway/console-said-too-little.md)
