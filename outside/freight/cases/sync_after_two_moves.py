@@ -40,6 +40,6 @@ with scene() as (owner, holder, _):
         before, (status, answer) = ask(holder, "GET", stop), holder.call("PUT", stop, record)
         print(f"{story}: {status} {answer.get('message') or answer}")
         names_owner = any("owner" in warning for warning in answer.get("warnings", []))
-        wrong += [story] * (answer.get("change") != "none" or ask(holder, "GET", stop)["version"] != before["version"] or names_owner != (who == "owner"))
+        wrong += [story] * (answer.get("change") != "none" or ask(holder, "GET", stop)["appointment"] != before["appointment"] or names_owner != (who == "owner"))
 print("wrong:", wrong)
 sys.exit(bool(wrong))
