@@ -33,7 +33,7 @@ with scene() as (owner, holder, _):
         for step in steps:
             body = step | ({"start": in_minutes(step["start"])} if "start" in step else {})
             ask(owner, "POST", f"{paths[-1]}/{'state' if 'state' in step else 'move'}", body)
-    set_clocks(owner.federation, 70)
+    set_clocks(owner.federation, 70 * 60)
     for nth, (story, id, path) in enumerate(zip(STORIES, ids, paths)):
         assert put_stop(nth, 400) != id
         show(f"{story}, the mark is taken back", owner.call("POST", f"{path}/state", {"state": "booked"}))

@@ -7,7 +7,6 @@ If HARBORLINE_BESIDE names release 0.2.0's program, that release founds the firs
 
 import itertools
 import os
-import shutil
 import sys
 import tempfile
 import threading
@@ -20,10 +19,11 @@ from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
 
-from scene import BOOKING, PLAN
+from generations import Restored, draw_up, recover, restart
+from scene import BOOKING, PLAN, ask
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from federation import Federation, Peer, until
+from federation import Federation, until
 
 GENERATIONS_OWN = ("version", "height", "block_time", "federation", "root")
 MARKS = [[], ["arrived", "completed", "no_show"], ["arrived", "no_show"], ["arrived", "no_show", "completed"], ["evicted"]]
@@ -36,12 +36,6 @@ wrong: list[str] = []
 def expect(what: str, is_kept: object, found: object = "") -> None:
     print("held:" if is_kept else f"BROKEN, with {found}:", what, flush=True)
     wrong.extend([what] * (not is_kept))
-
-
-def ask(peer: Peer, method: str, path: str, body: dict | None = None, key: str | None = None) -> dict:
-    status, answer = peer.call(method, path, body, key)
-    assert status == 200 and answer.get("result", "done") in ("done", "booked"), (path, status, answer)
-    return answer
 
 
 def look(log: Federation, id: str) -> dict:
@@ -81,58 +75,6 @@ def compare(log: Federation, when: str) -> None:
     expect(f"P171: {len(seen)} appointments are as they were, {when}", not changed, changed)
     again = [key for key, (body, id) in requests.items() if ask(log.peers[1], "POST", "/v1/appointments", body, key)["appointment"]["id"] != id]
     expect(f"P100: each request key finds its appointment, {when}", not again, again)
-
-
-def restart(log: Federation) -> None:
-    log.replace_program(log.program)
-
-
-def recover(log: Federation) -> None:
-    for peer in log.peers:
-        peer.kill()
-    said = " ".join(log.command("recover", "salvage", "--dir", peer.name) for peer in log.peers)
-    draft = f"draft{time.time_ns()}"
-    log.command("recover", "draft", *(word for word in said.split() if word.endswith(".salvage")), "--accept-loss", "unproved", "--dir", "p0", "--out", draft)
-    for broker in log.brokers:
-        log.command("sign", draft, "--root", f"{broker}.root")
-    for peer in log.peers:
-        log.command("accept", draft, "--blocks", f"{draft}.blocks", "--dir", peer.name)
-    restart(log)
-
-
-def draw_up(log: Federation, file: str, *change: object) -> None:
-    log.command("resolution", "propose", file, *change, "--dir", "p0")
-    for broker in log.brokers:
-        log.command("resolution", "sign", file, "--root", f"{broker}.root", "--dir", "p0")
-
-
-class Restored(Federation):
-    """Its firms have copies of their root keys, without the notes of what those have signed."""
-
-    def __init__(self, old: Federation, name: str, base_port: int, shards: int) -> None:
-        super().__init__(old.program, old.dir.parent / name, 4, 4, base_port, epoch_blocks=30)
-        old.command("export", self.dir / "export", "--dir", "p1")
-        shutil.copy(old.dir / "p0/genesis", self.dir / "old.genesis")
-        self.origin = ["--import", "export", "--exported-from", "old.genesis"]
-        self.peers = [Peer(self, f"p{nth}", self.brokers[nth], port) for nth, port in enumerate(self.ports)]
-        for peer in self.peers:
-            shutil.copy(old.dir / f"{peer.broker}.root", self.dir)
-            (self.dir / f"{peer.broker}.card").write_text(self.command("card", peer.broker, "--root", f"{peer.broker}.root", *peer.place()))
-        cards = [f"{broker}.card" for broker in self.brokers]
-        self.command("found", name, *cards, *self.origin, "--shards", shards, "--epoch-blocks", 30, "--out", "genesis")
-
-    def may_be_signed(self, *proof: object) -> bool:
-        return self.attempt("sign", "genesis", "--root", "b0.root", *proof).returncode == 0
-
-    def found(self) -> None:
-        for broker in self.brokers:
-            self.command("sign", "genesis", "--root", f"{broker}.root", "--named-by", "../proof")
-        for peer in self.peers:
-            self.command("accept", "genesis", *self.origin, "--named-by", "../proof", "--dir", peer.name)
-            peer.configure()
-        restart(self)
-        for peer in self.peers[:2]:
-            self.command("grant", "--root", f"{peer.broker}.root", "--dir", peer.name)
 
 
 def close_in_a_rush(log: Federation, facility: str) -> list[tuple[dict, str | None]]:

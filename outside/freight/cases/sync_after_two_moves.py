@@ -26,7 +26,7 @@ with scene() as (owner, holder, _):
     ask(owner, "PUT", "/v1/facilities/G", ALL_DAY | {"doors": list("123")})
     stops, first = [f"/v1/loads/L{nth}/stops/DEL" for nth in range(len(STORIES))], {"facility": "G"} | place(5, 30)
     ids = [ask(holder, "PUT", stop, first)["appointment"]["id"] for stop in stops]
-    set_clocks(owner.federation, 10)
+    set_clocks(owner.federation, 10 * 60)
     for (story, steps), stop, id in zip(STORIES.items(), stops, ids):
         record = first
         for who, start, minutes in steps:
