@@ -52,6 +52,11 @@ def differences(one: Json, other: Json, *ignored: str) -> Json:
     return {name: (one.get(name), other.get(name)) for name in (one | other).keys() - {*ignored} if one.get(name) != other.get(name)}
 
 
+def gist(row: Json) -> tuple:
+    it = row["appointment"] or {}
+    return it.get("id"), row.get("change") or row["result"], it.get("door"), it.get("start"), it.get("state")
+
+
 def call(broker: int, method: str, path: str, body: Json = None, key: str | None = None) -> tuple[int, Json]:
     for _ in range(30):
         status, answer = log.peers[broker].call(method, path, body, key)
@@ -131,6 +136,20 @@ class Dock:
         self.holders |= dict.fromkeys(new, broker)
         return answer, ids + new
 
+    def sync_sheet(self) -> list[str]:
+        luck, broker, loads = self.luck, self.luck.choice(BROKERS), [f"{self.name}L{nth}" for nth in range(LOADS)]
+        places = [{"door": ""} | self.place() for _ in loads]
+        rows = [f"{self.name},{it['start']},{it['minutes']},{it['door']},{load},DEL,{luck.choice(['Confirmed'] * 4 + ['Cancelled'])}" for load, it in zip(loads, places)]
+        sheet = {"csv": "\n".join(["facility,start,minutes,door,load,stop,status", *rows]), "sync": True, "share": [], "give_up_approval": True}
+        self.get(broker, self.path)
+        dry, real = ([gist(row) for row in call(broker, "POST", "/v1/appointment-batches", sheet | {"dry_run": is_dry})[1]["rows"]] for is_dry in (True, False))
+        self.story.append(f"{at(0)[8:16]} b{broker} syncs {rows}: {real}")
+        self.height = max(self.height, log.peers[broker].status().get("height", 0))
+        self.expect("P315: a sheet does what its dry run showed", [row[1:] for row in dry] == [row[1:] for row in real], dry, real)
+        self.holders |= {row[0]: broker for row in real if row[0]}
+        self.records = {whose: record for whose, record in self.records.items() if whose[0] != broker}
+        return [id for id, holder in self.holders.items() if holder == broker]
+
     def change(self, id: str) -> Json:
         luck, holder, it = self.luck, self.holders[id], self.now(id)
         own, ruled, start = f"/v1/appointments/{id}", f"{self.path}/appointments/{id}", minutes_to(it["start"])
@@ -155,16 +174,19 @@ class Dock:
     def step(self) -> None:
         luck = self.luck
         live = [id for id in self.holders if self.now(id)["state"] not in DOORLESS and minutes_to(self.now(id)["start"]) > -900]
-        kind = luck.choices(["sync", "change", "evict", "close"], [30, 60 * bool(live), 2, 4])[0]
+        kind = luck.choices(["sync", "change", "evict", "plan", "sheet"], [30, 60 * bool(live), 3, 8, 4])[0]
         if kind == "sync":
             answer, ids = self.sync()
         elif kind == "change":
             answer = self.change((ids := [luck.choice(live[-6:])])[0])
+        elif kind == "sheet":
+            answer, ids = {"result": "done"}, self.sync_sheet()
         elif kind == "evict":
             answer, ids = self.write(OWNER, "POST", f"{self.path}/evictions", {"broker": f"b{luck.choice([1, 2])}"}), live
         else:
             closure = {"start": at(start := luck.choice([5, 15, 30, 90])), "end": at(start + 20), "door": luck.choice("123")}
-            answer, ids = self.write(OWNER, "PATCH", f"{self.path}?strand=true", luck.choice([{"close": [closure]}, {"reopen": True}])), live
+            edits: list[Json] = [{"close": [closure]}, {"reopen": True, "doors": ["1", "2", "3"]}, {"doors": ["3", "2"]}, {"requires_approval": luck.random() < 0.4}]
+            answer, ids = self.write(OWNER, "PATCH", f"{self.path}?strand=true", luck.choices(edits, [3, 3, 1, 1])[0]), live
         before = {id: self.histories.get(id, []) for id in ids}
         shown = {id: self.compare(id) for id in before}
         self.expect("a refused request makes no revision", answer or all(self.histories[id] == before[id] for id in before), ids)

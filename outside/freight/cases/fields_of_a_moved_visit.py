@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """An owner's move must change no earlier revision, and a move to another door no visit's detention (P198, P313).
-The answer to a holder's move must be the revision that it made, even if that stays where the owner put it."""
+The answer to a holder's move must be the revision that it made, even if that stays where the owner put it.
+A booking that an owner's move has made room for breaks no daily limit (P147)."""
 
 import sys
 import time
 from datetime import UTC, datetime
 
-from scene import ALL_DAY, ask, scene
+from scene import ALL_DAY, BOOKING, PLAN, ask, scene
 
 with scene() as (owner, holder, _):
     slot = time.time() // 300 * 300
@@ -31,4 +32,12 @@ with scene() as (owner, holder, _):
     ask(owner, "POST", f"/v1/facilities/G/appointments/{(id := book('L2'))}/move", {"start": in_minutes(200)})
     told, saved = ask(holder, "POST", f"/v1/appointments/{id}/move", {"start": in_minutes(200)})["appointment"], revisions(id)[-1]
     print("moved_by_owner is", told.get("moved_by_owner"), "in the answer, and", saved.get("moved_by_owner"), "in the log")
-sys.exit(before != after or moved.get("due_at") != before[-1].get("due_at") or told != saved)
+
+    ask(owner, "PUT", "/v1/facilities/F", PLAN | {"limit_per_day": 1})
+    id = ask(holder, "POST", "/v1/appointments", BOOKING)["appointment"]["id"]
+    ask(owner, "POST", f"/v1/facilities/F/appointments/{id}/move", {"start": "2100-01-04T12:00:00Z"})
+    ask(holder, "POST", "/v1/appointments", BOOKING | {"load": "L3"})
+    ask(holder, "POST", f"/v1/appointments/{id}/move", {"start": "2100-01-04T14:00:00Z"})
+    breaks = [each["breaks"] for each in ask(owner, "GET", "/v1/facilities/F/day?day=2100-01-04")["holdings"] if "breaks" in each]
+    print("The day says of honest bookings:", breaks)
+sys.exit(bool(breaks) or before != after or moved.get("due_at") != before[-1].get("due_at") or told != saved)
