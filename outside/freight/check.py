@@ -678,14 +678,18 @@ class Checker:
         self.is_sized_as_shown(call, answer)
 
     def read_calendar(self, call, text):
-        entries = defaultdict(list)
+        entries, unread = defaultdict(list), set()
         for entry in re.findall(r"BEGIN:VEVENT\r\n(.*?)END:VEVENT", text.replace("\r\n ", ""), re.S):
             fields = dict(line.split(":", 1) for line in entry.splitlines())
+            if gap := re.fullmatch("APPOINTMENTS AT facility (.*) ARE MISSING FROM THIS CALENDAR", fields["SUMMARY"]):
+                unread.add(fold(gap[1]))
+                continue
             entries[fields["UID"].split("@")[0]].append((int(fields["SEQUENCE"]), instant(fields["DTSTART"]), instant(fields["DTEND"])))
         for revisions in self.model.by_broker[call["broker"]]:
             is_due = lambda each: each and each.is_listed and each.start < call["began"] + 60 * 86400
             possible = [[(each.sequence, each.start, each.end)] if is_due(each) else [] for each in self.possible(call, revisions)]
             found = entries.pop(revisions[0].id, [])
+            possible += [[]] * (fold(revisions[0].shown["facility"]) in unread)
             what = ["leaves out an appointment", "shows an appointment wrongly"][len(found)] if len(found) < 2 else "has an appointment twice"
             self.expect(found in possible, f"the calendar {what}", f"{revisions[0].id} is {found}, and may be {possible}", call)
         self.expect(not entries, "the calendar has what is not the broker's", list(entries), call)

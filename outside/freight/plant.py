@@ -573,6 +573,12 @@ def empty_a_calendar(events):
     call(events, "calendar", lambda each: "VEVENT" in each["answer"])["answer"] = ""
 
 
+@catches("the calendar leaves out an appointment")
+def blame_another_facility(events):
+    gap = "BEGIN:VEVENT\r\nUID:0@harborline\r\nSUMMARY:APPOINTMENTS AT facility elsewhere ARE MISSING FROM THIS CALENDAR\r\nEND:VEVENT\r\n"
+    call(events, "calendar", lambda each: "VEVENT" in each["answer"])["answer"] = gap
+
+
 @catches("the calendar shows an appointment wrongly")
 def shift_a_calendar(events):
     feed = call(events, "calendar", lambda each: "VEVENT" in each["answer"])

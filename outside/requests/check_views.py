@@ -189,9 +189,12 @@ for e in of("receipt"):
         need(holds(state(e["id"], TIP)) or "only until" in text, "P115/until when", e, text)
 for c in good("calendar"):
     text = c["answer"]["text"].replace("\r\n ", "")
-    shown = lambda h: {id for id in revisions if holders[id] == c["broker"] and is_listed(state(id, h))}
+    gap = r"SUMMARY:APPOINTMENTS AT facility (.*) ARE MISSING FROM THIS CALENDAR"
+    unread, events = re.findall(gap, text), [each for each in text.split("BEGIN:VEVENT") if not re.search(gap, each)]
+    own = [id for id in revisions if holders[id] == c["broker"]]
+    shown = lambda h: {id for id in own if is_listed(it := state(id, h)) and it["facility"].lower() not in unread}
     need(
-        any(set(re.findall(r"UID:(\w+)", text)) == shown(h) for h in range(low(c["began"]), high(c["at"]) + 1)),
+        any(set(re.findall(r"UID:(\w+)", "".join(events))) == shown(h) for h in range(low(c["began"]), high(c["at"]) + 1)),
         "P235/calendar",
         c,
     )

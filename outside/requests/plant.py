@@ -40,6 +40,11 @@ def half_a_trip(record: list[Json]) -> None:
         call["body"]["appointments"].append(call["body"]["appointments"][0] | {"load": "never booked"})
 
 
+def a_calendar_blames_another_facility(record: list[Json]) -> None:
+    answer = next(it["answer"] for it in record if it.get("op") == "calendar" and "VEVENT" in it["answer"].get("text", ""))
+    answer["text"] = "BEGIN:VEVENT\r\nUID:0\r\nSUMMARY:APPOINTMENTS AT facility none ARE MISSING FROM THIS CALENDAR\r\n"
+
+
 PLANTS: dict[str, Callable[[list[Json]], None]] = {
     "\n0 violations": lambda _: None,
     "P26/as answered": another_door,
@@ -47,6 +52,7 @@ PLANTS: dict[str, Callable[[list[Json]], None]] = {
     "P143,P154,P229/": a_lapse_is_untold,
     "P4,P26/saved": a_ticket_lies,
     "P151/whole": half_a_trip,
+    "P235/calendar": a_calendar_blames_another_facility,
 }
 
 saved = lzma.decompress(Path(sys.argv[1]).read_bytes()).splitlines()
