@@ -8,7 +8,7 @@ use proofs::read_index::ReadIndex;
 use proofs::{CertifiedHeader, ClaimedHeader, Epoch, Hash, Header, Height, PeerKey, Round};
 
 use crate::mempool::Client;
-use crate::runtime::{Context, RoleHost};
+use crate::runtime::{Chain, Context, RoleHost};
 use crate::wire::{Answer, AskId, Cannot, Message};
 
 /// A question for a proof of freshness.
@@ -42,6 +42,17 @@ pub struct GatheredNonces {
 
 /// The way from a root to a header's, or else to an index's.
 pub type Proof = (NoncePath, Option<Arc<ReadIndex>>);
+
+/// Whether the proof shows that `header`, which `chain` has reached, is fresh for `nonce`.
+pub fn proves(chain: &Chain, nonce: Hash, header: &CertifiedHeader, (path, index): &Proof) -> bool {
+    let is_fresh = match index {
+        None => path.verify(nonce, header.clone()).is_ok(),
+        Some(index) => chain.pool(header.epoch).is_some_and(|pool| {
+            path.verify_indexed((nonce, Height(0)), header.clone(), (index, pool)).is_ok()
+        }),
+    };
+    is_fresh && header.is_sealed()
+}
 
 /// A root that was handed to a batcher.
 pub struct Forwarded {
@@ -83,17 +94,9 @@ impl GatheredNonces {
         &self,
         cx: &mut Context<impl RoleHost>,
         header: &CertifiedHeader,
-        (path, index): &Proof,
+        proof @ (path, index): &Proof,
     ) -> Option<()> {
-        let fresh = match index {
-            None => path.verify(self.root, header.clone()),
-            Some(index) => path.verify_indexed(
-                (self.root, Height(0)),
-                header.clone(),
-                (index, cx.chain.pool(header.epoch)?),
-            ),
-        };
-        fresh.ok().filter(|_| header.is_sealed())?;
+        proves(cx.chain, self.root, header, proof).then_some(())?;
         let mut advances = BTreeMap::new();
         for (Request { client, id, .. }, branch) in self.requests.iter().zip(self.tree.branches()) {
             let advance = || cx.chain.recent.advance(client.known, header);

@@ -7,12 +7,14 @@
 //!
 //! Only speed depends on this module. [`proofs::fresh`] and [`proofs::read_index`] say why a proof that verifies is enough.
 
+mod audition;
 mod batch;
 mod indexer;
 mod leader;
 mod prover;
 mod route;
 
+pub(crate) use self::audition::Audition;
 pub(crate) use self::batch::Request;
 pub(crate) use self::indexer::{CountedIndex, INDEX_GAP, Indexer};
 pub(crate) use self::leader::Gathered;

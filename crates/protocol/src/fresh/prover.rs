@@ -66,9 +66,9 @@ impl Prover {
 
     pub fn handle_request(&mut self, cx: &mut Context<impl Host>, payer: Payer, request: Request) {
         let (chain, client) = (&*cx.chain, request.client);
-        // Only a batcher takes another member's root, so roots do not go round in circles.
+        // Only a batcher takes another member's root, so roots do not go round in circles. One of the next pool is being tried out.
         let is_ours = match chain.is_member(&client.key) {
-            true => Mempool::is_batching(cx),
+            true => Mempool::is_batching(cx) || Self::batches_next(cx),
             false => chain.is_member(&cx.me.key),
         };
         if client.known > chain.tip().height.plus(BEHIND_BLOCKS_MAX) {
@@ -79,6 +79,11 @@ impl Prover {
             self.is_urgent |= request.is_urgent;
             self.queue.push(payer, request, 1).iter().for_each(|each| each.item.refuse(cx, Cannot::Busy));
         }
+    }
+
+    fn batches_next(cx: &Context<impl Host>) -> bool {
+        let next = cx.chain.pool(cx.chain.epoch().next());
+        next.is_some_and(|pool| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me)))
     }
 
     /// A leader has put roots of ours in its proposal, or in an `index`.

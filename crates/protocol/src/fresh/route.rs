@@ -14,11 +14,22 @@ use crate::wire::{AskId, Message, Query};
 /// Among four sites, one of so many is in the member's own two times in three.
 const RACERS: usize = 4;
 
+/// A few of `pool`'s batchers, drawn by stake. The `present` one counts as one draw.
+pub fn draw_racers(cx: &mut Context<impl Host>, pool: &Pool, present: Option<PeerKey>) -> Vec<PeerKey> {
+    let draws = (usize::from(present.is_some())..RACERS).map(|_| draw_batcher(cx, pool));
+    let mut racers = Vec::from_iter(draws.chain(present));
+    racers.sort_unstable();
+    racers.dedup();
+    racers
+}
+
 #[derive(Default)]
 pub struct Route {
     epoch: Epoch,
     batcher: Option<PeerKey>,
     race: Race,
+    /// The winner of an [audition](super::audition), whose epoch needs no race.
+    pub auditioned: Option<(Epoch, PeerKey)>,
 }
 
 #[derive(Default, PartialEq)]
@@ -36,13 +47,13 @@ impl Route {
     /// Our batcher in `pool`, which is the latest.
     pub fn batcher(&mut self, cx: &mut Context<impl Host>, pool: &Pool) -> PeerKey {
         if self.epoch != pool.epoch() {
-            *self = Self { epoch: pool.epoch(), ..Self::default() };
+            let batcher = self.auditioned.take_if(|(epoch, _)| *epoch == pool.epoch()).map(|(_, key)| key);
+            let race = if batcher.is_some() { Race::Over } else { Race::NotRun };
+            *self = Self { epoch: pool.epoch(), batcher, race, ..*self };
         }
         let batcher = *self.batcher.get_or_insert_with(|| draw_batcher(cx, pool));
         if self.race == Race::NotRun && batcher != cx.me.key {
-            let mut racers = Vec::from_iter((1..RACERS).map(|_| draw_batcher(cx, pool)).chain([batcher]));
-            racers.sort_unstable();
-            racers.dedup();
+            let racers = draw_racers(cx, pool, Some(batcher));
             let id = AskId::of_race(cx.random() as u32);
             let ask = Message::Ask { id, known: cx.chain.tip().height, query: Query::Fitness };
             cx.out.send_all(racers.iter().copied(), ask);

@@ -459,6 +459,9 @@ impl Roles {
         answer: Answer,
     ) {
         match (id, answer) {
+            (_, answer) if self.seat.audition.has_asked(id) => {
+                _ = self.seat.audition.handle_answer(cx, from, advance, answer)
+            }
             (_, Answer::Fitness { may_vote: true, .. }) if id.is_of_race() => {
                 self.seat.prover.route.handle_racer(from, id)
             }

@@ -48,7 +48,7 @@ use self::prelude::Prelude;
 use self::wal::Wal;
 use crate::consensus::Pacemaker;
 use crate::dissemination::{self, CheckedFold, Rebuilt, ShreddedPayload};
-use crate::fresh::{CountedIndex, Prover};
+use crate::fresh::{Audition, CountedIndex, Prover};
 use crate::keeper;
 use crate::ledger::{Block, State};
 use crate::mempool::{self, Arrival, Cap, CheckedParts, Client, Mempool, RecentOutcomes};
@@ -127,6 +127,7 @@ pub(crate) struct Seat {
     mempool: Mempool,
     folds: Folds,
     pub prover: Prover,
+    pub audition: Audition,
     standing: VoteEligibility,
     heartbeat: Heartbeat,
     duty: Option<EpochState>,
@@ -171,6 +172,7 @@ impl Seat {
             mempool: Mempool::default(),
             folds: Folds::default(),
             prover: Prover::default(),
+            audition: Audition::default(),
             standing: VoteEligibility::Unsure(Box::new(Unsure::new(trust_disk))),
             heartbeat: Heartbeat::default(),
             duty: None,
@@ -604,6 +606,10 @@ impl Seat {
     }
 
     fn prepare_next_epoch(&mut self, cx: &mut Context<impl Host>) {
+        if let Some(batcher) = self.audition.advance(cx) {
+            self.prover.route.auditioned = Some(batcher);
+            self.mempool.proxy.turn_to(batcher);
+        }
         if self.prelude.is_none() && self.epoch == cx.chain.epoch() {
             self.prelude = Prelude::start(cx, &self.held);
         }

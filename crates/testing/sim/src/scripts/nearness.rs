@@ -75,3 +75,47 @@ fn most_members_turn_to_a_near_batcher() {
         |half| by_members.iter().filter(|(place, _)| *place % 2 == half).map(|it| it.1).sum::<usize>();
     assert!(count(0) > 50 && count(0) > 4 * count(1), "{by_members:?}");
 }
+
+/// Every fifth member swallows all that it is handed, and is as near as any.
+#[test]
+fn no_member_begins_an_epoch_with_a_batcher_that_swallows() {
+    const EDGE: u64 = 60;
+    let mut plan = calm(130);
+    (plan.settings.crew, plan.settings.epoch_blocks) = (1, EDGE);
+    let is_liar = |place: &MachineId| place % 5 == 4;
+    (0..130)
+        .filter(is_liar)
+        .for_each(|place| plan.peers[place].habits = Some(Habits::always(&[Lie::Swallow])));
+    let handed = Rc::new(RefCell::new(BTreeMap::new()));
+    play(plan, async |sim| {
+        let books = Rc::<Books>::default();
+        let offices = Vec::from_iter((0..30).map(|_| Office::open(sim, 0, books.clone(), PATIENCE)));
+        reach(sim, EDGE - 25).await;
+        let (handed, places) = (handed.clone(), sim.with(|world| world.outside.places.clone()));
+        let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
+            let known = match message {
+                Message::Ask { known, query: Query::Fresh { .. }, .. } => *known,
+                Message::Submit { known, transactions } if transactions[0].transaction.writes_max() > 0 => {
+                    *known
+                }
+                _ => return None,
+            };
+            if from < 130 && known >= Height(EDGE) {
+                handed.borrow_mut().entry(from).or_insert(places[&to[0]][0]);
+            }
+            None
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let bookings = offices.iter().enumerate().map(async |(client, office)| {
+            sleep(Duration::from_millis(20 * client as u64)).await;
+            while sim.oracle().saved < Height(EDGE + 6) {
+                let slot = text::<Key>(format!("dock/{client}/{}", sim.now_ms()));
+                office.get(std::slice::from_ref(&slot)).await.expect("a read is answered");
+                book(office, &slot).await.expect("a booking is saved");
+            }
+        });
+        futures::future::join_all(bookings).await;
+    });
+    let handed = handed.take();
+    assert!(handed.len() >= 10 && !handed.values().any(is_liar), "{handed:?}");
+}

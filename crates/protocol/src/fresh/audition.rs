@@ -1,0 +1,112 @@
+//! Choosing a batcher in the next pool before its epoch begins.
+//!
+//! Within an epoch, a member soon leaves a batcher that is dead or swallows what it is sent. A new pool would undo all of that at
+//! once, and callers would pay for the lesson again. So shortly before the edge, a member draws a few of the next batchers by
+//! stake, and has each prove a nonce that no caller waits for. It begins the epoch with the nearest one that did.
+//! See journal/decisions/the-worst-seconds.md.
+
+use std::collections::BTreeMap;
+
+use proofs::{ClaimedHeader, Epoch, Hash, PeerKey};
+
+use super::batch::{Proof, proves};
+use super::route::draw_racers;
+use crate::mempool::Host;
+use crate::runtime::Context;
+use crate::wire::{Advance, Answer, AskId, Message, Query};
+
+/// By this many blocks before its epoch, every member of the next pool follows each block.
+const BLOCKS_AHEAD: u64 = 12;
+
+#[derive(Default)]
+pub struct Audition {
+    /// The epoch whose batchers were asked.
+    epoch: Epoch,
+    nonce: Hash,
+    /// The ids of the questions for the time and for the proof. No one can answer either early.
+    ids: Option<[AskId; 2]>,
+    candidates: BTreeMap<PeerKey, Trial>,
+    /// Those that have told the time, nearest first.
+    by_nearness: Vec<PeerKey>,
+    chosen: Option<PeerKey>,
+}
+
+enum Trial {
+    Asked,
+    /// The answer waits for our own chain to reach its block.
+    Answered(Box<(ClaimedHeader, Proof)>),
+    Passed,
+}
+
+impl Audition {
+    pub fn has_asked(&self, id: AskId) -> bool {
+        self.ids.is_some_and(|ids| ids.contains(&id))
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        advance: Option<Box<Advance>>,
+        answer: Answer,
+    ) -> Option<()> {
+        let trial = self.candidates.get_mut(&from)?;
+        let proof = match answer {
+            Answer::Fitness { .. } if !self.by_nearness.contains(&from) => {
+                self.by_nearness.push(from);
+                return Some(());
+            }
+            Answer::Fresh(path) => (path, None),
+            Answer::Indexed(path, index) => (path, Some(index)),
+            _ => return None,
+        };
+        let header = advance.filter(|_| matches!(trial, Trial::Asked))?.header;
+        cx.chain.handle_header(cx.now.tick, from, header.clone(), cx.out);
+        *trial = Trial::Answered(Box::new((header, proof)));
+        Some(())
+    }
+
+    /// Returns the best batcher for the next epoch, whenever that changes.
+    pub fn advance(&mut self, cx: &mut Context<impl Host>) -> Option<(Epoch, PeerKey)> {
+        if self.epoch <= cx.chain.epoch() {
+            self.begin(cx);
+            return None;
+        }
+        let (nonce, chain) = (self.nonce, &*cx.chain);
+        self.candidates.retain(|_, trial| {
+            let Trial::Answered(answer) = trial else { return true };
+            let (sealed, proof) = &**answer;
+            if sealed.leaf.header.height > chain.tip().height {
+                return true;
+            }
+            let is_true = chain.check(sealed).is_some_and(|header| proves(chain, nonce, &header, proof));
+            *trial = Trial::Passed;
+            is_true
+        });
+        let has_passed = |key: &&PeerKey| matches!(self.candidates.get(key), Some(Trial::Passed));
+        let best = *self.by_nearness.iter().find(has_passed)?;
+        (self.chosen.replace(best) != Some(best)).then_some((self.epoch, best))
+    }
+
+    /// Members of the present pool take part too, since their clients are slow to see the epoch end.
+    fn begin(&mut self, cx: &mut Context<impl Host>) -> Option<()> {
+        let (tip, me) = (cx.chain.tip(), cx.me.key);
+        let left = cx.federation().settings.closing(cx.chain.epoch()).since(tip.height);
+        (left <= BLOCKS_AHEAD && tip.quiet == 0).then_some(())?;
+        let next = cx.chain.pool(cx.chain.epoch().next()).filter(|pool| pool.is_large())?.clone();
+        *self = Self { epoch: next.epoch(), ..Self::default() };
+        match next.find(&me) {
+            Some(member) => (!next.is_batcher(member)).then_some(())?,
+            None => cx.chain.latest_pool().find(&me).map(drop)?,
+        }
+        let (racers, known) = (draw_racers(cx, &next, None), cx.chain.tip().height);
+        let ids = [(); 2].map(|()| AskId::of_race(cx.random() as u32));
+        (self.ids, self.nonce) = (Some(ids), Hash::of("audition", &cx.random()));
+        let queries = [Query::Fitness, Query::Fresh { nonce: self.nonce, is_urgent: false }];
+        for (id, query) in ids.into_iter().zip(queries) {
+            cx.out.send_all(racers.iter().copied(), Message::Ask { id, known, query });
+        }
+        self.candidates = racers.into_iter().map(|racer| (racer, Trial::Asked)).collect();
+        Some(())
+    }
+}
