@@ -133,6 +133,8 @@ rules! {
         PacedSnapshots,
         /// A shard whose keepers all ignore a roll call gets others at once.
         RollCalls,
+        /// A broker's account names the last block that replaced a key of one of its peers.
+        DatedRotations,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
         /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.

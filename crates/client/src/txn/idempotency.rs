@@ -20,7 +20,7 @@ use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
-use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
+use proofs::{Hash, Height, Key, PeerKey, Position, Value, codec};
 
 use crate::txn::keyless::{Due, Side};
 use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
@@ -328,11 +328,18 @@ impl Client {
 }
 
 impl Broker {
-    /// The key that has `writer`'s number now, and a height after which it has had no other. A key that is replaced
-    /// leaves its number to the new one.
-    async fn enrolled(&self, writer: Writer) -> Result<Option<(PeerKey, Height)>, Error> {
-        let registry = self.client.known_registry(Topic::Writer(writer)).await?;
-        Ok(registry.entry(writer.peer).map(|entry| (entry.peer.key, entry.changed)))
+    /// The key that has the number of `row`'s writer now, and whether that key is sure to have had it when `row` was written.
+    /// A key that is replaced leaves its number to the new one.
+    async fn enrolled(&self, Row { writer, position, .. }: &Row) -> Result<Option<(PeerKey, bool)>, Error> {
+        let registry = self.client.known_registry(Topic::Writer(*writer)).await?;
+        let Some(entry) = registry.entry(writer.peer) else { return Ok(None) };
+        // Every heartbeat changes a peer's entry. The account is read second, and so is no older than that entry.
+        let is_same = entry.changed < position.height
+            || position.height > self.client.core.settings().origin && {
+                let accounts = self.client.known_registry(Topic::Account(writer.broker)).await?;
+                accounts.keys_unchanged_since(writer.broker).is_some_and(|since| since < position.height)
+            };
+        Ok(Some((entry.peer.key, is_same)))
     }
 
     /// What the transaction of `marker` wrote to `places`, where that still stands. An import counts as one transaction
@@ -574,13 +581,13 @@ impl Marker {
 
         // Only the marker's block says for sure who signed it. That may be in the archive, so it is fetched last.
         let (history, enrolled) =
-            try_join(broker.client.history(&self.key, written), broker.enrolled(newest.writer)).await?;
-        if let Some((_, changed)) = enrolled
+            try_join(broker.client.history(&self.key, written), broker.enrolled(&newest)).await?;
+        if let Some((_, is_same_key)) = enrolled
             && newest.value.is_some()
             && history.heights().first() == Some(&written)
         {
-            let standing = broker.standing(&newest, if changed < written { &[] } else { &places }).await?;
-            if changed < written || !standing.is_empty() && is_borne_out(&newest, &standing) == Some(true) {
+            let standing = broker.standing(&newest, if is_same_key { &[] } else { &places }).await?;
+            if is_same_key || !standing.is_empty() && is_borne_out(&newest, &standing) == Some(true) {
                 return Ok(Some(self.stored_in(&newest)));
             }
         }
@@ -588,8 +595,7 @@ impl Marker {
             return Ok(None);
         };
         let signer = body.transactions[row.position.index as usize].transaction.signer();
-        let enrolled =
-            if row.writer == newest.writer { enrolled } else { broker.enrolled(row.writer).await? };
+        let enrolled = if row.writer == newest.writer { enrolled } else { broker.enrolled(&row).await? };
         if signer == broker.key || enrolled.is_some_and(|(key, _)| key == signer) {
             return Ok(Some(self.stored_in(&row)));
         }

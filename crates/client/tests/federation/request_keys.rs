@@ -476,3 +476,31 @@ async fn of_a_keyless_request_and_a_hidden_one_that_race_under_one_key_one_is_sa
     }
     assert_eq!(winners.len(), 2, "the two never met");
 }
+
+/// A change of name stands in for a heartbeat: each changes the entry of the marker's signer, and neither its key.
+#[tokio::test(start_paused = true)]
+async fn a_repeat_fetches_its_markers_block_only_if_a_key_has_been_replaced_since() {
+    let federation = Federation::start().await;
+    let (repeater, wire) = federation.broker(0);
+    let (client, _) = federation.client();
+    let (old, root) = (enrol(&client).await, client.broker(root_of(0)));
+    let body = |tx: Tx| {
+        tx.put(key(A), value("L1"));
+        ready(Ok(7u8))
+    };
+    client.broker(old.clone()).request().key("k").transact(body).await.unwrap();
+    let registry = client.registry(proofs::registry::Topic::Peer(old.peer_key())).await.unwrap();
+    let (id, queries) = (registry.find(&old.peer_key()).unwrap().0, wire.queries());
+    for (secret, is_replaced) in [(old, false), (SecretKey::from_seed([8; 32]), true)] {
+        let card =
+            Card::sign((client.genesis().id(), BrokerId(0)), &secret, "desk".parse().unwrap(), None, None);
+        root.order(BrokerId(0), BrokerOp::Rotate(id, card)).await.unwrap();
+        repeater.client().fresh_height().await.unwrap();
+        let repeat = repeater.request().key("k").transact(body).await;
+        assert_eq!(queries.lock().iter().any(|query| matches!(query, Query::Share(_))), is_replaced);
+        match is_replaced {
+            true => assert!(matches!(repeat, Err(Error::Unsettled { .. })), "{repeat:?}"),
+            false => assert_eq!(repeat.map(|done| (done.value, done.is_repeat)), Ok((7, true))),
+        }
+    }
+}

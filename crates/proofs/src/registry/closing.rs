@@ -107,6 +107,7 @@ impl Registry {
                 recent_bars,
                 invitations,
                 calls_earned,
+                rotated,
                 ..
             } = new.clone();
             let is_removed = old.is_removed || new.is_removed || left_out.contains(&BrokerId(id));
@@ -125,6 +126,7 @@ impl Registry {
                 recent_bars,
                 invitations,
                 calls_earned,
+                rotated,
                 ..old
             };
             self.rows.accounts.set(id, Some(account));

@@ -299,6 +299,9 @@ impl NextRegistry<'_> {
                     self.leave_assignments_behind(*id);
                     self.strand_shards(*id);
                     let height = self.height;
+                    if self.protocol().has(Rule::DatedRotations) {
+                        self.put_account(broker, Account { rotated: height, ..self.account(broker)? });
+                    }
                     self.edit(*id, |entry| {
                         entry.filling = List::first_of(entry.shards.iter().map(|shard| (*shard, height)))
                     })?;

@@ -296,6 +296,12 @@ impl Registry {
         self.rows.accounts.get(id.0)
     }
 
+    /// A height after which this log has replaced no key of `broker`'s peers, if the registry can tell.
+    pub fn keys_unchanged_since(&self, broker: BrokerId) -> Option<Height> {
+        let account = self.account(broker).filter(|_| self.protocol().has(crate::Rule::DatedRotations))?;
+        Some(account.rotated.max(self.protocol_since()))
+    }
+
     /// Brings into the cache what [`Self::right`] needs of `writers`, and the bars of `owners`.
     pub fn prefetch(&self, writers: impl Iterator<Item = BrokerId>, owners: impl Iterator<Item = BrokerId>) {
         for broker in self.rows.brokers.get_all(writers.map(|id| id.0)) {

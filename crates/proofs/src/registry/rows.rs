@@ -131,6 +131,8 @@ pub struct Account {
     pub invitations: Invitations,
     /// The height by which it will have earned back all its roll calls.
     pub(super) calls_earned: Height,
+    /// The block that last replaced a key of one of its peers, as far as [`crate::Rule::DatedRotations`] has recorded.
+    pub(super) rotated: Height,
 }
 
 extended!(
@@ -144,7 +146,7 @@ extended!(
         witnesses_earned,
         spent,
         stranded
-    } + { barred, standby, recent_bars } + { invitations, calls_earned }
+    } + { barred, standby, recent_bars } + { invitations, calls_earned, rotated }
 );
 
 /// A peer, and what the log has made of it.
