@@ -91,6 +91,17 @@ pub fn joining(home: &Home) -> PathBuf {
     home.dir().with_extension("joining")
 }
 
+/// Removes a peer's folder, which may be a link to another disk. Its name goes first, since `dev` does not start beside a founder's
+/// folder that is empty or half removed.
+fn discard(folder: &Path) -> std::io::Result<()> {
+    let aside = folder.with_extension("retired");
+    fs::rename(folder, &aside)?;
+    if aside.is_symlink() {
+        fs::remove_dir_all(fs::canonicalize(&aside)?)?;
+    }
+    fs::remove_dir_all(aside)
+}
+
 impl Grower {
     pub fn new(dir: &Path) -> Result<Self> {
         Ok(Self { dir: dir.into(), share: Share::read(dir)?, client: operator::connect(dir)?.0 })
@@ -210,7 +221,7 @@ impl Grower {
         let stop = async || {
             list::change(&self.dir, |peers| peers.retain(|peer| peer.name != old.name))?;
             process::stop_strays(vec![home.dir()]).await;
-            anyhow::Ok(fs::remove_dir_all(home.dir())?)
+            discard(&self.dir.join(&old.name)).with_context(|| format!("cannot remove {}'s folder", old.name))
         };
         let id = root.peer(&old.name).await?;
         fs::write(old.retiring(), "")?;
