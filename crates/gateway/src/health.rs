@@ -1,6 +1,7 @@
 //! What an operator watches. It all comes from what the peer knows already, so asking sends nothing to others.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -13,7 +14,7 @@ use utoipa::ToSchema;
 use super::reads::{STUCK_AFTER, status_of};
 use super::room_left::DaysLeft;
 use super::shapes::{Status, Stuck};
-use super::{Gateway, Shared};
+use super::{Gateway, Shared, warm_up};
 
 pub const REVOKED: &str = "this peer has been revoked, or is not enrolled yet";
 
@@ -79,6 +80,11 @@ pub(crate) fn probed_status(gateway: &Gateway) -> Status {
 }
 
 /// Why the peer is not healthy, if it is not. One that is still copying its shards can book, and so is healthy.
+pub(crate) fn why_unhealthy(gateway: &Gateway, status: &Status) -> Option<String> {
+    fault(status).or_else(|| gateway.is_warming_up.load(Relaxed).then(|| warm_up::UNDER_WAY.into()))
+}
+
+/// What is wrong with the peer or the log, if anything is.
 pub fn fault(status: &Status) -> Option<String> {
     let stuck = |Stuck { why, waiting_for, may_be_moving, .. }: &Stuck| {
         let (height, seconds) = (status.height, status.age_ms / 1000);
@@ -146,7 +152,7 @@ pub async fn log_stalls(gateway: Arc<Gateway>) {
 ))]
 pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
     let status = probed_status(&gateway);
-    let error = fault(&status);
+    let error = why_unhealthy(&gateway, &status);
     let code = if error.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
     let peer::Status { node, still_for, .. } = gateway.peer.status();
     let shards = gateway.peer.shards().into_iter().map(|(shard, progress)| {

@@ -44,6 +44,7 @@ mod streams;
 pub mod tokens;
 mod unread;
 mod unsettled;
+mod warm_up;
 mod watch;
 pub mod webhooks;
 pub mod workers;
@@ -51,6 +52,7 @@ mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use axum::extract::State;
 use axum::routing::{get, post};
@@ -121,6 +123,7 @@ pub struct Gateway {
     /// The height that the client proved fresh, if a read came before the peer's heartbeat had a receipt.
     proved: OnceCell<Height>,
     freight: freight::Lazy,
+    is_warming_up: AtomicBool,
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -139,7 +142,10 @@ impl Gateway {
         let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
         let freight = freight::Lazy::new(sealing, home);
         let config = client::Config { host: Some(Arc::new(host::OwnPeer(peer.clone()))), ..config };
+        // A peer that has no blocks yet has no callers either.
+        let has_run = peer.status().node.tip.height > config.genesis.federation().settings.origin;
         Self {
+            is_warming_up: has_run.into(),
             peer,
             home: home.clone(),
             name,
@@ -190,6 +196,7 @@ impl Gateway {
         tokio::spawn(room_left::keep(gateway.clone()));
         listeners::open(&gateway, &router).await;
         workers.handle().spawn(freight::lease::hold(gateway.clone()));
+        workers.handle().spawn(warm_up::run(gateway.clone()));
         workers.handle().spawn(freight::index::resume(gateway.clone()));
         tokio::spawn(health::log_stalls(gateway.clone()));
         listener::serve(loopback, None, router, gateway.drain()).await;

@@ -156,7 +156,7 @@ pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     let (status, own, mut text) =
         (super::health::probed_status(&gateway), &gateway.metrics, gateway.peer.metrics());
     own.block_age.set(status.age_ms as f64 / 1000.0);
-    own.healthy.set(super::health::fault(&status).is_none().into());
+    own.healthy.set(super::health::why_unhealthy(&gateway, &status).is_none().into());
     text += &in_prometheus_text(&own.registry);
     text += &in_prometheus_text(&traffic_of(gateway.client.get()));
     text.extend(gateway.client.get().map(|client| client.stages().prometheus_text()));

@@ -1,5 +1,6 @@
 //! Requests that change nothing.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Json;
@@ -189,7 +190,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
         budget_left_bytes: node.seat.budget_left,
         ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.readiness().0),
         // A disk that was rolled back has every shard, as of some old block.
-        serving: serving && trouble.is_none() && gateway.first_height().is_some_and(|first| first <= node.tip.height),
+        serving: serving && trouble.is_none() && !gateway.is_warming_up.load(Relaxed) && gateway.first_height().is_some_and(|first| first <= node.tip.height),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
         present_percent: (!is_miscounted || node.registry.is_some()).then_some(attendance.percent()),

@@ -297,3 +297,35 @@ fn a_machine_that_lost_its_folder_does_not_begin_the_log_of_its_seed_again() {
 fn machines_that_all_lost_their_folders_do_not_begin_the_log_of_their_seed_again() {
     found_twice("--peers 2 --hosts 127.0.0.2,127.0.0.3");
 }
+
+#[test]
+fn it_resumes_after_churn_has_retired_a_founder_whose_folder_is_a_link() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let folder = disk.path().join("p0");
+    fs::create_dir(&folder).unwrap();
+    std::os::unix::fs::symlink(&folder, dir.path().join("p0")).unwrap();
+    let mut federation = Federation::begin_in(dir, "--peers 4 --epoch-blocks 8 --shards 2 --churn 40000");
+    federation.wait_until_ready();
+    eventually("the founder is retired", || (!folder.join("settings.toml").exists()).then_some(()));
+    federation.stop(Signal::TERM);
+    federation.resume();
+    assert!(!federation.path("p0").is_symlink() && federation.peers.iter().all(|peer| peer.name != "p0"));
+}
+
+/// Three rehearsals send a nonce and a read each. A gateway that has only started sends one nonce, for its lease.
+#[test]
+fn a_restarted_gateway_is_healthy_only_once_it_has_rehearsed_a_bookings_reads() {
+    let federation = Federation::start("--peers 5 --voters 4 --shards 2");
+    let peer = &federation.peers[4];
+    has(&peer.book(SLOT, "load L1"), json!({"result": "booked"}));
+    // By then its disk has a block, which tells it that it has run before.
+    let height = peer.height();
+    eventually("the log moves on", || (peer.height() > height + 3).then_some(()));
+    peer.kill();
+    let _running = peer.restart();
+    eventually("it is healthy", || {
+        (peer.is_up() && peer.ask("GET /v1/health", &[], "").0 == 200).then_some(())
+    });
+    assert!(peer.metric("client_sent_messages_total") >= 6.0);
+    peer.wait_until_serving();
+}
