@@ -135,6 +135,8 @@ rules! {
         RollCalls,
         /// A broker's account names the last block that replaced a key of one of its peers.
         DatedRotations,
+        /// Shortly before an epoch, its batchers prove the nonces by which members try them out.
+        Auditions,
         /// Seats sign a [read index](crate::read_index), and members answer nonces with it.
         ReadIndex,
         /// A leader may send a payload in instalments, and that block's batch is then joined from theirs.

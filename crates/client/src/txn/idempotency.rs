@@ -20,7 +20,7 @@ use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
-use proofs::{Hash, Height, Key, PeerKey, Position, Value, codec};
+use proofs::{Hash, Height, Key, PeerKey, Position, Rule, Value, codec};
 
 use crate::txn::keyless::{Due, Side};
 use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
@@ -335,10 +335,12 @@ impl Broker {
         let Some(entry) = registry.entry(writer.peer) else { return Ok(None) };
         // Every heartbeat changes a peer's entry. The account is read second, and so is no older than that entry.
         let is_same = entry.changed < position.height
-            || position.height > self.client.core.settings().origin && {
-                let accounts = self.client.known_registry(Topic::Account(writer.broker)).await?;
-                accounts.keys_unchanged_since(writer.broker).is_some_and(|since| since < position.height)
-            };
+            || position.height > self.client.core.settings().origin
+                && registry.protocol().has(Rule::DatedRotations)
+                && {
+                    let accounts = self.client.known_registry(Topic::Account(writer.broker)).await?;
+                    accounts.keys_unchanged_since(writer.broker).is_some_and(|since| since < position.height)
+                };
         Ok(Some((entry.peer.key, is_same)))
     }
 

@@ -3,16 +3,19 @@
 //! Within an epoch, a member soon leaves a batcher that is dead or swallows what it is sent. A new pool would undo all of that at
 //! once, and callers would pay for the lesson again. So shortly before the edge, a member draws a few of the next batchers by
 //! stake, and has each prove a nonce that no caller waits for. It begins the epoch with the nearest one that did.
+//! A liar that passes, and swallows only afterwards, is left as it would be at any other time.
 //! See journal/decisions/the-worst-seconds.md.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use proofs::{ClaimedHeader, Epoch, Hash, PeerKey};
+use proofs::pool::Pool;
+use proofs::{ClaimedHeader, Epoch, Hash, PeerKey, Rule};
 
 use super::batch::{Proof, proves};
 use super::route::draw_racers;
-use crate::mempool::Host;
-use crate::runtime::Context;
+use crate::mempool::{BEHIND_BLOCKS_MAX, Host};
+use crate::runtime::{Chain, Context};
 use crate::wire::{Advance, Answer, AskId, Message, Query};
 
 /// By this many blocks before its epoch, every member of the next pool follows each block.
@@ -38,6 +41,19 @@ enum Trial {
     Passed,
 }
 
+/// The next pool, if it has auditions and begins within so many `blocks`. A batcher of release 0.2.0 would fail its audition.
+fn next_pool_within(chain: &Chain, blocks: u64) -> Option<&Arc<Pool>> {
+    let left = chain.stored.federation.settings.closing(chain.epoch()).since(chain.tip().height);
+    let next = chain.pool(chain.epoch().next()).filter(|_| left <= blocks);
+    next.filter(|pool| pool.is_large() && chain.tip().protocol.has(Rule::Auditions))
+}
+
+/// Whether other members may be trying us out. They may be a few blocks ahead of us.
+pub fn is_candidate(cx: &Context<impl Host>) -> bool {
+    let next = next_pool_within(cx.chain, BLOCKS_AHEAD + BEHIND_BLOCKS_MAX);
+    next.is_some_and(|pool| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me)))
+}
+
 impl Audition {
     pub fn has_asked(&self, id: AskId) -> bool {
         self.ids.is_some_and(|ids| ids.contains(&id))
@@ -52,7 +68,7 @@ impl Audition {
     ) -> Option<()> {
         let trial = self.candidates.get_mut(&from)?;
         let proof = match answer {
-            Answer::Fitness { .. } if !self.by_nearness.contains(&from) => {
+            Answer::Fitness { may_vote: true, .. } if !self.by_nearness.contains(&from) => {
                 self.by_nearness.push(from);
                 return Some(());
             }
@@ -90,10 +106,8 @@ impl Audition {
 
     /// Members of the present pool take part too, since their clients are slow to see the epoch end.
     fn begin(&mut self, cx: &mut Context<impl Host>) -> Option<()> {
-        let (tip, me) = (cx.chain.tip(), cx.me.key);
-        let left = cx.federation().settings.closing(cx.chain.epoch()).since(tip.height);
-        (left <= BLOCKS_AHEAD && tip.quiet == 0).then_some(())?;
-        let next = cx.chain.pool(cx.chain.epoch().next()).filter(|pool| pool.is_large())?.clone();
+        let me = cx.me.key;
+        let next = next_pool_within(cx.chain, BLOCKS_AHEAD).filter(|_| cx.chain.tip().quiet == 0)?.clone();
         *self = Self { epoch: next.epoch(), ..Self::default() };
         match next.find(&me) {
             Some(member) => (!next.is_batcher(member)).then_some(())?,

@@ -14,6 +14,7 @@ use proofs::pool::MemberId;
 use proofs::read_index::ReadIndex;
 use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Rule};
 
+use super::audition::is_candidate;
 use super::batch::{Forwarded, GatheredNonces, Request};
 use super::route::Route;
 use crate::consensus::{BLOCK_GAP, Schedule};
@@ -68,7 +69,7 @@ impl Prover {
         let (chain, client) = (&*cx.chain, request.client);
         // Only a batcher takes another member's root, so roots do not go round in circles. One of the next pool is being tried out.
         let is_ours = match chain.is_member(&client.key) {
-            true => Mempool::is_batching(cx) || Self::batches_next(cx),
+            true => Mempool::is_batching(cx) || is_candidate(cx),
             false => chain.is_member(&cx.me.key),
         };
         if client.known > chain.tip().height.plus(BEHIND_BLOCKS_MAX) {
@@ -79,11 +80,6 @@ impl Prover {
             self.is_urgent |= request.is_urgent;
             self.queue.push(payer, request, 1).iter().for_each(|each| each.item.refuse(cx, Cannot::Busy));
         }
-    }
-
-    fn batches_next(cx: &Context<impl Host>) -> bool {
-        let next = cx.chain.pool(cx.chain.epoch().next());
-        next.is_some_and(|pool| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me)))
     }
 
     /// A leader has put roots of ours in its proposal, or in an `index`.
@@ -134,6 +130,7 @@ impl Prover {
     }
 
     pub fn link_down(&mut self, cx: &mut Context<impl Host>, peer: PeerKey) {
+        self.route.disqualify(peer);
         self.give_up(cx, |each| each.to == peer && each.answer.is_none());
     }
 

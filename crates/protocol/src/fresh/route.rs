@@ -74,7 +74,13 @@ impl Route {
         }
     }
 
+    /// If `batcher` has won an audition, its epoch will have a race after all.
+    pub fn disqualify(&mut self, batcher: PeerKey) {
+        self.auditioned.take_if(|(_, winner)| *winner == batcher);
+    }
+
     pub fn leave(&mut self, batcher: PeerKey) {
+        self.disqualify(batcher);
         self.batcher.take_if(|ours| *ours == batcher);
         if let Race::Among(racers, _) = &mut self.race {
             racers.retain(|racer| *racer != batcher);
@@ -106,5 +112,16 @@ mod tests {
             route.take_vetted().map(|(_, batcher)| batcher)
         });
         assert_eq!(vetted, [None, Some(near), None]);
+    }
+
+    #[test]
+    fn an_auditions_winner_that_fails_before_its_epoch_is_not_begun_with() {
+        let [winner, other] = [1, 2].map(|byte| PeerKey([byte; 32]));
+        let mut route = Route { auditioned: Some((Epoch(2), winner)), ..Route::default() };
+        let is_kept = [other, winner].map(|failed| {
+            route.leave(failed);
+            route.auditioned.is_some()
+        });
+        assert_eq!(is_kept, [true, false]);
     }
 }
