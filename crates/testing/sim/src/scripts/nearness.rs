@@ -89,8 +89,12 @@ fn no_member_begins_an_epoch_with_a_batcher_that_swallows() {
     let handed = Rc::new(RefCell::new(BTreeMap::new()));
     play(plan, async |sim| {
         let books = Rc::<Books>::default();
-        let offices =
-            Vec::from_iter((0..30).map(|broker| Office::open(sim, broker, books.clone(), PATIENCE)));
+        let offices = Vec::from_iter((0..30).map(|client| {
+            let (office, key) =
+                (Office::open(sim, client, books.clone(), PATIENCE), sim.plan.secrets(client).0);
+            sim.show_pass(client, &key);
+            office.share(key)
+        }));
         reach(sim, EDGE - 25).await;
         let (handed, places) = (handed.clone(), sim.with(|world| world.outside.places.clone()));
         let tap = move |from: MachineId, to: &[PeerKey], message: &Message| {
