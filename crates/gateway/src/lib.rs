@@ -181,7 +181,7 @@ impl Gateway {
     }
 
     async fn run(self, workers: Workers, loopback: TcpListener) {
-        let gateway = Arc::new(self);
+        let (stopped_at, gateway) = (self.peer.status().node.tip.height, Arc::new(self));
         let router = routes().0.route_layer(middleware::from_fn_with_state(gateway.clone(), layers::inner));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .route(sessions::PATH, post(sessions::sign_in).delete(sessions::sign_out))
@@ -196,7 +196,7 @@ impl Gateway {
         tokio::spawn(room_left::keep(gateway.clone()));
         listeners::open(&gateway, &router).await;
         workers.handle().spawn(freight::lease::hold(gateway.clone()));
-        workers.handle().spawn(warm_up::run(gateway.clone()));
+        workers.handle().spawn(warm_up::run(gateway.clone(), stopped_at));
         workers.handle().spawn(freight::index::resume(gateway.clone()));
         tokio::spawn(health::log_stalls(gateway.clone()));
         listener::serve(loopback, None, router, gateway.drain()).await;

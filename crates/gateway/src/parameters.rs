@@ -22,6 +22,11 @@ static POSTED: LazyLock<HashSet<&str>> = LazyLock::new(|| {
     paths.filter(|(_, item)| item["post"]["requestBody"].is_object()).map(|(path, _)| path.as_str()).collect()
 });
 
+/// Works out now what the first request that is posted would otherwise wait for.
+pub fn prepare() {
+    LazyLock::force(&POSTED);
+}
+
 /// Gives back the request that is to be answered.
 pub async fn check(gateway: &Gateway, route: &str, request: Request) -> Result<Request, Response> {
     let Query(given) =
