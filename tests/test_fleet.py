@@ -93,5 +93,7 @@ def test_a_run_with_races_and_a_newcomer_is_checked_whole_though_a_machine_dies_
     assert set(phase["results"]) == {"booked", "taken"} and phase["gateways_lost"] >= 3
     assert [window["p99_ms"] > 0 for window in phase["windows"]] == [True] * 3
     assert (phase["races"]["at_s"], phase["races"]["entries"], phase["races"]["wins"]) == ([15], 500, 240)
+    (outage,) = result["outages"]
+    assert outage["host"] == f"{network}.4" and 3 <= outage["down_at"] < (outage["back_at"] or 30)
     assert result["newcomers"][0]["served_after_s"] > 0
     assert json.loads((tmp_path / "1/run-1.json").read_text())["check"]["committed"] == result["check"]["committed"]

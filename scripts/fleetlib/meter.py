@@ -21,7 +21,7 @@ def ask(peer, path):
     """None if the peer gives no answer in time."""
     link = http.client.HTTPConnection(peer["http"].removeprefix("http://"), timeout=ASK_SECONDS)
     try:
-        link.request("GET", path, headers={"Authorization": "Bearer " + peer["token"]})
+        link.request("GET", path, headers={"Host": "localhost", "Authorization": "Bearer " + peer["token"]})
         answer = link.getresponse()
         text = answer.read().decode()
         # While the log is stuck, health comes with status 503 and all of its figures. Other answers of 503 have only an error.

@@ -19,7 +19,7 @@ import time
 from collections.abc import Iterable
 from typing import Any
 
-from . import Trouble, check, drivers, federation, harborline, last_words, latency, machine, meter, phases, summary, tails
+from . import Trouble, check, drivers, federation, harborline, last_words, latency, machine, meter, outages, phases, summary, tails
 from .exchange import Exchange
 
 # How long `bench` may go on after the last operation is due.
@@ -56,6 +56,8 @@ class Run:
         self.spans, self.is_freight = list(phases.spans(args.phases)), drivers.is_freight(args)
         self.began, self.troubles, self.blocks = time.time(), [], []
         self.recorder = machine.Recorder()
+        # The first host watches the gateways of the machines that may be switched off.
+        self.watched: dict[str, list[drivers.Peer]] = {}
         # Once all machines are ready, each group has only its driver left.
         self.groups, self.part, self.elsewhere, self.bench_process = drivers.groups(args), None, [], None
         self.own = next((number for number, group in enumerate(self.groups) if args.place in group), None)
@@ -139,7 +141,8 @@ class Run:
         if self.is_first:
             tallies = self.gather(self.present, "measured", DRAIN_SECONDS)
             result = summary.of_run(self.args, self.start, tallies, self.blocks)
-            self.report(result, summary.text(result))
+            result["outages"] = [outage for tally in tallies.values() for outage in tally["outages"]]
+            self.report(result, "\n".join([*outages.lines(result["outages"]), summary.text(result)]))
         self.exchange.publish("read_back", self.await_read_back())
         if self.is_first:
             told = self.gather(tallies, "read_back", READ_BACK_SECONDS)
@@ -187,6 +190,9 @@ class Run:
                 writing.result()
         exchange.publish("gateways", drivers.open_gateways(args))
         self.barrier("ready", range(len(args.hosts)), late_max=len(args.hosts) // 10)
+        if self.is_first:
+            spare = exchange.gather(set(args.no_load) & set(self.present), "gateways", [])
+            self.watched = {args.hosts[place]: peers for place, peers in spare.items()}
         if self.is_freight:
             if self.part:
                 fellows = [place for place in self.present if place != args.place and (place - args.place) % drivers.stride(args) == 0]
@@ -211,7 +217,8 @@ class Run:
         # Drivers take turns, since their machines are not switched off.
         turns = zip(args.newcomers_at, itertools.cycle(reversed(self.loaders())))
         seconds, until = [second for second, place in turns if place == args.place], self.start + self.spans[-1].stop + NEWCOMER_SECONDS
-        with concurrent.futures.ThreadPoolExecutor() as threads:
+        with concurrent.futures.ThreadPoolExecutor(len(seconds) + 1) as threads:
+            watching = threads.submit(outages.watch, self.watched, self.start, self.spans[-1].stop)
             joining = {second: threads.submit(federation.add_newcomer, args.dir, self.start + second, until) for second in seconds}
             spent = meter.watch(peers, bench and bench.pid, self.start, self.spans)
         if bench:
@@ -231,6 +238,7 @@ class Run:
             "machine": self.recorder.record(),
             "timeline": timeline,
             "stages": [latency.stages(staged[span.start : span.stop]) for span in self.spans],
+            "outages": watching.result(),
             "racers": racers(folder, self.start) if has_race else [],
             "newcomers": [{"second": second} | newcomer.result() for second, newcomer in joining.items()],
         }
@@ -272,7 +280,8 @@ class Run:
         is_whole = len(set(self.loaders()) & set(finished)) == self.parts and set(self.checkers) <= set(by_place)
         told = [line for line, _ in collections.Counter(told).most_common(3)]
         verdict |= {"troubles": self.troubles, "told": told, "ok": verdict["ok"] and verdict["committed"] > 0 and is_whole}
-        words = [*tails.step_lines(steps), summary.verdict_text(verdict), f"{self.name} took {time.time() - self.began:.0f} s"]
+        words = [*tails.step_lines(steps), summary.verdict_text(verdict), *outages.lines(result["outages"])]
+        words.append(f"{self.name} took {time.time() - self.began:.0f} s")
         self.report(result | {"steps": steps, "check": verdict}, "\n".join(words))
         return verdict["ok"]
 
