@@ -31,7 +31,11 @@ def follow(host: str, gateways: list[Peer], start: float, seconds: float) -> Out
 
 
 def is_healthy(answer: str | None) -> bool:
-    return answer is not None and json.loads(answer)["error"] is None
+    """An answer that a loss of power has cut short must not end the first host's run."""
+    try:
+        return json.loads(answer or "")["error"] is None
+    except ValueError:
+        return False
 
 
 def watch(gateways: dict[str, list[Peer]], start: float, seconds: float) -> list[Outage]:
