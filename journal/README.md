@@ -32,6 +32,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [archiving-by-schedule](decisions/archiving-by-schedule.md) | Why an epoch's end starved slow lines, and what each part of the cure gains |
 | [spare-lane](decisions/spare-lane.md) | The archive takes only what a line has left |
 | [an-even-edge](decisions/an-even-edge.md) | Keepers call the next pool from the draw on, so few links are made at an epoch's edge |
+| [the-worst-seconds](decisions/the-worst-seconds.md) | Auditions before an edge, a warm-up after a restart, and why old repeats fetched whole blocks |
 | [snapshots-at-one-pace](decisions/snapshots-at-one-pace.md) | Inspecting snapshots at one pace and in larger messages, and copies of shards that yield |
 | [the-peaks-scenario](testing/the-peaks-scenario.md) | Races, a newcomer and a loss of power in one run on many machines, with a whole check |
 | [a-peer-that-no-one-tends](decisions/a-peer-that-no-one-tends.md) | Listeners, certificates, root, terminals, proxies, and the days of room left |
