@@ -95,7 +95,7 @@ pub fn joining(home: &Home) -> PathBuf {
 /// folder that is empty or half removed.
 fn discard(folder: &Path) -> std::io::Result<()> {
     let aside = folder.with_extension("retired");
-    fs::rename(folder, &aside)?;
+    system::fs::rename(folder, &aside)?;
     if aside.is_symlink() {
         fs::remove_dir_all(fs::canonicalize(&aside)?)?;
     }
