@@ -14,6 +14,7 @@ use proofs::pool::MemberId;
 use proofs::read_index::ReadIndex;
 use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Rule};
 
+use super::audition::is_candidate;
 use super::batch::{Forwarded, GatheredNonces, Request};
 use super::route::Route;
 use crate::consensus::{BLOCK_GAP, Schedule};
@@ -66,9 +67,9 @@ impl Prover {
 
     pub fn handle_request(&mut self, cx: &mut Context<impl Host>, payer: Payer, request: Request) {
         let (chain, client) = (&*cx.chain, request.client);
-        // Only a batcher takes another member's root, so roots do not go round in circles.
+        // Only a batcher takes another member's root, so roots do not go round in circles. One of the next pool is being tried out.
         let is_ours = match chain.is_member(&client.key) {
-            true => Mempool::is_batching(cx),
+            true => Mempool::is_batching(cx) || is_candidate(cx),
             false => chain.is_member(&cx.me.key),
         };
         if client.known > chain.tip().height.plus(BEHIND_BLOCKS_MAX) {
@@ -129,6 +130,7 @@ impl Prover {
     }
 
     pub fn link_down(&mut self, cx: &mut Context<impl Host>, peer: PeerKey) {
+        self.route.disqualify(peer);
         self.give_up(cx, |each| each.to == peer && each.answer.is_none());
     }
 
