@@ -240,11 +240,14 @@ struct Threads(rayon::ThreadPool);
 
 impl Cores for Threads {
     fn count(&self) -> usize {
-        self.0.current_num_threads()
+        1 + self.0.current_num_threads()
     }
 
-    fn run(&self, one: Task, other: Task) {
-        self.0.join(one, other);
+    fn run(&self, more: usize, task: Task) {
+        self.0.in_place_scope(|scope| {
+            (0..more).for_each(|_| scope.spawn(|_| task()));
+            task();
+        });
     }
 }
 
@@ -256,7 +259,7 @@ fn main() {
     match argument(5, 1) as usize {
         1 => measure(),
         count => {
-            let threads = Threads(rayon::ThreadPoolBuilder::new().num_threads(count).build().unwrap());
+            let threads = Threads(rayon::ThreadPoolBuilder::new().num_threads(count - 1).build().unwrap());
             cores::lend(&(Arc::new(threads) as Arc<dyn Cores>), measure)
         }
     }

@@ -22,13 +22,15 @@ impl Cores for Helpers {
         self.count
     }
 
-    fn run(&self, one: Task, other: Task) {
-        let start = || {
-            ThreadPoolBuilder::new().num_threads(self.count).thread_name(|_| "block helper".into()).build()
-        };
-        match self.pool.get_or_init(|| (self.count > 1).then(start)?.ok()) {
-            Some(pool) => _ = pool.join(one, other),
-            None => _ = (one(), other()),
-        }
+    fn run(&self, more: usize, task: Task) {
+        // The job's own thread is one of the count.
+        let others = self.count.saturating_sub(1);
+        let start =
+            || ThreadPoolBuilder::new().num_threads(others).thread_name(|_| "block helper".into()).build();
+        let Some(pool) = self.pool.get_or_init(|| (others > 0).then(start)?.ok()) else { return task() };
+        pool.in_place_scope(|scope| {
+            (0..more).for_each(|_| scope.spawn(|_| task()));
+            task();
+        });
     }
 }

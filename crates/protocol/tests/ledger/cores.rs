@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use fixtures::claims::{amending, dock, eviction, page, publishing, take, taking, wish};
+use fixtures::claims::{amending, booking, dock, eviction, page, publishing, take, taking, wish};
 use fixtures::{Dice, Log};
 use harborline_protocol::ledger::{Block, Payload};
 use proofs::claims::{Against, Amendment, Claims, Guard, Kind, Name, Resource, Take};
@@ -12,7 +12,8 @@ use proofs::codec::List;
 use proofs::cores::{self, Cores, Task};
 use proofs::outcome::Verdict;
 use proofs::seats::{SEATS, Seats};
-use proofs::transaction::{Admissible, SignedTransaction, Transaction};
+use proofs::transaction::{Admissible, Offer, SignedTransaction, Transaction};
+use proofs::{Height, Protocol};
 
 struct Threads {
     count: usize,
@@ -24,11 +25,11 @@ impl Cores for Threads {
         self.count
     }
 
-    fn run(&self, one: Task, other: Task) {
+    fn run(&self, more: usize, task: Task) {
         self.started.fetch_add(1, Ordering::Relaxed);
         std::thread::scope(|scope| {
-            scope.spawn(one);
-            other();
+            (0..more).for_each(|_| _ = scope.spawn(task));
+            task();
         });
     }
 }
@@ -135,6 +136,29 @@ fn pages_that_are_granted_apart_end_as_they_would_in_the_blocks_order() {
         log.push(apart);
     }
     assert!(contested > 1000, "{contested}");
+}
+
+/// A short offer is written against the last short one, which may lie far before its core's part.
+#[test]
+fn a_leader_encodes_the_same_bytes_on_any_number_of_cores() {
+    let (log, mut dice) = (Log::default(), Dice::new(3));
+    let (federation, secret) = (log.genesis.id(), fixtures::secret("b0.0"));
+    let all = Vec::from_iter((0..4096).map(|nth| {
+        if (1900..2100).contains(&nth) || dice.below(9) == 0 {
+            return log.sign(0, &format!("dock/{nth}=1"));
+        }
+        let (start, read_height) = (15 * dice.below(400) as u32, Height(dice.below(64)));
+        let offer =
+            booking(["b0", "b1"], take([wish(start..start + 60, [1], 1)]), 144, || dice.below(256) as u8);
+        Offer { read_height, ..offer }.sign(federation, &secret).unwrap()
+    }));
+    let encode =
+        |protocol| Payload::encode_under(protocol, federation, all.iter().map(|it| &**it), Vec::new());
+    let whole = encode(Protocol::NEWEST);
+    assert!(whole.len() < encode(Protocol::V3).len(), "no offer has the short form");
+    for count in [2, 3, 8] {
+        assert!(on_cores(count, || encode(Protocol::NEWEST)) == whole, "on {count} cores");
+    }
 }
 
 #[test]
