@@ -56,7 +56,7 @@ pub fn sheets(
     old: Vec<Old>,
 ) -> Vec<PageRows> {
     let mut all = BTreeMap::from_iter(pages.into_iter().map(|page| (page, (Vec::new(), Vec::new()))));
-    for (_, entry) in rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse) {
+    for entry in Entry::parse_all(rows.iter().flat_map(|rows| rows.iter())) {
         all.entry(entry.page).or_default().0.push(entry);
     }
     old.into_iter().for_each(|old| all.entry(Page::of(old.area.span.start())).or_default().1.push(old));

@@ -30,12 +30,8 @@ fn added(known: &Arc<[Row]>, rows: &Arc<[Row]>) -> Option<Vec<Entry>> {
         return Some(Vec::new());
     }
     let mut known = known.iter().peekable();
-    let added = Vec::from_iter(entries(rows.iter().filter(|row| known.next_if_eq(row).is_none())));
+    let added = Vec::from_iter(Entry::parse_all(rows.iter().filter(|row| known.next_if_eq(row).is_none())));
     known.next().is_none().then_some(added)
-}
-
-fn entries<'a>(rows: impl Iterator<Item = &'a Row>) -> impl Iterator<Item = Entry> {
-    rows.filter_map(Entry::parse).map(|(_, entry)| entry)
 }
 
 impl Pages {
@@ -47,7 +43,8 @@ impl Pages {
         rows: &Arc<[Row]>,
         time: Time,
     ) -> (Replayed, ByTag) {
-        let afresh = || Replayed::new(PageRows::new(resource.owner, page, entries(rows.iter()), []), time);
+        let afresh =
+            || Replayed::new(PageRows::new(resource.owner, page, Entry::parse_all(rows.iter()), []), time);
         if !(KEPT_ROWS_MIN..HALF_ROWS_MAX).contains(&rows.len()) {
             return (afresh(), ByTag::default());
         }
@@ -109,7 +106,7 @@ mod tests {
                 let (mut rows, time) =
                     (log[..height].to_vec(), Time(height as u64 + random.random_range(0..2)));
                 rows.sort_by(|a, b| a.key.cmp(&b.key));
-                let sheet = PageRows::new(dock().owner, page(0), entries(rows.iter()), []);
+                let sheet = PageRows::new(dock().owner, page(0), Entry::parse_all(rows.iter()), []);
                 let (kept, by_tag) = pages.replay(&dock(), page(0), &rows.into(), time);
                 assert_eq!(
                     by_tag.find(kept.view(), &[Tag::default()].into()).len(),

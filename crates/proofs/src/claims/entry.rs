@@ -163,18 +163,37 @@ impl Entry {
         value.extend(named(self.protocol).map(|protocol| protocol.0));
     }
 
-    fn of(row: &Row, page: Page, holder: BrokerId) -> Option<Self> {
+    fn of(row: &Row, page: Page, holder: BrokerId, position: Position) -> Option<Self> {
         let mut value = row.value.as_ref()?.as_bytes();
         let (time, fact) = BorshDeserialize::deserialize(&mut value).ok()?;
         let protocol = meant(value.first().copied().map(Protocol)).filter(|_| value.len() <= 1)?;
-        Some(Self { page, holder, position: RowName::parse(row.key.name())?.position, time, fact, protocol })
+        Some(Self { page, holder, position, time, fact, protocol })
     }
 
     /// Reads a row of a resource's page. There is nothing for any other row, such as a plan.
     pub fn parse(row: &Row) -> Option<(Resource, Self)> {
-        let mut key = Reading(row.key.as_str());
-        let (resource, entry) = (key.resource()?, Self::of(row, key.page()?, BrokerId(key.number()?))?);
-        (entry.spelled(&resource).bytes() == row.key.as_str().as_bytes()).then_some((resource, entry))
+        let (folder, name) = row.key.split();
+        Some((Resource::of_folder(folder)?, Self::named(row, name)?))
+    }
+
+    /// The entries that [`Self::parse`] finds among `rows`. It reads a folder once for all of its rows that come together.
+    pub fn parse_all<'a>(rows: impl IntoIterator<Item = &'a Row>) -> impl Iterator<Item = Self> {
+        let mut known = None;
+        rows.into_iter().filter_map(move |row| {
+            let (folder, name) = row.key.split();
+            if known != Some(folder) {
+                Resource::of_folder(folder)?;
+                known = Some(folder);
+            }
+            Self::named(row, name)
+        })
+    }
+
+    /// Reads a row that has this `name` in a resource's folder.
+    fn named(row: &Row, name: &str) -> Option<Self> {
+        let name = RowName::parse(name)?;
+        let (page, holder) = name.page_and_holder()?;
+        Self::of(row, page, holder, name.position).filter(|entry| entry.section() == name.section)
     }
 
     /// Reads a row of a holder's [`Copies`].
@@ -188,7 +207,8 @@ impl Entry {
         };
         let kind = Kind::ALL.into_iter().find(|kind| key.text(kind.initial()).is_some())?;
         let name = Name::new(kind, key.0.split_once(LABEL_END)?.0)?;
-        let (resource, entry) = (Resource { name, owner: BrokerId(owner) }, Self::of(row, page, holder)?);
+        let entry = Self::of(row, page, holder, RowName::parse(row.key.name())?.position)?;
+        let resource = Resource { name, owner: BrokerId(owner) };
         (entry.copy_spelled(&resource).bytes() == row.key.as_str().as_bytes()).then_some((resource, entry))
     }
 }

@@ -3,6 +3,7 @@
 //! Every key starts with `~`, which no namespace's name can, so no transaction's own writes reach one. A number in a
 //! name is a capital letter that gives its length and then its hexadecimal digits, so that names sort as numbers do.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
@@ -64,8 +65,16 @@ pub enum Kind {
 }
 
 /// A folded name: up to 48 printable ASCII characters, with no capital or slash, and only single spaces between words.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Label(Arc<str>);
+#[derive(Clone, PartialEq, Eq)]
+pub struct Label(Text);
+
+/// A booking names its facility twice, and every seat decodes, compares and frees both. So a name that fits lies in place.
+#[derive(Clone, PartialEq, Eq)]
+enum Text {
+    /// Its length, and its bytes with zeros after them.
+    Short(u8, [u8; Label::IN_PLACE_MAX]),
+    Long(Arc<str>),
+}
 
 /// What a deed is for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -185,6 +194,12 @@ impl Spelling {
     #[inline(always)]
     pub fn text(mut self, text: &str) -> Self {
         self.0.extend_from_slice(text.as_bytes());
+        self
+    }
+
+    #[inline(always)]
+    fn label(mut self, label: &Label) -> Self {
+        self.0.extend_from_slice(label.as_bytes());
         self
     }
 
@@ -320,15 +335,54 @@ impl Kind {
 
 impl Label {
     pub const BYTES_MAX: usize = 48;
+    /// What fits in three words.
+    const IN_PLACE_MAX: usize = 22;
 
     pub fn new(folded: &str) -> Option<Self> {
         let is_allowed = |byte: u8| matches!(byte, b' '..=b'~') && byte != b'/' && !byte.is_ascii_uppercase();
         let is_folded = folded.bytes().all(is_allowed) && !folded.split(' ').any(str::is_empty);
-        (is_folded && folded.len() <= Self::BYTES_MAX).then(|| Self(folded.into()))
+        (is_folded && folded.len() <= Self::BYTES_MAX).then(|| {
+            let mut bytes = [0; Self::IN_PLACE_MAX];
+            let Some(room) = bytes.get_mut(..folded.len()) else { return Self(Text::Long(folded.into())) };
+            room.copy_from_slice(folded.as_bytes());
+            Self(Text::Short(folded.len() as u8, bytes))
+        })
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        match &self.0 {
+            Text::Short(len, bytes) => &bytes[..usize::from(*len)],
+            Text::Long(text) => text.as_bytes(),
+        }
     }
 
     pub fn as_str(&self) -> &str {
-        &self.0
+        str::from_utf8(self.as_bytes()).expect("it is ASCII")
+    }
+}
+
+impl Ord for Label {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_bytes().cmp(other.as_bytes())
+    }
+}
+
+impl PartialOrd for Label {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::hash::Hash for Label {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.as_bytes().hash(hasher);
+    }
+}
+
+impl fmt::Debug for Label {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Label").field(&self.as_str()).finish()
     }
 }
 
@@ -340,8 +394,9 @@ impl Name {
         Some(Self { kind, label: Label::new(folded)? })
     }
 
+    #[inline(always)]
     fn spelled(&self) -> Spelling {
-        Spelling::default().text("~").text(self.kind.folder()).text(self.label.as_str()).text("/")
+        Spelling::default().text("~").text(self.kind.folder()).label(&self.label).text("/")
     }
 
     /// Where the name's [`Deed`](super::Deed) lies.
@@ -360,6 +415,7 @@ impl Name {
 }
 
 impl Resource {
+    #[inline(always)]
     pub(super) fn spelled(&self) -> Spelling {
         self.name.spelled().number(self.owner.0).text("/")
     }
@@ -409,7 +465,7 @@ impl Resource {
     }
 
     pub(super) fn group(&self, page: Page, holder: BrokerId) -> Spelling {
-        self.spelled().page(Some(page)).number(holder.0)
+        self.spelled().number(page.day()).number(holder.0)
     }
 
     /// The rows about one holder: its bulk evictions, then its own rows, then the owner's.
@@ -419,6 +475,7 @@ impl Resource {
 }
 
 impl Copies {
+    #[inline(always)]
     fn spelled(self) -> Spelling {
         Spelling::default().text(COPIES).number(self.0.0).text("/")
     }
@@ -427,6 +484,7 @@ impl Copies {
         self.spelled().parsed()
     }
 
+    #[inline(always)]
     fn page(self, owner: Option<BrokerId>, page: Page) -> Spelling {
         match owner {
             None => self.spelled().text("h").number(page.day()),
@@ -439,7 +497,7 @@ impl Copies {
             Party::Holder => self.page(None, page).number(resource.owner.0),
             Party::Owner => self.page(Some(resource.owner), page),
         };
-        start.text(resource.name.kind.initial()).text(resource.name.label.as_str()).text(LABEL_END)
+        start.text(resource.name.kind.initial()).label(&resource.name.label).text(LABEL_END)
     }
 
     /// The holder's claims, and the amendments that it signed, in some pages: by page, and then by resource. In each of those,
@@ -491,6 +549,15 @@ impl<'a> RowName<'a> {
         is_exact.then_some(Self { group, section, position })
     }
 
+    /// The page and the holder that its group spells, if it is the name of a page's row.
+    pub(super) fn page_and_holder(&self) -> Option<(Page, BrokerId)> {
+        let mut group = Reading(self.group);
+        let (page, holder) = (group.page()?, group.number()?);
+        let is_exact =
+            Numbers::of("", [page.day().into(), holder.into()], false).bytes() == self.group.as_bytes();
+        is_exact.then_some((page, BrokerId(holder)))
+    }
+
     /// If `name` ends as that of a holder's own row does, what precedes that ending, and the position that the ending spells.
     pub(crate) fn split_own(name: &[u8]) -> Option<(&[u8], Position)> {
         let name = RowName::parse(str::from_utf8(name).ok()?)?;
@@ -518,13 +585,13 @@ impl KeyRange {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", self.kind.folder().trim_end_matches('/'), self.label.0)
+        write!(f, "{} {}", self.kind.folder().trim_end_matches('/'), self.label.as_str())
     }
 }
 
 impl BorshSerialize for Label {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.0.len() as u8).serialize(writer).and_then(|()| writer.write_all(self.0.as_bytes()))
+        (self.as_bytes().len() as u8).serialize(writer).and_then(|()| writer.write_all(self.as_bytes()))
     }
 }
 
@@ -534,5 +601,23 @@ impl BorshDeserialize for Label {
         let text = buffer.get_mut(..len.into()).ok_or_else(|| invalid("the name is too long"))?;
         reader.read_exact(text)?;
         str::from_utf8(text).ok().and_then(Self::new).ok_or_else(|| invalid("not a folded name"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn labels_of_every_length_compare_and_travel_as_their_text_does() {
+        let texts = (1..=Label::BYTES_MAX).flat_map(|len| ["a", "b"].map(|letter| letter.repeat(len)));
+        let all = Vec::from_iter(texts.map(|text| (Label::new(&text).unwrap(), text)));
+        for (label, text) in &all {
+            assert_eq!(decode::<Label>(&encode(label)).unwrap().as_str(), text);
+            for (other, other_text) in &all {
+                assert_eq!((label.cmp(other), label == other), (text.cmp(other_text), text == other_text));
+            }
+        }
     }
 }

@@ -7,6 +7,9 @@ use super::keys::{Party, Position};
 use super::{Area, Edit, Entry, Fact, Page, Tag, Target};
 use crate::{BrokerId, Rule};
 
+/// Room for so many rows is made before it is known that they are all of one page.
+const PRESIZED_ROWS_MAX: usize = 256;
+
 /// What bounds a flood, for each page, holder and signing party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -100,7 +103,9 @@ impl PageRows {
             old.is_inherited = self.inherited.contains(&booking(old));
             self.accounts.entry(old.holder).or_default().old += 1;
         }
-        let mut counted = Vec::from_iter(entries.into_iter().filter(|entry| entry.page == page));
+        let entries = entries.into_iter();
+        let mut counted = Vec::with_capacity(entries.size_hint().1.unwrap_or(0).min(PRESIZED_ROWS_MAX));
+        counted.extend(entries.filter(|entry| entry.page == page));
         counted.sort_by_key(|entry| entry.position);
         counted.dedup_by_key(|entry| entry.position);
         counted.retain(|entry| self.count(entry));

@@ -189,7 +189,9 @@ impl PageRows {
             is_inherited,
             ..Claim::new(holder, Target::Old(tag), tag, area.clone())
         };
-        let mut claims = Vec::from_iter(self.old.iter().map(old));
+        let made = rows.iter().filter(|entry| entry.fact.claim().is_some()).count();
+        let mut claims = Vec::with_capacity(self.old.len() + made);
+        claims.extend(self.old.iter().map(old));
         let mut beside = HashMap::<_, Vec<&Entry>>::default();
         for entry in rows {
             match &entry.fact {

@@ -77,7 +77,7 @@ fn sealing_broker(key: &[u8]) -> Option<&[u8]> {
 fn shorten(transaction: &Transaction, to: &mut Streams<Vec<u8>>) -> Option<()> {
     let (claims, common) = (transaction.claims()?, transaction.parts().next()?);
     let ([take], write) = (&claims.takes[..], common.writes().next()?) else { return None };
-    let (label, start) = (take.resource.name.label.as_str(), take.wishes.first()?.span().start().0);
+    let (label, start) = (take.resource.name.label.as_bytes(), take.wishes.first()?.span().start().0);
     let own = write.key.strip_prefix(b"@")?.split(|byte| *byte == b'/').next()?;
     let (digest, mut record) = write.value?.split_at_checked(DIGEST_BYTES)?;
     record.split_off(..size_of::<u32>() + 1 + TAG_BYTES + 2 + label.len())?;
@@ -86,7 +86,7 @@ fn shorten(transaction: &Transaction, to: &mut Streams<Vec<u8>>) -> Option<()> {
     let (envelope, sealed) = record.split_at(ENVELOPE_BYTES.min(record.len()));
 
     let (text, mut plan) = (&mut to.text, Vec::with_capacity(96));
-    Resource::spell_plan_key(&mut plan, take.resource.name.kind, label.as_bytes(), take.resource.owner);
+    Resource::spell_plan_key(&mut plan, take.resource.name.kind, label, take.resource.owner);
     let read = |key| match sealing_broker(key) {
         Some(broker) if broker == own => (OWN_SEALING_KEY, None),
         Some(broker) => (SEALING_KEY, Some(broker)),
@@ -112,7 +112,7 @@ fn shorten(transaction: &Transaction, to: &mut Streams<Vec<u8>>) -> Option<()> {
     );
     put_near(text, std::mem::replace(&mut to.start, start.into()), start.into());
     put_bytes(text, own);
-    put_bytes(text, label.as_bytes());
+    put_bytes(text, label);
     put(text, take.resource.owner.0.into());
     common.reads().filter_map(|key| read(key).1).for_each(|name| put_bytes(text, name));
     for wish in &take.wishes {

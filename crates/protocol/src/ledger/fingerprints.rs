@@ -67,7 +67,7 @@ pub fn marked_name(name: &[u8], read_height: Height) -> &[u8] {
 fn spell_page<T>(resource: &Resource, page: Page, hash: impl FnOnce(&[&[u8]]) -> T) -> T {
     let Resource { name: Name { kind, label }, owner } = resource;
     let numbers = [*kind as u32, owner.0, page.day()].map(u32::to_le_bytes);
-    hash(&[numbers.as_flattened(), label.as_str().as_bytes()])
+    hash(&[numbers.as_flattened(), label.as_bytes()])
 }
 
 impl Fingerprint {
