@@ -155,18 +155,19 @@ impl Body {
         // Transactions lie in memory in the batch's order, so that order has the fewest cache misses.
         let mut indexed = Vec::from_iter((0..).zip(&self.transactions));
         indexed.sort_by_cached_key(|(_, decided)| decided.place);
-        let claimed = cores::split(indexed.len(), CORE_TRANSACTIONS_MIN, |some| {
-            let claiming =
-                indexed[some].iter().filter(|(_, each)| matches!(each.verdict, Verdict::Claimed(_)));
-            let mut packed = Vec::with_capacity(claiming.clone().count() * USUAL_CLAIM_BYTES);
-            for (index, decided) in claiming {
-                decided.pack_claims(Position { height, index: *index }, self.stamp, &mut packed);
+        let parts = cores::split(indexed.len(), CORE_TRANSACTIONS_MIN, |some| {
+            let (own, mut rows) = (&indexed[some.clone()], Vec::with_capacity(some.len()));
+            let claiming = own.iter().filter(|(_, each)| matches!(each.verdict, Verdict::Claimed(_)));
+            let mut packed = Vec::with_capacity(claiming.count() * USUAL_CLAIM_BYTES);
+            for &(index, decided) in own {
+                decided.pack_claims(Position { height, index }, self.stamp, &mut packed);
+                Self::borrowed_rows([(index, decided)].into_iter(), height).for_each(|row| rows.push(row));
             }
-            packed
+            (rows, packed)
         });
-        let claimed = claimed.iter().flat_map(|packed| unpacked(packed));
         let mut rows = Vec::with_capacity(USUAL_ROWS * indexed.len());
-        Self::borrowed_rows(indexed.into_iter(), height).chain(claimed).for_each(|row| rows.push(row));
+        parts.iter().for_each(|(written, _)| rows.extend_from_slice(written));
+        parts.iter().flat_map(|(_, packed)| unpacked(packed)).for_each(|row| rows.push(row));
         Run::all(self.stamp.protocol, shards, height, &rows)
             .into_iter()
             .map(|run| (run.shard(), run))

@@ -1,5 +1,6 @@
 //! One block's writes to one shard, and the hash chain that a shard's runs form.
 
+use std::cmp::{Ordering, Reverse};
 use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
@@ -115,17 +116,28 @@ fn folder_hashes<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
     folders.finish()
 }
 
-/// The rows in the order of their paths. Of several with one key only one stays: the last of those with the highest
-/// position.
-fn order(rows: &[BorrowedRow], folders: &[Hash]) -> Vec<Ranked> {
+/// The rows by the starts of their paths, which keeps each folder's together.
+fn by_folder(folders: &[Hash]) -> Vec<Ranked> {
     let ranked = Vec::from_iter(folders.iter().map(|folder| start_of(&folder.0)).zip(0..));
-    let names = Vec::from_iter(rows.iter().map(|row| Key::split_bytes(row.key).1));
+    sort::by_hash(&ranked, |(start, _)| *start, |_, _| Ordering::Equal)
+}
+
+/// Puts the rows of some folders of [`by_folder`] in the order of their paths. Of several with one key only one stays: the
+/// last of those with the highest position.
+fn order(rows: &[BorrowedRow], folders: &[Hash], ranked: &[Ranked]) -> Vec<Ranked> {
     // A path ends with a zero, which no name has. So paths sort as these pairs do.
-    let path = |index: usize| (&folders[index], names[index]);
-    let age = |index: usize| (rows[index].position, index);
-    let tie_break = |a: &Ranked, b: &Ranked| path(a.1).cmp(&path(b.1)).then_with(|| age(b.1).cmp(&age(a.1)));
-    let mut order = sort::by_hash(&ranked, |(start, _)| *start, tie_break);
-    order.dedup_by(|a, b| a.0 == b.0 && path(a.1) == path(b.1));
+    let path = |index: usize| (&folders[index], Key::split_bytes(rows[index].key).1);
+    let (mut order, mut tied) = (Vec::with_capacity(ranked.len()), Vec::new());
+    for same in ranked.chunk_by(|a, b| a.0 == b.0) {
+        if let [only] = same {
+            order.push(*only);
+            continue;
+        }
+        tied.extend(same.iter().map(|&(_, index)| (path(index), Reverse((rows[index].position, index)))));
+        tied.sort_unstable();
+        tied.dedup_by_key(|(path, _)| *path);
+        order.extend(tied.drain(..).map(|(_, Reverse((_, index)))| (same[0].0, index)));
+    }
     order
 }
 
@@ -221,7 +233,7 @@ impl Run {
     pub fn under(protocol: Protocol, shard: Shard, height: Height, rows: Vec<Row>) -> Self {
         let rows = Vec::from_iter(rows.iter().map(Row::lend));
         let folders = folder_hashes(rows.iter().map(|row| row.key));
-        let order = order(&rows, &folders);
+        let order = order(&rows, &folders, &by_folder(&folders));
         let rows = Arc::new(Encoded::pick(&rows, &order));
         let paths = rows.paths_in(order.iter().map(|(_, index)| folders[*index]));
         let is_paged = rows.is_paged_under(protocol);
@@ -239,19 +251,15 @@ impl Run {
             folder_hashes(rows[some].iter().map(|row| row.key))
         });
         let folders = &cores::flatten(folders)[..];
-        let order = order(rows, folders);
+        let ranked = by_folder(folders);
         // Each core takes the runs that begin among its rows.
         let run_start = |at: usize| {
-            let shard = at.checked_sub(1).map(|last| shards.of_start(order[last].0));
-            at + order[at..].partition_point(|(start, _)| Some(shards.of_start(*start)) == shard)
+            let shard = at.checked_sub(1).map(|last| shards.of_start(ranked[last].0));
+            at + ranked[at..].partition_point(|(start, _)| Some(shards.of_start(*start)) == shard)
         };
-        cores::flatten(cores::split(order.len(), CORE_ROWS_MIN, |some| {
-            Self::hashed(
-                (protocol, shards),
-                height,
-                (rows, folders),
-                &order[run_start(some.start)..run_start(some.end)],
-            )
+        cores::flatten(cores::split(ranked.len(), CORE_ROWS_MIN, |some| {
+            let order = order(rows, folders, &ranked[run_start(some.start)..run_start(some.end)]);
+            Self::hashed((protocol, shards), height, (rows, folders), &order)
         }))
     }
 

@@ -287,26 +287,24 @@ impl State {
             };
             let outcomes = Vec::from_iter((0..).zip(included).zip(&body.transactions).map(outcome));
             let actions = List::first_of(body.actions());
-            let mut marks = written_fingerprints(&runs, included.len());
+            let (mut marks, writes_key_material) = written_fingerprints(&runs, included.len());
             marks.extend(outcomes.iter().map(|outcome| Fingerprint::of_id(&outcome.id.0.0)));
             marks.extend(amended.chain(claims::expulsion(pool.protocol(), removes_a_broker)));
             let decided = body.transactions.iter().map(|each| (each.writer, &each.transaction, each.verdict));
             marks.extend(Turns::after(self).marks(decided, |broker, transaction| {
                 Judge { parent: self, draft: None, transaction, broker, looked_up: &[] }.holders()
             }));
-            Changes {
+            let changes = Changes {
                 fingerprints: Fingerprints::new(marks).with(footprints),
                 outcomes: Outcomes::new(outcomes),
                 runs: List::first_of(runs.values().map(|run| run.summary())),
                 folds: body.folds.clone(),
                 actions,
                 charges,
-            }
+            };
+            (changes, writes_key_material)
         };
-        let has_key_material = || runs.values().flat_map(Run::keys).any(|(key, _)| Key::is_key_material(key));
-        let (changes, (coded, writes_key_material)) = cores::join(is_large, changes, || {
-            cores::join(is_large, || body.code_for(seats), has_key_material)
-        });
+        let ((changes, writes_key_material), coded) = cores::join(is_large, changes, || body.code_for(seats));
         let contents = Contents {
             body: coded.coding(),
             weight: weights.iter().sum(),
@@ -633,19 +631,21 @@ fn prefetch(some: &[&Candidate]) {
     let counts = takes().map(|take| take.wishes.len()).sum::<usize>();
     let wish = |take: &Take| {
         take.wishes.first().map_or(0, Wish::count)
-            + usize::from(take.resource.name.label.as_str().starts_with('a'))
+            + usize::from(take.resource.name.label.as_bytes().starts_with(b"a"))
     };
     std::hint::black_box((heights, counts, takes().map(wish).sum::<usize>()));
 }
 
 /// The mark of each key that a block of so many `transactions` writes in `runs`, and of each such key's folder.
-/// The rows of claims mark [only their folders](marked_name).
-fn written_fingerprints(runs: &Runs, transactions: usize) -> Vec<Fingerprint> {
+/// The rows of claims mark [only their folders](marked_name). Also says whether any of those keys is key material.
+fn written_fingerprints(runs: &Runs, transactions: usize) -> (Vec<Fingerprint>, bool) {
     let runs = Vec::from_iter(runs.values());
     let least = 1 + runs.len() * CORE_TRANSACTIONS_MIN / transactions.max(1);
-    cores::flatten(cores::split(runs.len(), least, |some| {
+    let parts = cores::split(runs.len(), least, |some| {
+        let mut has_key_material = false;
         let (mut marker, mut deletions, mut last_folder) = (Fingerprinter::default(), Vec::new(), None);
         for (key, is_deleted) in runs[some].iter().copied().flat_map(Run::keys) {
+            has_key_material |= Key::is_key_material(key);
             let folder = Key::split_bytes(key).0;
             if !is_entry(key) {
                 marker.push(key);
@@ -656,8 +656,11 @@ fn written_fingerprints(runs: &Runs, transactions: usize) -> Vec<Fingerprint> {
                 deletions.push(false);
             }
         }
-        marker.finish().zip(deletions).map(|(mark, is_deleted)| mark.with_deletion(is_deleted)).collect()
-    }))
+        let marks = marker.finish().zip(deletions).map(|(mark, is_deleted)| mark.with_deletion(is_deleted));
+        (Vec::from_iter(marks), has_key_material)
+    });
+    let (marks, found): (_, Vec<bool>) = parts.into_iter().unzip();
+    (cores::flatten(marks), found.contains(&true))
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
