@@ -30,6 +30,9 @@ pub const BATCH_OFFER_BYTES_MAX: usize = 8 << 20;
 /// Decoded transactions share buffers of about this size, each of which is filled and checked within a core's cache.
 const BUFFER_BYTES: usize = 16 << 10;
 
+/// How many offers before its own a core tries, to find the last that has the short form.
+const LOOKED_BACK: usize = 32;
+
 const OFFER: u8 = 0;
 const ABSENT: u8 = 1;
 const PAIR: u8 = 2;
@@ -256,8 +259,29 @@ fn expansion_max(bytes: usize) -> usize {
 /// The offers of `transactions`, if any of them has the short form.
 fn shortened(transactions: &[&Transaction]) -> Option<Streams<Vec<u8>>> {
     transactions.iter().find(|each| each.claims().is_some())?;
-    let (mut streams, room) = (Streams::<Vec<u8>>::default(), &mut Vec::new());
-    let short = transactions.iter().filter(|each| streams.push(each, room)).count();
+    let push_all = |streams: &mut Streams<Vec<u8>>, some: Range<usize>| {
+        let room = &mut Vec::new();
+        transactions[some].iter().filter(|each| streams.push(each, room)).count()
+    };
+    // An offer is written against the last short one. Each core looks a little way back for that, and its part is written again
+    // if it has guessed wrong. So the bytes are the same on any number of cores.
+    let parts = cores::split(transactions.len(), CORE_TRANSACTIONS_MIN, |some| {
+        let (mut before, room) = (Streams::<Vec<u8>>::default(), &mut Vec::new());
+        _ = transactions[..some.start].iter().rev().take(LOOKED_BACK).any(|each| before.push(each, room));
+        let mut own = Streams { text: Vec::new(), random: Vec::new(), ..before };
+        ((before.read_height, before.start), push_all(&mut own, some.clone()), own, some)
+    });
+    let mut parts = parts.into_iter();
+    let (_, mut short, mut streams, _) = parts.next()?;
+    for (guess, count, own, some) in parts {
+        if guess == (streams.read_height, streams.start) {
+            streams.text.extend_from_slice(&own.text);
+            streams.random.extend_from_slice(&own.random);
+            (streams.read_height, streams.start, short) = (own.read_height, own.start, short + count);
+        } else {
+            short += push_all(&mut streams, some);
+        }
+    }
     (short > 0).then_some(streams)
 }
 

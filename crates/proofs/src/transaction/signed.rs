@@ -4,6 +4,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::encoded::push_id;
 use super::path::{LEVELS_MAX, PURPOSE};
 use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
 use crate::claims::Name;
@@ -74,9 +75,30 @@ impl Admissible {
 
     /// Checks everything but the signature.
     pub fn check(federation: FederationId, transaction: Transaction) -> Result<Self, Rejected> {
-        match transaction.id(federation) {
-            id if transaction.is_for(federation) => Self::with_id(federation, id, transaction),
-            id => Err((id, BadTransaction::OtherFederation)),
+        Self::identified(federation, transaction.id(federation), transaction)
+    }
+
+    /// The same for each of `all`. Ids cost a third as much when hashed together.
+    fn check_each(
+        federation: FederationId,
+        all: Vec<Transaction>,
+    ) -> impl Iterator<Item = Result<Self, Rejected>> {
+        let mut ids = Digests::default();
+        all.iter().for_each(|each| push_id(&mut ids, federation, &each.signer(), each.offer_bytes()));
+        ids.finish()
+            .into_iter()
+            .zip(all)
+            .map(move |(id, each)| Self::identified(federation, TransactionId(id), each))
+    }
+
+    fn identified(
+        federation: FederationId,
+        id: TransactionId,
+        transaction: Transaction,
+    ) -> Result<Self, Rejected> {
+        match transaction.is_for(federation) {
+            true => Self::with_id(federation, id, transaction),
+            false => Err((id, BadTransaction::OtherFederation)),
         }
     }
 
@@ -118,14 +140,14 @@ impl Admissible {
 impl SignedTransaction {
     /// Accepts all of `transactions`, or none.
     pub fn verify_all(federation: FederationId, transactions: Vec<Transaction>) -> Option<Vec<Self>> {
-        let all = transactions.into_iter().map(|each| Admissible::check(federation, each).ok());
+        let all = Admissible::check_each(federation, transactions).map(Result::ok);
         let all = all.collect::<Option<Vec<_>>>().filter(|all| Admissible::are_signed(all.iter()))?;
         Some(all.into_iter().map(Self).collect())
     }
 
     /// Accepts or rejects each of `transactions`.
     pub fn sift(federation: FederationId, transactions: Vec<Transaction>) -> Vec<Result<Self, Rejected>> {
-        let all: Vec<_> = transactions.into_iter().map(|each| Admissible::check(federation, each)).collect();
+        let all = Vec::from_iter(Admissible::check_each(federation, transactions));
         let are_signed = Admissible::are_signed(all.iter().flatten());
         let check = |each: Admissible| match are_signed
             || each.signer().signed(&each.signed_digest(each.id), &each.signature())

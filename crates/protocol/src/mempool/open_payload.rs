@@ -63,12 +63,22 @@ pub struct OpenPayload {
     /// How many instalments have been cut off, and each broker's weight in them. That is no longer in `light`.
     pub instalments: usize,
     sent: BTreeMap<Option<BrokerId>, usize>,
+    /// The sum of `sent`, which a leader needs after every message that it gets.
+    sent_weight: usize,
 }
 
 impl Default for OpenPayload {
     fn default() -> Self {
-        let (offers, taken, heavy, instalments, sent) = Default::default();
-        Self { offers, taken, light: fair::Queue::new(BLOCK_WEIGHT_MAX), heavy, instalments, sent }
+        let (offers, taken, heavy, instalments, sent, sent_weight) = Default::default();
+        Self {
+            offers,
+            taken,
+            light: fair::Queue::new(BLOCK_WEIGHT_MAX),
+            heavy,
+            instalments,
+            sent,
+            sent_weight,
+        }
     }
 }
 
@@ -99,7 +109,7 @@ impl OpenPayload {
 
     pub fn weight(&self) -> usize {
         self.light.weight()
-            + self.sent_weight()
+            + self.sent_weight
             + self.heavy.values().flatten().map(|(_, weight)| weight).sum::<usize>()
     }
 
@@ -190,14 +200,14 @@ impl OpenPayload {
         }
         let due = |batcher| limits.payload * pool.batcher_stake(batcher) / pool.batchers_by_stake().len();
         let earned: usize = self.offers.iter().map(|(batcher, offer)| offer.checked.min(due(*batcher))).sum();
-        let sent_max = self.sent_weight() + INSTALMENT_WEIGHT + LIGHT_WEIGHT_MAX;
+        let sent_max = self.sent_weight + INSTALMENT_WEIGHT + LIGHT_WEIGHT_MAX;
         let leaves_room = |(_, weight): &(_, usize)| has_room_for_heavy(sent_max, *weight, limits);
         earned >= with_it && self.has_honest_part(pool) && self.heavy.values().flatten().all(leaves_room) && {
             let brokers = self.sent.keys().copied().chain([self.heaviest()]);
             let (own, heaviest) =
                 brokers.map(|broker| (self.weight_of(broker), broker)).max().unwrap_or_default();
             let strangers = heaviest.map_or(0, |_| self.weight_of(None));
-            own <= limits.one_broker.max(self.light.weight() + self.sent_weight() - own - strangers)
+            own <= limits.one_broker.max(self.light.weight() + self.sent_weight - own - strangers)
         }
     }
 
@@ -212,15 +222,12 @@ impl OpenPayload {
             ids.insert(item);
         }
         self.instalments += 1;
+        self.sent_weight += total;
         let checked = self.offers.values().flat_map(|offer| offer.parts.values()).flatten();
         checked
             .filter(|(_, id)| ids.contains(id))
             .filter_map(|(_, id)| self.taken.get_mut(id)?.take())
             .collect()
-    }
-
-    fn sent_weight(&self) -> usize {
-        self.sent.values().sum()
     }
 
     /// A broker's light weight, with what has been sent.
@@ -258,7 +265,7 @@ impl OpenPayload {
         heavy.sort_unstable();
         let first_heavy = heavy.first().map_or(0, |(.., weight)| *weight);
 
-        let (heaviest, sent) = (self.heaviest(), self.sent_weight());
+        let (heaviest, sent) = (self.heaviest(), self.sent_weight);
         let (own, strangers) = (self.weight_of(heaviest), heaviest.map_or(0, |_| self.weight_of(None)));
         let (runner_up, light) = (self.runner_up(heaviest), &mut self.light);
         let sent_by = |broker| self.sent.get(&broker).copied().unwrap_or(0);
