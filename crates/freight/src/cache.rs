@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// When the entries in its newer half weigh `HALF`, it drops the older half. An entry weighs 1 unless it is [weighed](Self::weigh).
 pub struct Cache<K, V, const HALF: usize>(Mutex<Halves<K, V>>);
@@ -21,23 +21,28 @@ impl<K, V, const HALF: usize> Default for Cache<K, V, HALF> {
 }
 
 impl<K: Eq + Hash, V> Halves<K, V> {
-    fn insert(&mut self, key: K, (value, weight): (V, usize), half: usize) {
-        if self.newer_weight >= half {
-            (self.older, self.newer_weight) = (std::mem::take(&mut self.newer), 0);
-        }
-        let replaced = self.newer.insert(key, (value, weight)).map_or(0, |(_, weight)| weight);
-        self.newer_weight = self.newer_weight + weight - replaced;
+    /// Unlocks `halves` before it frees the older half. That takes milliseconds, for which every other request would wait.
+    fn insert(mut halves: MutexGuard<Self>, key: K, (value, weight): (V, usize), half: usize) {
+        let Self { newer, newer_weight, older } = &mut *halves;
+        let dropped = (*newer_weight >= half).then(|| {
+            *newer_weight = 0;
+            std::mem::replace(older, std::mem::take(newer))
+        });
+        let replaced = newer.insert(key, (value, weight)).map_or(0, |(_, weight)| weight);
+        *newer_weight = *newer_weight + weight - replaced;
+        drop(halves);
+        drop(dropped);
     }
 }
 
 impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
     pub fn get(&self, key: &K) -> Option<V> {
-        let halves = &mut *self.0.lock();
+        let mut halves = self.0.lock();
         if let Some((value, _)) = halves.newer.get(key) {
             return Some(value.clone());
         }
         let (key, older) = halves.older.remove_entry(key)?;
-        halves.insert(key, older.clone(), HALF);
+        Halves::insert(halves, key, older.clone(), HALF);
         Some(older.0)
     }
 
@@ -50,7 +55,7 @@ impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
     }
 
     pub fn put(&self, key: K, value: V) {
-        self.0.lock().insert(key, (value, 1), HALF);
+        Halves::insert(self.0.lock(), key, (value, 1), HALF);
     }
 
     /// The value of `key`, or else a new one, which all callers then share. It weighs from now on what `weight` says.
@@ -58,10 +63,10 @@ impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
     where
         V: Default,
     {
-        let halves = &mut *self.0.lock();
+        let mut halves = self.0.lock();
         let newer = halves.newer.remove(&key).inspect(|(_, weight)| halves.newer_weight -= weight);
         let (value, _) = newer.or_else(|| halves.older.remove(&key)).unwrap_or_default();
-        halves.insert(key, (value.clone(), weight(&value)), HALF);
+        Halves::insert(halves, key, (value.clone(), weight(&value)), HALF);
         value
     }
 }

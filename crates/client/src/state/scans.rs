@@ -47,7 +47,7 @@ impl ScanCache {
             *kept = height.max(*kept);
             return;
         }
-        let (bytes, halves) = (Self::bytes(rows), &mut *self.halves.lock());
+        let (bytes, mut halves) = (Self::bytes(rows), self.halves.lock());
         if bytes > Self::HALF_BYTES_MAX / 4
             || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height)
         {
@@ -56,7 +56,11 @@ impl ScanCache {
         let replaced = halves.newer.insert(range.clone(), (height, rows.clone()));
         halves.newer_bytes = halves.newer_bytes + bytes - replaced.map_or(0, |(_, rows)| Self::bytes(&rows));
         if halves.newer_bytes > Self::HALF_BYTES_MAX {
-            *halves = Halves { older: std::mem::take(&mut halves.newer), ..Halves::default() };
+            let next = Halves { older: std::mem::take(&mut halves.newer), ..Halves::default() };
+            let dropped = std::mem::replace(&mut *halves, next);
+            // Freeing so many rows takes milliseconds, for which every other read would wait.
+            drop(halves);
+            drop(dropped);
         }
     }
 }
