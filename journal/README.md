@@ -44,6 +44,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [an-owners-move](decisions/an-owners-move.md) | How an owner moves a visitor, and how a mark frees a door |
 | [dense-forms](decisions/dense-forms.md) | Proofs, folds and batches without what the reader can work out, and fetching only what has changed |
 | [a-leaner-booking](measurements/a-leaner-booking.md) | A fifth less CPU a booking, and why 15,000 a second on 12 cores is still missed |
+| [a-bookings-cost-and-its-floor](measurements/a-bookings-cost-and-its-floor.md) | A profile at 15,000 a second, its roofline, and jobs whose own thread works on their parts |
 | [a-shorter-path](decisions/a-shorter-path.md) | When a leader asks for a read index, and why clients and members prefer near peers |
 | [instalments](decisions/instalments.md) | Sending a payload while it fills, against sealing later |
 | [a-members-limit-with-instalments](measurements/a-members-limit-with-instalments.md) | Members with machines of their own stop at 23,500 to 28,300 bookings a second, and deciding is why |
