@@ -16,7 +16,7 @@ pub trait Cores: Send + Sync {
     /// How many parts are worth running at once.
     fn count(&self) -> usize;
 
-    /// Calls `task` on this thread, and so many `more` times on others. Returns when every call has.
+    /// Calls `task` on this thread, and up to so many `more` times on others that are free. Returns when every call has.
     fn run(&self, more: usize, task: Task);
 }
 
@@ -37,7 +37,7 @@ fn lent() -> Option<Arc<dyn Cores>> {
 }
 
 /// The result of each of `inputs`, in order. The job's own thread goes through them, and other threads take what it has not
-/// reached when they get a core. So on a busy machine no part waits for a thread that is late.
+/// reached when they get a core. So no part waits for a thread that is late, though the job still waits for that thread to report.
 fn share<I: Send, T: Send>(cores: &Arc<dyn Cores>, inputs: Vec<I>, work: impl Fn(I) -> T + Sync) -> Vec<T> {
     let parts = Vec::from_iter(inputs.into_iter().map(|input| Mutex::new((Some(input), None))));
     let next = AtomicUsize::new(0);
