@@ -183,6 +183,37 @@ fn a_round_that_follows_a_long_one_at_once_costs_one_index() {
     });
 }
 
+/// A block is notarized about 135 ms after its proposal, which leaves the next leader less than the 80 ms that it waits between
+/// two indexes of 200 members. A reader is always waiting.
+#[test]
+fn a_leader_of_a_large_committee_asks_for_a_last_index_just_ahead_of_its_proposal() {
+    play(even(200, Protocol::NEWEST), async |sim| {
+        reach(sim, 12).await;
+        sim.with(|world| world.outside.network.distances = (0..200).map(|at| (at, 44)).collect());
+        let asked = Rc::new(RefCell::new(BTreeMap::<Round, Vec<Time>>::new()));
+        let (seen, client) = (asked.clone(), sim.connect(0, PATIENCE));
+        set_tap(sim, move |_, message| {
+            let Message::Seat(SeatMessage::WantIndex(statement)) = message else { return None };
+            seen.borrow_mut().entry(statement.round).or_default().push(statement.date);
+            None
+        });
+        let others = [1, 2, 3].map(|place| sim.connect(place, PATIENCE));
+        let read = async |nth: u64| {
+            sleep(Duration::from_millis(20 * nth)).await;
+            others.get(nth as usize % 4).unwrap_or(&client).fresh_height().await.expect("the log is up");
+        };
+        beside_a_writer(sim, async { _ = futures::future::join_all((0..250).map(read)).await }).await;
+        let gaps =
+            |dates: Vec<Time>| Vec::from_iter(dates.windows(2).map(|two| two[1].since(two[0]).as_millis()));
+        let rounds = Vec::from_iter(asked.take().into_values().skip(5).map(gaps));
+        let are_cut_short = rounds.iter().filter(|gaps| matches!(gaps[..], [50..80])).count();
+        assert!(
+            2 * are_cut_short > rounds.len() && rounds.concat().iter().all(|gap| *gap >= 50),
+            "{rounds:?}"
+        );
+    });
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Failure {
     /// No seat hears of any index, so the log is as if it had none.
