@@ -45,6 +45,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [dense-forms](decisions/dense-forms.md) | Proofs, folds and batches without what the reader can work out, and fetching only what has changed |
 | [a-leaner-booking](measurements/a-leaner-booking.md) | A fifth less CPU a booking, and why 15,000 a second on 12 cores is still missed |
 | [a-shorter-path](decisions/a-shorter-path.md) | When a leader asks for a read index, and why clients and members prefer near peers |
+| [a-last-index](decisions/a-last-index.md) | What 600 peers spend on BLS by role, an index just ahead of the proposal, and why seals and reads did not move |
 | [instalments](decisions/instalments.md) | Sending a payload while it fills, against sealing later |
 | [a-members-limit-with-instalments](measurements/a-members-limit-with-instalments.md) | Members with machines of their own stop at 23,500 to 28,300 bookings a second, and deciding is why |
 | [kept-dates](decisions/kept-dates.md) | Deciding ahead in uneven rounds, granting pages apart, a second job for a leader, and why seals and terms did not change |
