@@ -191,16 +191,15 @@ fn a_leader_of_a_large_committee_asks_for_a_last_index_just_ahead_of_its_proposa
         reach(sim, 12).await;
         sim.with(|world| world.outside.network.distances = (0..200).map(|at| (at, 44)).collect());
         let asked = Rc::new(RefCell::new(BTreeMap::<Round, Vec<Time>>::new()));
-        let (seen, client) = (asked.clone(), sim.connect(0, PATIENCE));
+        let (seen, clients) = (asked.clone(), [0, 2, 3].map(|office| sim.connect(office, PATIENCE)));
         set_tap(sim, move |_, message| {
             let Message::Seat(SeatMessage::WantIndex(statement)) = message else { return None };
             seen.borrow_mut().entry(statement.round).or_default().push(statement.date);
             None
         });
-        let others = [1, 2, 3].map(|place| sim.connect(place, PATIENCE));
         let read = async |nth: u64| {
             sleep(Duration::from_millis(20 * nth)).await;
-            others.get(nth as usize % 4).unwrap_or(&client).fresh_height().await.expect("the log is up");
+            clients[nth as usize % clients.len()].fresh_height().await.expect("the log is up");
         };
         beside_a_writer(sim, async { _ = futures::future::join_all((0..250).map(read)).await }).await;
         let gaps =
