@@ -183,8 +183,7 @@ fn a_round_that_follows_a_long_one_at_once_costs_one_index() {
     });
 }
 
-/// A block is notarized about 135 ms after its proposal, which leaves the next leader less than the 80 ms that it waits between
-/// two indexes of 200 members. A reader is always waiting.
+/// A leader of 200 members otherwise waits 80 ms between two indexes. A reader is always waiting.
 #[test]
 fn a_leader_of_a_large_committee_asks_for_a_last_index_just_ahead_of_its_proposal() {
     play(even(200, Protocol::NEWEST), async |sim| {
@@ -202,14 +201,14 @@ fn a_leader_of_a_large_committee_asks_for_a_last_index_just_ahead_of_its_proposa
             clients[nth as usize % clients.len()].fresh_height().await.expect("the log is up");
         };
         beside_a_writer(sim, async { _ = futures::future::join_all((0..250).map(read)).await }).await;
-        let gaps =
-            |dates: Vec<Time>| Vec::from_iter(dates.windows(2).map(|two| two[1].since(two[0]).as_millis()));
-        let rounds = Vec::from_iter(asked.take().into_values().skip(5).map(gaps));
-        let are_cut_short = rounds.iter().filter(|gaps| matches!(gaps[..], [50..80])).count();
-        assert!(
-            2 * are_cut_short > rounds.len() && rounds.concat().iter().all(|gap| *gap >= 50),
-            "{rounds:?}"
-        );
+        let mut cut_short = 0;
+        for dates in asked.take().into_values() {
+            let gaps = Vec::from_iter(dates.windows(2).map(|two| two[1].since(two[0]).as_millis()));
+            let Some((last, earlier)) = gaps.split_last() else { continue };
+            assert!(*last >= 50 && earlier.iter().all(|gap| *gap >= 80), "{gaps:?}");
+            cut_short += usize::from(*last < 80);
+        }
+        assert!(cut_short > 0);
     });
 }
 
