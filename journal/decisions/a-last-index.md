@@ -48,8 +48,8 @@ The wait has a floor too. The path's hops and work take about 465 ms there. A bo
 A leader of 200 members asks for an index as its round begins, and [again after 80 ms](a-shorter-path.md#the-index). Once a block takes over 120 ms to be notarized, the proposal comes first, and the round has one index.
 A nonce then waits 100 ms for it on average, and not 50. That may be why freshness [rose from 244 to 300 ms and more](../measurements/the-peak-at-full-size.md#each-rate) at 15,000 a second, while rounds kept their pace.
 
-**So a leader asks once more just ahead of its proposal, if it last asked 50 ms ago or more.** Nothing changes for a committee of up to 125 members, nor for seats.
-The price is one more index in the rounds that this applies to, which is about 4% of what 600 peers spend on a block, by arithmetic.
+**So a leader asks once more just ahead of its proposal, if it last asked 50 ms ago or more.** Seats' rules are as they were. A committee of up to 125 members asks every 50 ms anyway, and so has another index only if a root comes while its proposal is overdue.
+The price is one more index in the rounds that this applies to, which is about 4% of what 600 peers spend on a block, by arithmetic. A lying batcher can have it asked for in each such round.
 
 ## What each option gave
 
