@@ -183,6 +183,35 @@ fn a_round_that_follows_a_long_one_at_once_costs_one_index() {
     });
 }
 
+/// A leader of 200 members otherwise waits 80 ms between two indexes. A reader is always waiting.
+#[test]
+fn a_leader_of_a_large_committee_asks_for_a_last_index_just_ahead_of_its_proposal() {
+    play(even(200, Protocol::NEWEST), async |sim| {
+        reach(sim, 12).await;
+        sim.with(|world| world.outside.network.distances = (0..200).map(|at| (at, 44)).collect());
+        let asked = Rc::new(RefCell::new(BTreeMap::<Round, Vec<Time>>::new()));
+        let (seen, clients) = (asked.clone(), [0, 2, 3].map(|office| sim.connect(office, PATIENCE)));
+        set_tap(sim, move |_, message| {
+            let Message::Seat(SeatMessage::WantIndex(statement)) = message else { return None };
+            seen.borrow_mut().entry(statement.round).or_default().push(statement.date);
+            None
+        });
+        let read = async |nth: u64| {
+            sleep(Duration::from_millis(20 * nth)).await;
+            clients[nth as usize % clients.len()].fresh_height().await.expect("the log is up");
+        };
+        beside_a_writer(sim, async { _ = futures::future::join_all((0..250).map(read)).await }).await;
+        let mut cut_short = 0;
+        for dates in asked.take().into_values() {
+            let gaps = Vec::from_iter(dates.windows(2).map(|two| two[1].since(two[0]).as_millis()));
+            let Some((last, earlier)) = gaps.split_last() else { continue };
+            assert!(*last >= 50 && earlier.iter().all(|gap| *gap >= 80), "{gaps:?}");
+            cut_short += usize::from(*last < 80);
+        }
+        assert!(cut_short > 0);
+    });
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Failure {
     /// No seat hears of any index, so the log is as if it had none.
