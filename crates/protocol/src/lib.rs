@@ -37,3 +37,15 @@ pub mod wire;
 pub use node::{Effect, Effects, Node};
 pub use storage::{Stored, VoteChecker};
 pub use wire::Message;
+
+pub fn sw(n: usize) -> u32 {
+    static V: std::sync::LazyLock<Vec<Vec<u32>>> = std::sync::LazyLock::new(|| {
+        std::env::var("SW")
+            .unwrap_or_default()
+            .split(';')
+            .map(|m| m.split(',').filter_map(|x| x.parse().ok()).collect())
+            .collect()
+    });
+    let secs = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs() as usize;
+    V[secs / 3 % V.len()].get(n).copied().unwrap_or(0)
+}

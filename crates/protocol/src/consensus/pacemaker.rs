@@ -61,6 +61,8 @@ pub struct Filling {
     /// When batchers with over a third of their stake had sent a part. One of those is honest, and so the last payload
     /// had been sealed.
     pub opened_at: Option<Tick>,
+    /// From 1, if seats will decide it in no time, down to 0, if that will take them long.
+    pub lightness: f64,
 }
 
 /// How far a seat has got with its round.
@@ -270,10 +272,22 @@ impl Pacemaker {
         (first_part + pace * 9 / 8).max((opened + pace).minus(self.hop()))
     }
 
+    fn seal_delay(&self, lightness: f64) -> Duration {
+        let spare = BLOCK_GAP.saturating_sub(self.notarizing.usual);
+        match crate::sw(0) {
+            0 => Duration::ZERO,
+            1 => self.hop().mul_f64(lightness).min(spare),
+            2 => (self.hop() + self.spreading.usual / 2).mul_f64(lightness).min(spare),
+            4 => (self.hop() / 2).mul_f64(lightness).min(spare),
+            _ => self.lead().mul_f64(lightness).min(spare),
+        }
+    }
+
     /// When a leader seals that payload. The other batchers get a moment to follow the first. A leader with no part
     /// waits until its own round, and a little into that.
     pub fn seal_at(&self, round: Timing, ahead: u32, filling: Filling) -> Option<Tick> {
         let filled = filling.first_part_at.zip(self.best_seal(round, ahead)).map(|(first, best)| {
+            let best = best + self.seal_delay(filling.lightness);
             let full = filling.opened_at.map_or(best, |opened| self.full_at(first, opened));
             best.min(full).max(first + self.hop())
         });

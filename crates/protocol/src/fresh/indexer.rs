@@ -31,6 +31,8 @@ const ASKED_MAX: usize = 4;
 pub struct Indexer {
     /// The last round that we asked about, and when we may ask about it again.
     last: (Round, Tick),
+    last_at: Tick,
+    is_over: bool,
     asked: VecDeque<Asked>,
 }
 
@@ -74,14 +76,30 @@ impl Indexer {
         let (pool, round, timing) = (schedule.pool(), schedule.round(), schedule.timing);
         self.asked.retain(|each| each.statement.round >= round);
         let is_first = self.last.0 < round;
-        let is_useful = follows_a_block(schedule) && (cx.now.tick < timing.due || is_first && timing.is_busy);
+        let is_last = crate::sw(1) > 0
+            && !is_first
+            && !self.is_over
+            && timing.is_busy
+            && cx.now.tick >= timing.due
+            && timing.due >= self.last_at + ms(crate::sw(1).into());
+        let is_useful =
+            follows_a_block(schedule) && (cx.now.tick < timing.due || is_first && timing.is_busy || is_last);
         let is_wanted = is_useful && gathered.wants_index(round) && self.asked.len() < ASKED_MAX;
-        (is_wanted && (is_first || cx.is_time(self.last.1))).then_some(())?;
+        (is_wanted && (is_first || is_last || cx.is_time(self.last.1))).then_some(())?;
 
         let (committee, joined) = (schedule.committee.clone(), gathered.take_for_index(pool.epoch(), round));
         let statement = Unvoted { epoch: pool.epoch(), round, date: cx.now.wall, root: joined.root };
         let members = committee.members();
-        self.last = (round, cx.now.tick + INDEX_GAP.max(GAP_A_MEMBER * members.len() as u32));
+        self.last = (
+            round,
+            cx.now.tick
+                + if crate::sw(2) > 0 {
+                    ms(crate::sw(2).into())
+                } else {
+                    INDEX_GAP.max(GAP_A_MEMBER * members.len() as u32)
+                },
+        );
+        (self.last_at, self.is_over) = (cx.now.tick, cx.now.tick >= timing.due);
         let heeded = members.into_iter().filter(|member| !shunned.contains(member));
         cx.out.send_all(heeded.map(|member| pool.key(member)), SeatMessage::WantIndex(statement));
         self.asked.push_back(Asked { statement, committee, joined, tally: Tally::default() });

@@ -168,8 +168,10 @@ impl Open {
     /// Only a heavy payload is sealed early for having been open long. A light one would not make its own round much longer by
     /// growing, and while rounds are uneven for another reason, early seals would run three rounds ahead.
     fn for_sealing(&mut self, now: Tick, pool: &Pool, cap: usize) -> Filling {
-        let (filling, is_heavy) = (self.filling(now, pool), self.draft.weight() >= HEAVY_WEIGHT.min(cap / 4));
-        Filling { opened_at: filling.opened_at.filter(|_| is_heavy), ..filling }
+        let (filling, weight, heavy) =
+            (self.filling(now, pool), self.draft.weight(), HEAVY_WEIGHT.min(cap / 4));
+        let lightness = heavy.saturating_sub(weight) as f64 / heavy.max(1) as f64;
+        Filling { opened_at: filling.opened_at.filter(|_| weight >= heavy), lightness, ..filling }
     }
 
     fn add(&mut self, now: Tick, source: Source, candidate: Candidate) {
