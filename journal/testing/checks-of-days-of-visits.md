@@ -42,7 +42,7 @@ Times are of that busy machine, with four to six parts sharing the six cores. CP
 | `calm-side-by-side`, `dock-side-by-side` | 5161, 3439 | 187, 672 | 213, 795 | passed |
 | `torture-gateways` | 2428 | 238 | 204 | passed |
 | `torture-churn` | 8158 | 433 | 551 | **failed twice** before its load. Passed once other programs were paused for its start |
-| `torture-destroy` | 1890 | | | **failed twice** before its load. A third run had not ended |
+| `torture-destroy` | 1890 | 481 | 1,249 | **failed twice** before its load. Passed with fewer parts beside it |
 | the six of `slow-links` | | 13 to 138 | 5 to 46 | passed |
 
 Three of those four failures of `torture` were that 64 first snapshots took over its 180 s, and in the other a load could not reach the federation in time.
