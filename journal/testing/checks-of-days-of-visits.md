@@ -12,10 +12,10 @@ A checker who wrote none of the code read the rules of those features, and ran r
 | 1 | **A stop had two doors,** once the owner had taken back the mark of a visit that the stop had left behind | Taking the mark back released the claim whose note said that the visit was replaced | reading | `replaced_visit_comes_back` |
 | 2 | **A sync undid an owner's second move** | A record that follows the first move writes nothing, so its next sync looked like a new wish | reading | `sync_after_two_moves` |
 | 3 | A sync said that the owner had moved a visit which its holder had extended | It took any difference for the owner's | reading | the same |
-| 4 | An owner's move changed `due_at` in earlier revisions | It was worked out only if the appointment had ever had a link | `days_of_visits` | `fields_of_a_moved_visit` |
+| 4 | An owner's move changed `due_at` in earlier revisions | It was worked out only if the appointment had ever had a link | `days_of_visits` | `moved_visits_fields` |
 | 5 | The answer to a holder's move to the same place lacked `moved_by_owner`, which the log kept | The answer is built apart from the replay | `days_of_visits`, `motion` | the same |
 | 6 | **A modified owner could take a booking out of every list,** by a gift that was its holder's hold and then lapsed | Readers did not compare a gift's hold with the appointment's | reading, and never run | none: `rogue` cannot give |
-| 7 | A facility's day said that an honest booking broke the daily limit | Booking left out a visit that the owner had moved within the day, and the day counted it | `days_of_visits` | `fields_of_a_moved_visit` |
+| 7 | A facility's day said that an honest booking broke the daily limit | Booking left out a visit that the owner had moved within the day, and the day counted it | `days_of_visits` | `moved_visits_fields` |
 | 8 | **A gateway that was cut off before its first call of freight's, or its first keyed write, answered one such call in 30 s** | Callers took turns at opening freight, each with a whole patience | the old case `keyed_repeat_when_cut_off` | `first_calls_take_turns` |
 
 Each case failed before its fix. Those of 1 to 5 and 7 pass after it, as do `motion` on a new seed and the seed of `days_of_visits` that had shown 7. The fix of 8 was not run here.
