@@ -61,9 +61,19 @@ The shares are of two profiles at 2,200 a second each on six cores, with about 2
 
 Bold results are worse. Blocks of the second run were too small to be split.
 
+`budgets 8000 1024 3 32 THREADS 1` also ran side by side, in the tests' build, once each. Figures are µs by the clock for each booking, before and after.
+
+| | deciding | decoding and deciding | a leader's encoding |
+| --- | --- | --- | --- |
+| one thread, on two cores for both | 15.7; 14.3 | 19.3; 17.9 | 2.43; 2.35 |
+| four threads, on six cores for both, beside tests | 9.1; 7.0 | 11.4; 9.2 | 2.48; 1.63 |
+| four threads, on four cores for both | 14.5; 13.9 | 17.6; 17.1 | 2.27; **2.58** |
+
+**One change came after all of these runs, and was not timed.** A review by reading found that a job waited for tasks that queued behind a helper's other work, though it had done their parts itself. A job now hands parts only to helpers that are free.
+
 ## What gained nothing
 
-These ran in turn at 15,000 a second, among runs of 746 to 821 µs without them. So only a gain of over a tenth could have shown.
+These ran in turn at 15,000 a second, among runs of 729 to 821 µs without them. So only a gain of over a tenth could have shown.
 
 - **Keeping each request on one thread**, by three runtimes of one thread each: 803 µs. We guessed that memory freed by another thread was the largest waste. It would also let one long replay hold up a third of all requests.
 - **A lower priority for the gateway's and keepers' threads**, by 4: 770 and 834 µs. Seal to notarized was 96 and 86 ms, against 108 and 93 nearby, but the p99 was 2.8 and 4.0 s. It may suit machines that have idle cores, which these had not.
