@@ -16,7 +16,6 @@ Summary = Callable[[], Figures]
 
 # Waits must be normal this long after an overload or a stall.
 RECOVERY_SECONDS = 5
-OVERLOAD_FACTOR = 3
 # The load before and after an overload, as a share of capacity.
 USUAL_SHARE = 0.5
 COLD_GATEWAYS_MAX = 50
@@ -93,7 +92,7 @@ def overload(scene: Scene, args: argparse.Namespace, capacity: float) -> Summary
     usual, start, end, recovered, last = spans(args)
     ops, middle = scene.offer(USUAL_SHARE * capacity, 0, last), (start + end) / 2
     warm_up(scene, ops, scene.brokers, usual)
-    ops += scene.offer((OVERLOAD_FACTOR - USUAL_SHARE) * capacity, start, end)
+    ops += scene.offer((args.times - USUAL_SHARE) * capacity, start, end)
     scene.count_at(start, middle, end)
 
     def megabytes_by_role(census: Census) -> Figures:
@@ -107,6 +106,7 @@ def overload(scene: Scene, args: argparse.Namespace, capacity: float) -> Summary
         admitted = [each for each in during if each["result"] in SERVED and len(each["attempts"]) == 1]
         refused = [each for each in during if each["result"] not in SERVED or len(each["attempts"]) > 1]
         refusals_ms = [(each["attempts"][0]["end_us"] - each["due_us"]) / 1000 for each in refused if each["attempts"]]
+        lateness_ms = [(each["attempts"][0]["start_us"] - each["due_us"]) / 1000 for each in during if each["attempts"]]
         return {
             "booked_per_s": booked,
             "booked_against_capacity": ratio(booked, capacity),
@@ -115,6 +115,8 @@ def overload(scene: Scene, args: argparse.Namespace, capacity: float) -> Summary
             "served_when_repeated": waits([each for each in refused if each["result"] in SERVED]),
             "repeated_calls": sum(len(each["attempts"][1:]) for each in refused),
             "refusals": {"count": len(refused)} | percentiles(refusals_ms),
+            # A late driver offers the surge later and lower than the trace has it, and its lateness is in every wait.
+            "driver_lateness": percentiles(lateness_ms),
             "mb_at_start_middle_end": [round(sum(each.megabytes.values())) for each in scene.censuses.values()],
             "mb_by_role_at_start_middle_end": [megabytes_by_role(each) for each in scene.censuses.values()],
             "before": waits(scene.due(ops, usual, calm_until(usual, start))),

@@ -25,8 +25,6 @@ const RETURN_SHARE: f64 = 0.25;
 const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
-/// No caller waits longer than an overload of this age has lasted. An overload twice as old may ask for four times as long.
-const BURST: Duration = Duration::from_secs(2);
 /// An overload is over once nothing has been refused for this long.
 const OVER_AFTER: Duration = Duration::from_secs(10);
 const RATE_SPAN: Duration = Duration::from_secs(4);
@@ -184,12 +182,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
     }
 
-    pub fn close_waitlist(&mut self) {
-        self.waitlist.close();
-    }
-
     /// Notes that an operation which could have had a place on the waitlist is refused.
-    pub fn shorten_waitlist(&mut self) {
+    pub fn note_overflow(&mut self) {
         self.waitlist.note_refusal(self.now - self.backlog_since);
     }
 
@@ -215,8 +209,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         Some(waker)
     }
 
-    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it. A
-    /// [`BURST`] is soon over, so its callers come back sooner.
+    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it, so
+    /// that they bring no second overload. Only those of an overload's first second come back together, in case it is a burst.
     pub fn refuse(&mut self, tenant: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
@@ -225,11 +219,12 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.tenants.get_mut(&tenant).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = self.best_rate.at(now, BEST_RATE_SPAN).max(self.limit.window / 2.0);
-        let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
-        let lasted = (now - self.overloaded_since).min(RETRY_AFTER_MAX);
-        let retry_after = (self.returns_until - now)
-            .min(lasted.mul_f64(lasted.div_duration_f64(BURST)))
-            .clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
+        let lasted = now - self.overloaded_since;
+        let turn = if lasted < RETRY_AFTER_MIN { now } else { self.returns_until };
+        let retry_after = (turn - now).clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
+        // A quiet client's rate says little. So early on, each caller's wait is at most twice the last one's.
+        let gap_max = retry_after.max(lasted).min(RETURN_GAP_MAX);
+        let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(gap_max.as_secs_f64()));
         self.returns_until = now + retry_after + gap;
         retry_after
     }
@@ -300,9 +295,39 @@ mod tests {
             controller.advance(start + Duration::from_secs(second));
             (0..callers).map(|_| controller.refuse(0).as_secs()).max().unwrap()
         };
-        assert!((0..400).all(|second| longest_at(second, 100) == (second * second / 2).clamp(1, 300)));
+        // With that window, one caller a second is asked back.
+        assert!((0..400).all(|second| longest_at(second, 100) == (99 * second + 1).min(300)));
         assert_eq!(longest_at(420, 100), 1, "a new burst");
         assert!((1..20).all(|nth| longest_at(420 + 3 * nth, 1) == 1), "no one is ahead of these");
+    }
+
+    /// Nothing has ended yet, and the servers admit nothing, so the client knows no rate.
+    #[test]
+    fn a_new_clients_three_callers_are_asked_back_within_seconds_though_refused_twice() {
+        let start = Instant::now();
+        let mut controller = limited_to(0.0, start);
+        controller.arrive(0);
+        let waits = [0, 2].map(|second| {
+            controller.advance(start + Duration::from_secs(second));
+            [(); 3].map(|()| controller.refuse(0).as_secs())
+        });
+        assert_eq!(waits, [[1, 1, 1], [1, 3, 6]]);
+    }
+
+    /// For 6 s, 20 operations end in each second and 80 are refused.
+    #[test]
+    fn the_callers_of_a_short_surge_come_back_at_under_a_third_of_capacity() {
+        let start = Instant::now();
+        let (mut controller, mut returns) = (limited_to(40.0, start), [0; 400]);
+        controller.arrive(0);
+        for tick in 0..120 {
+            let now = Duration::from_millis(50 * tick);
+            controller.advance(start + now);
+            controller.arrive(0);
+            controller.leave(0, true);
+            (0..4).for_each(|_| returns[(now + controller.refuse(0)).as_secs() as usize] += 1);
+        }
+        assert!(returns[2..].iter().all(|count| *count <= 6), "{returns:?}");
     }
 
     #[test]

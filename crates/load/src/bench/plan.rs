@@ -29,6 +29,8 @@ pub struct Plan {
 pub struct Survey {
     /// How many operations each has.
     pub brokers: BTreeMap<u32, u64>,
+    /// How many operations are due in each second.
+    seconds: BTreeMap<u64, u64>,
     /// When the last operation of any part is due.
     pub last_ms: u64,
     /// The bookings that are later released or replaced, and how often. Only these need be remembered.
@@ -38,6 +40,12 @@ pub struct Survey {
 impl Survey {
     pub fn ops_a_second(&self) -> u64 {
         self.brokers.values().sum::<u64>() * 1000 / self.last_ms.max(1000)
+    }
+
+    /// How many calls the busiest second may bring. What exceeds the mean is likely to be refused and repeated, so counts twice.
+    pub fn calls_a_second_max(&self) -> u64 {
+        let peak = self.seconds.values().copied().max().unwrap_or(0);
+        peak + peak.saturating_sub(self.ops_a_second())
     }
 
     /// Which of `count` clients each broker uses, so that they are about as busy as each other.
@@ -77,13 +85,15 @@ impl Plan {
             survey.last_ms = survey.last_ms.max(op.at_ms);
             if part.holds(op.broker) {
                 *survey.brokers.entry(op.broker).or_default() += 1;
+                *survey.seconds.entry(op.at_ms / 1000).or_default() += 1;
                 op.ask.follows().inspect(|&id| *survey.wanted.entry(id).or_default() += 1);
             }
             Ok(())
         })?;
         let mut survey = Survey::default();
-        for Survey { brokers, last_ms, wanted } in surveys {
+        for Survey { brokers, seconds, last_ms, wanted } in surveys {
             brokers.into_iter().for_each(|(broker, ops)| *survey.brokers.entry(broker).or_default() += ops);
+            seconds.into_iter().for_each(|(second, ops)| *survey.seconds.entry(second).or_default() += ops);
             survey.last_ms = survey.last_ms.max(last_ms);
             wanted.into_iter().for_each(|(id, times)| *survey.wanted.entry(id).or_default() += times);
         }
@@ -112,5 +122,20 @@ impl Plan {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_surge_counts_by_its_own_rate_and_its_repeats_and_a_steady_load_by_its_mean() {
+        let calls_max = |rates: &[u64]| {
+            let (brokers, seconds) = ([(0, rates.iter().sum())].into(), (0..).zip(rates.to_vec()).collect());
+            let last_ms = 1000 * rates.len() as u64;
+            Survey { brokers, seconds, last_ms, ..Survey::default() }.calls_a_second_max()
+        };
+        assert_eq!([calls_max(&[1000; 4]), calls_max(&[1000, 9000, 1000, 1000])], [1000, 15_000]);
     }
 }

@@ -34,12 +34,12 @@ use crate::trace::Follows;
 
 /// The trace's day 0 is this long after the day on which the run starts, so nothing that it books is in the past.
 const DAYS_AHEAD: u32 = 2;
-const OPS_A_SECOND_A_THREAD: u64 = 8000;
+const CALLS_A_SECOND_A_THREAD: u64 = 8000;
 
 pub fn run(args: &Args, mut plan: Plan, history: File, timeline: Option<File>) -> Result<Tally> {
     let brokers = Arc::new(Brokers::of(&args.dir, args.part, &plan.survey.brokers)?);
     let footprint = Footprint::of(&plan.trace, args.part, &brokers)?;
-    let threads = plan.survey.ops_a_second().div_ceil(OPS_A_SECOND_A_THREAD).max(1) as usize;
+    let threads = plan.survey.calls_a_second_max().div_ceil(CALLS_A_SECOND_A_THREAD).max(1) as usize;
     let threads = args.clients.map_or(threads, |clients| clients as usize);
     let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let mut history = BufWriter::new(history);
