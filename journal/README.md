@@ -51,6 +51,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [no-one-up-to-ask](testing/no-one-up-to-ask.md) | An ordeal struck again because every survivor was down |
 | [one-signal](decisions/one-signal.md) | A gate with one signal and a waitlist: built, raced, and not merged |
 | [waitlist](decisions/waitlist.md) | A gateway holds a hiccup's callers for their turn, and still refuses a surge's at once |
+| [the-second-overload](decisions/the-second-overload.md) | Why a short surge left a tail of 40 s, and why a stall cost a few callers a minute |
 | [instalments-and-dense-forms-raced](measurements/instalments-and-dense-forms-raced.md) | What those changes gained together, against their parent and against 0.2.0 |
 | [the-waitlist-and-kept-dates-raced](measurements/the-waitlist-and-kept-dates-raced.md) | A stall and an overload on real peers, and the figures for one machine against 0.2.0 |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |

@@ -211,6 +211,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Notes that an operation is refused, and says when its caller should come back: after those refused before it, so
     /// that they bring no second overload. Only those of an overload's first second come back together, in case it is a burst.
+    /// See journal/decisions/the-second-overload.md.
     pub fn refuse(&mut self, tenant: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {

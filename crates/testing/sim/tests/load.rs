@@ -312,7 +312,7 @@ fn callers_that_come_back_after_ten_seconds_at_five_times_capacity_bring_no_seco
     let mut load = with_callers_that_come_back(CAPACITY_OF_THOUSANDS / 3, 8);
     load.rates[2..4].fill(5 * CAPACITY_OF_THOUSANDS);
     let all = measure(&load);
-    assert!(all[5..].iter().all(|each| each.goodput() > CAPACITY_OF_THOUSANDS / 2), "too few came back");
+    assert!(all[5..].iter().all(|each| each.goodput() > each.rate * 5 / 4), "too few came back");
     assert_eq!(turned_away(&all[5..]), 0);
     all[5..].iter().for_each(|each| assert_p99(each, ..1000));
 }
