@@ -32,8 +32,9 @@ We infer, and did not show, that this is what decided between the race's two out
 
 ## What we chose
 
-The bound by time is gone. Callers come back in turn from an overload's second second on.
-The bound was there for a quiet gateway's burst of three calls, which was once told to wait 96 s. The gap between two callers is now no longer than the overload has lasted, or than the earlier caller's wait, so those three wait 1, 3 and 6 s at their second refusal.
+The bound stays for an overload's first 2 s, and for as long as nothing ends. After that it rises to 10 s for each operation that has ended in the overload.
+
+Our first design had no bound after the first second, and mended "surge" fully. A review showed its cost: a burst of 2 s at a gateway that knew no rate could be told to wait five minutes. So we took the weaker cure.
 
 A cell has the share of new callers that were refused, even if only at first, in each 5 s after "surge" on seed 1. Here and below, one who came back and then gave up counts twice.
 
@@ -44,7 +45,12 @@ A cell has the share of new callers that were refused, even if only at first, in
 | no bound | 11, 0, 0, 0% | A burst's callers would wait a minute again |
 | no bound, and returns at half of what the usual load leaves | 15, 0, 0, 0% | A quarter more came back each second. It needs a rate that a new gateway lacks |
 | a gap that grows with the overload's age alone | 38, 6, 0, 0% | Refusals begin with a lump, and all of that gets short gaps |
-| **the same, or the last caller's wait if that is more** | **15, 0, 0, 0%** | The p99 is 0.55 s from 5 s afterwards. Seed 2 had 8, 0, 0, 0% |
+| the same, or the last caller's wait if that is more | 15, 0, 0, 0% | The first design. Its p99 was 0.55 s from 5 s afterwards |
+| at most 4 t², or 8 t² | 52, 3, 0, 0%, or 32, 7, 0, 0% | A burst of 2 s would wait 16 or 32 s, and not 2 |
+| **t² / 2 s, or after 2 s, 10 s for each that has ended** | **16, 3, 0, 1%** | Seed 2 had 11, 0.3, 0, 0.3%. Callers still return in waves, so the p99 is 2 to 3.4 s from 10 to 20 s afterwards |
+
+**The rule that we chose was not run on real peers.** A near one was, which allowed 2 s for each operation from the start. In two runs its last refusal came 1 and 4 s after the surge, and the p99 from 5 s afterwards was 0.8 and 1.4 s, against 0.7 and 0.9 before.
+The first of those also had the larger first window and the quicker returns. In a third run the driver fell behind, as told below.
 
 On real peers, with two threads for the driver:
 
@@ -61,10 +67,10 @@ The last run's history passed `check`. The others were cut short, and not checke
 
 ## What it costs
 
-**More of a surge's own callers give up.** In "real", 10,000 of 36,000 were asked back after their 60 s of patience, against 30 under the parent, which served them at the new callers' cost.
+**More of a surge's own callers give up.** In "real" with no bound, 10,000 of 36,000 were asked back after their 60 s of patience, against 30 under the parent, which served them at the new callers' cost.
 They came back at about 250 a second, which is an eighth of capacity and not the quarter that was meant. Nearly half were refused in the first two seconds, before the surge's first bookings had ended and shown the gateways' rate.
 
-**A moderate overload's waitlists drain for longer,** since refusals no longer empty them, as told below. In each 5 s after "twice", 18, 11, 12 and 3% of new callers were refused, against 49, 30, 2 and 0%.
+A burst that is still refused after 2 s, while its gateway is being served, now comes back at a quarter of that gateway's rate. That was not timed.
 
 ## Where the cores go
 
@@ -80,7 +86,7 @@ In one run, with a busy machine, that thread began requests 10 s late, so the su
 A refusal took half an operation from what the waitlist had earned. With the margin for chance, that is 0.8 to 2 places for a quiet gateway. So a list that overflowed by one overflowed again.
 In a trace of "stall", one list went from 15 places to none in 3 s. That gateway then lost its larger window too, and asked callers back after up to 65 s.
 
-Refusals now cost nothing between a backlog's third and twentieth second, and close the list otherwise. That also replaces the rule for a request that has waited in vain.
+Refusals now cost nothing for 20 s after a stall. We first made them free between any backlog's third and twentieth second, which also cut the p99 of "lasting" from 31 s to 11. But lists then stayed full through "twice", and new callers were refused for 10 s longer.
 
 | a refusal's cost | the slowest caller of "stall" on seeds 1 to 7, where 22 s is allowed | refused 10 to 15 s after "twice" |
 | --- | --- | --- |
@@ -88,9 +94,10 @@ Refusals now cost nothing between a backlog's third and twentieth second, and cl
 | a quarter | 20 and 18 on seeds 3 and 6 | 8% |
 | an eighth | 19 and 15 | 10% |
 | half, with a wider margin for a short history | 19 on seed 3. It makes an overflow rarer, and no less costly | not run |
-| **none** | **15, 18, 19, 20, 15, 15, 15** | 12% |
+| none | 15, 18, 19, 20, 15, 15, 15 | 7 to 12% |
+| **none after a stall, and otherwise half** | **15, 19 and 15 on seeds 1, 3 and 6** | **0.4%** |
 
-The slowest callers took 8.4 to 10 s after stalls of 5 s, and 5.8 to 6.5 s after stalls of 3 s, on three seeds each. The p99 of "lasting" fell from 31 s to 11.
+With no cost, the slowest callers took 8.4 to 10 s after stalls of 5 s, and 5.8 to 6.5 s after stalls of 3 s, on three seeds each.
 
 ## Rules that we tried to do without
 
@@ -125,7 +132,6 @@ Only the limit on uploads cuts the skips by much. So we suspect that votes wait 
 ## What is left
 
 - A gateway cannot take back a `Retry-After` once it has learned its true rate. Later callers could be fitted in between the earlier ones, which was not built.
-- In "lasting", up to one caller in a hundred is still told to wait over a minute, once its gateway's list has closed.
-- A burst of hundreds of calls at one gateway comes back at a quarter of that gateway's rate, if it is refused twice. That was not timed.
+- In "lasting", an unlucky gateway still loses its list, since no stall explains its backlog.
 
-The options that were not taken are in commit 3303402d, which reads each from the environment.
+The options that were not taken are in commit 3303402d, which reads each from the environment. The first design is in commit 9980c54c.

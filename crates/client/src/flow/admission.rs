@@ -9,7 +9,6 @@ use tokio::sync::oneshot::error::TryRecvError;
 use tokio::time::{Instant, timeout_at};
 
 use super::controller::{Controller, Limit, REFUSAL_WAIT, RETRY_AFTER_MIN, Ticket};
-use super::waitlist::HICCUP_MAX;
 use crate::Error;
 
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: RETRY_AFTER_MIN };
@@ -17,6 +16,8 @@ pub const OVERLOADED: Error = Error::Overloaded { retry_after: RETRY_AFTER_MIN }
 const POLL: Duration = Duration::from_millis(175);
 /// No operation waits longer off the waitlist, even under a limit that only delays, such as the bound on a silent shard's reads.
 const WAIT_MAX: Duration = Duration::from_secs(7);
+/// An operation on the waitlist waits this long only if the servers have lost most of their capacity for good.
+const LISTED_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// The servers that could each take an operation.
 pub trait Servers {
@@ -27,6 +28,11 @@ pub trait Servers {
 
     /// Whether operations may be on the waitlist at present.
     fn allow_waitlist(&self) -> bool {
+        false
+    }
+
+    /// Whether the log stands still.
+    fn are_stalled(&self) -> bool {
         false
     }
 
@@ -111,12 +117,18 @@ impl<L: Ord + Copy> Admission<L> {
                 Err(_) if Instant::now() < due => self.change(|_| ()),
                 Err(_) => {
                     self.set_limit(servers.limit());
+                    if servers.are_stalled() {
+                        self.change(Controller::note_stall);
+                    }
                     is_listed = servers.allow_waitlist() && (is_listed || self.0.lock().has_places_for_all());
                     let is_over = match is_listed {
-                        true => due >= arrived + HICCUP_MAX,
+                        true => due >= arrived + LISTED_WAIT_MAX,
                         false => due >= arrived + WAIT_MAX || self.0.lock().sheds(),
                     };
                     if woken.is_empty() && is_over {
+                        if is_listed {
+                            self.change(Controller::close_waitlist);
+                        }
                         return Err(self.refuse(tenant, &servers));
                     }
                     if is_listed {
@@ -133,7 +145,7 @@ impl<L: Ord + Copy> Admission<L> {
     fn refuse(&self, tenant: L, servers: &impl Servers) -> Error {
         let in_turn = self.change(|controller| controller.refuse(tenant));
         if servers.allow_waitlist() {
-            self.change(Controller::note_overflow);
+            self.change(Controller::shorten_waitlist);
         }
         let otherwise = servers.retry_after().inspect(|_| self.change(Controller::forget_returns));
         Error::Overloaded { retry_after: otherwise.unwrap_or(in_turn) }

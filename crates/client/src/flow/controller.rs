@@ -25,6 +25,11 @@ const RETURN_SHARE: f64 = 0.25;
 const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
+/// No caller waits longer than an overload of this age has lasted. An overload twice as old may ask for four times as long.
+const BURST: Duration = Duration::from_secs(2);
+/// Once an overload has outlasted a [`BURST`], each operation that has ended in it allows a wait this much longer. Those show
+/// the client's rate, and callers who come back faster are a second overload. See journal/decisions/the-second-overload.md.
+const WAIT_AN_END: Duration = Duration::from_secs(10);
 /// An overload is over once nothing has been refused for this long.
 const OVER_AFTER: Duration = Duration::from_secs(10);
 const RATE_SPAN: Duration = Duration::from_secs(4);
@@ -72,6 +77,8 @@ pub struct Controller<L, T> {
     refused_at: Option<Instant>,
     /// The first refusal of the present overload.
     overloaded_since: Instant,
+    /// How many operations have ended since then.
+    ended_since: u32,
     /// When the last of the refused callers has been asked back.
     returns_until: Instant,
     running: usize,
@@ -102,6 +109,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             best_rate: Fading::default(),
             refused_at: None,
             overloaded_since: now,
+            ended_since: 0,
             returns_until: now,
             running: 0,
             queue,
@@ -182,9 +190,17 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
     }
 
+    pub fn note_stall(&mut self) {
+        self.waitlist.note_stall(self.now);
+    }
+
+    pub fn close_waitlist(&mut self) {
+        self.waitlist.close();
+    }
+
     /// Notes that an operation which could have had a place on the waitlist is refused.
-    pub fn note_overflow(&mut self) {
-        self.waitlist.note_refusal(self.now - self.backlog_since);
+    pub fn shorten_waitlist(&mut self) {
+        self.waitlist.note_refusal(self.now, self.now - self.backlog_since);
     }
 
     /// Queues an operation that did not run at once. In an overload a queue is only delay, so a tenant that is being refused
@@ -209,30 +225,29 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         Some(waker)
     }
 
-    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it, so
-    /// that they bring no second overload. Only those of an overload's first second come back together, in case it is a burst.
-    /// See journal/decisions/the-second-overload.md.
+    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it. A
+    /// [`BURST`] is soon over, so its callers come back sooner.
     pub fn refuse(&mut self, tenant: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
-            self.overloaded_since = now;
+            (self.overloaded_since, self.ended_since) = (now, 0);
         }
         self.tenants.get_mut(&tenant).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = self.best_rate.at(now, BEST_RATE_SPAN).max(self.limit.window / 2.0);
-        let lasted = now - self.overloaded_since;
-        let turn = if lasted < RETRY_AFTER_MIN { now } else { self.returns_until };
-        let retry_after = (turn - now).clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
-        // A quiet client's rate says little. So early on, each caller's wait is at most twice the last one's.
-        let gap_max = retry_after.max(lasted).min(RETURN_GAP_MAX);
-        let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(gap_max.as_secs_f64()));
+        let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
+        let lasted = (now - self.overloaded_since).min(RETRY_AFTER_MAX);
+        let shown = if lasted > BURST { WAIT_AN_END * self.ended_since } else { Duration::ZERO };
+        let retry_after = (self.returns_until - now)
+            .min(lasted.mul_f64(lasted.div_duration_f64(BURST)).max(shown))
+            .clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
         self.returns_until = now + retry_after + gap;
         retry_after
     }
 
     /// Forgets the callers that have been asked back, and since when. A stall's length is no overload's.
     pub fn forget_returns(&mut self) {
-        (self.returns_until, self.overloaded_since) = (self.now, self.now);
+        (self.returns_until, self.overloaded_since, self.ended_since) = (self.now, self.now, 0);
     }
 
     /// Takes an operation out of the queue, if it is there.
@@ -243,6 +258,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Counts an operation out.
     pub fn leave(&mut self, tenant: L, has_run: bool) {
         self.running -= usize::from(has_run);
+        self.ended_since = self.ended_since.saturating_add(has_run.into());
         self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
         self.ended.add(self.now, RATE_SPAN, has_run.into());
         let rate = self.ended.at(self.now, RATE_SPAN) / RATE_SPAN.as_secs_f64();
@@ -296,28 +312,14 @@ mod tests {
             controller.advance(start + Duration::from_secs(second));
             (0..callers).map(|_| controller.refuse(0).as_secs()).max().unwrap()
         };
-        // With that window, one caller a second is asked back.
-        assert!((0..400).all(|second| longest_at(second, 100) == (99 * second + 1).min(300)));
+        assert!((0..400).all(|second| longest_at(second, 100) == (second * second / 2).clamp(1, 300)));
         assert_eq!(longest_at(420, 100), 1, "a new burst");
         assert!((1..20).all(|nth| longest_at(420 + 3 * nth, 1) == 1), "no one is ahead of these");
     }
 
-    /// Nothing has ended yet, and the servers admit nothing, so the client knows no rate.
-    #[test]
-    fn a_new_clients_three_callers_are_asked_back_within_seconds_though_refused_twice() {
-        let start = Instant::now();
-        let mut controller = limited_to(0.0, start);
-        controller.arrive(0);
-        let waits = [0, 2].map(|second| {
-            controller.advance(start + Duration::from_secs(second));
-            [(); 3].map(|()| controller.refuse(0).as_secs())
-        });
-        assert_eq!(waits, [[1, 1, 1], [1, 3, 6]]);
-    }
-
     /// For 6 s, 20 operations end in each second and 80 are refused.
     #[test]
-    fn the_callers_of_a_short_surge_come_back_at_under_a_third_of_capacity() {
+    fn a_surges_callers_come_back_soon_while_it_may_be_a_burst_and_then_at_under_a_third_of_capacity() {
         let start = Instant::now();
         let (mut controller, mut returns) = (limited_to(40.0, start), [0; 400]);
         controller.arrive(0);
@@ -326,9 +328,12 @@ mod tests {
             controller.advance(start + now);
             controller.arrive(0);
             controller.leave(0, true);
-            (0..4).for_each(|_| returns[(now + controller.refuse(0)).as_secs() as usize] += 1);
+            for wait in [(); 4].map(|()| controller.refuse(0)) {
+                assert!(now > BURST || wait <= BURST);
+                returns[(now + wait).as_secs() as usize] += 1;
+            }
         }
-        assert!(returns[2..].iter().all(|count| *count <= 6), "{returns:?}");
+        assert!(returns[5..].iter().all(|count| *count <= 6), "{returns:?}");
     }
 
     #[test]

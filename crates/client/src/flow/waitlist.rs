@@ -4,9 +4,8 @@
 //! than the client's usual load, since at worst nothing is served. A surge's grows much faster. So places open at a little over
 //! the usual rate, from the moment that the backlog began, and a backlog that overflows them early closes the list.
 //!
-//! So does one that overflows them once it has outlasted a hiccup, and only operations that met no overload earn places. A
-//! client that starts in an overload, or stays in one, therefore has no waitlist, and no standing queue.
-//! See journal/decisions/waitlist.md.
+//! Only operations that met no overload earn places, and refusals use them up. A client that starts in an overload, or stays
+//! in one, therefore has no waitlist, and no standing queue. See journal/decisions/waitlist.md.
 
 use std::time::Duration;
 
@@ -22,20 +21,23 @@ const SECONDS_MAX: f64 = 15.0;
 const DEVIATIONS: f64 = 3.0;
 /// A quiet client knows its usual rate only roughly, which adds this much variance.
 const DOUBT: f64 = 3.0;
+/// How many earned operations a refusal uses up.
+const REFUSAL_COST: f64 = 0.5;
 /// With this many seconds of the usual load on the list, the window is doubled.
 const STRETCH_SECONDS: f64 = 5.0;
 /// A backlog that overflows the list within this time is a surge's.
 const SURGE_SHOWS_IN: Duration = Duration::from_secs(3);
-/// No operation waits longer on the list, and a backlog that still overflows the list at this age is an overload's.
-pub const HICCUP_MAX: Duration = Duration::from_secs(20);
+/// A stall explains a backlog for this long after its end.
+const STALL_DRAINS_IN: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Waitlist {
-    /// The operations that ended within about the last [`SPAN`] with no overload, since the list was last closed.
+    /// The operations that ended within about the last [`SPAN`] with no overload, less what refusals have used up.
     earned: f64,
     /// How many seconds of that span the client has been at work for.
     seconds: f64,
     noted_at: Option<Instant>,
+    stalled_at: Option<Instant>,
 }
 
 impl Waitlist {
@@ -55,10 +57,20 @@ impl Waitlist {
         (self.earned, self.seconds) = (self.earned * kept, self.seconds * kept + SPAN * (1.0 - kept));
     }
 
-    /// A hiccup's backlog can overflow by chance. That must cost no places, or each refusal would bring about the next.
-    pub fn note_refusal(&mut self, backlog_age: Duration) {
-        if backlog_age <= SURGE_SHOWS_IN || backlog_age >= HICCUP_MAX {
-            self.earned = 0.0;
+    pub fn close(&mut self) {
+        self.earned = 0.0;
+    }
+
+    pub fn note_stall(&mut self, now: Instant) {
+        self.stalled_at = Some(now);
+    }
+
+    /// A stall's backlog overflows only by chance. That costs no places, or each refusal would bring about the next.
+    pub fn note_refusal(&mut self, now: Instant, backlog_age: Duration) {
+        if backlog_age <= SURGE_SHOWS_IN {
+            self.close();
+        } else if self.stalled_at.is_none_or(|at| now - at >= STALL_DRAINS_IN) {
+            self.earned = (self.earned - REFUSAL_COST).max(0.0);
         }
     }
 
@@ -115,14 +127,25 @@ mod tests {
     }
 
     #[test]
-    fn one_early_or_late_refusal_closes_the_list_and_those_between_cost_no_place() {
+    fn one_early_refusal_closes_the_list_and_late_ones_wear_it_down() {
         let places_after = |age, refusals| {
             let mut list = after_two_minutes(true);
-            (0..refusals).for_each(|_| list.note_refusal(age));
+            (0..refusals).for_each(|_| list.note_refusal(Instant::now(), age));
             list.places(10 * SECOND)
         };
-        assert_eq!([places_after(SECOND, 1), places_after(HICCUP_MAX, 1)], [0.0; 2]);
-        assert!(places_after(10 * SECOND, 5000) > 1400.0);
+        assert_eq!([places_after(SECOND, 1), places_after(10 * SECOND, 5000)], [0.0; 2]);
+        assert!(places_after(10 * SECOND, 100) > 1400.0);
+    }
+
+    #[test]
+    fn refusals_cost_no_place_while_a_stall_explains_the_backlog() {
+        let (mut list, now) = (after_two_minutes(true), Instant::now());
+        list.note_stall(now);
+        let places = [now + SECOND, now + STALL_DRAINS_IN].map(|at| {
+            (0..5000).for_each(|_| list.note_refusal(at, 10 * SECOND));
+            list.places(10 * SECOND)
+        });
+        assert!(places[0] > 1400.0 && places[1] == 0.0, "{places:?}");
     }
 
     #[test]

@@ -105,6 +105,10 @@ impl Servers for Group<'_> {
         self.1.is_none() && Limit::stall_allows_waitlist(self.0.stalled_for())
     }
 
+    fn are_stalled(&self) -> bool {
+        self.stall_limit().is_some()
+    }
+
     /// A stall may well last as long again. Its callers come back spread over that time.
     fn retry_after(&self) -> Option<Duration> {
         self.stall_limit()?;

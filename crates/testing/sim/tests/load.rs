@@ -308,13 +308,14 @@ fn five_times_capacity_keeps_goodput_piles_nothing_up_and_leaves_no_trace() {
 }
 
 #[test]
-fn callers_that_come_back_after_ten_seconds_at_five_times_capacity_bring_no_second_overload() {
+fn callers_that_come_back_after_ten_seconds_at_five_times_capacity_get_few_new_ones_refused() {
     let mut load = with_callers_that_come_back(CAPACITY_OF_THOUSANDS / 3, 8);
     load.rates[2..4].fill(5 * CAPACITY_OF_THOUSANDS);
     let all = measure(&load);
     assert!(all[5..].iter().all(|each| each.goodput() > each.rate * 5 / 4), "too few came back");
-    assert_eq!(turned_away(&all[5..]), 0);
-    all[5..].iter().for_each(|each| assert_p99(each, ..1000));
+    for later in all[5..].chunks(1) {
+        assert!(20 * turned_away(later) < later[0].waits_ms.len(), "from 5 s afterwards: {}", later[0]);
+    }
 }
 
 /// Each client has two brokers.
