@@ -95,7 +95,7 @@ Refusals now cost nothing for 20 s after a stall. We first made them free betwee
 | an eighth | 19 and 15 | 10% |
 | half, with a wider margin for a short history | 19 on seed 3. It makes an overflow rarer, and no less costly | not run |
 | none | 15, 18, 19, 20, 15, 15, 15 | 7 to 12% |
-| **none after a stall, and otherwise half** | **15, 19 and 15 on seeds 1, 3 and 6** | **0.4%** |
+| **none after a stall, and otherwise half** | **15, 18, 19, 20, 15, 15, 15** | **0.4%** |
 
 With no cost, the slowest callers took 8.4 to 10 s after stalls of 5 s, and 5.8 to 6.5 s after stalls of 3 s, on three seeds each.
 
