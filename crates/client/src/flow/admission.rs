@@ -66,6 +66,10 @@ impl<L: Ord + Copy> Admission<L> {
         result
     }
 
+    pub fn operations(&self) -> usize {
+        self.0.lock().operations()
+    }
+
     pub fn set_limit(&self, limit: Limit) {
         self.change(|controller| controller.set_limit(limit));
     }
@@ -114,7 +118,7 @@ impl<L: Ord + Copy> Admission<L> {
                     self.set_limit(servers.limit());
                     is_listed = servers.allow_waitlist() && (is_listed || self.0.lock().has_places_for_all());
                     let is_over = match is_listed {
-                        true => due >= arrived + LISTED_WAIT_MAX,
+                        true => due >= arrived + Duration::from_secs_f64(protocol::knob!("G_LISTED", LISTED_WAIT_MAX.as_secs_f64())),
                         false => due >= arrived + WAIT_MAX || self.0.lock().sheds(),
                     };
                     if woken.is_empty() && is_over {

@@ -65,6 +65,7 @@ pub struct Ticket<L> {
 
 /// `T` is whatever wakes an operation. It is dropped unused if the operation is refused.
 pub struct Controller<L, T> {
+    born: Instant,
     limit: Limit,
     now: Instant,
     ended_at: Option<Instant>,
@@ -74,6 +75,7 @@ pub struct Controller<L, T> {
     refused_at: Option<Instant>,
     /// The first refusal of the present overload.
     overloaded_since: Instant,
+    served_since: f64,
     /// When the last of the refused callers has been asked back.
     returns_until: Instant,
     running: usize,
@@ -97,6 +99,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     pub fn new(now: Instant, weight: fn(&L) -> u32) -> Self {
         let queue = fair::Queue::new(OPERATIONS_MAX).with_shares(|()| 1, weight);
         Self {
+            born: now,
             limit: Limit::NONE,
             now,
             ended_at: None,
@@ -104,6 +107,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             best_rate: Fading::default(),
             refused_at: None,
             overloaded_since: now,
+            served_since: 0.0,
             returns_until: now,
             running: 0,
             queue,
@@ -184,6 +188,10 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.waitlist.note_end(self.now, self.queue.is_empty() && !self.sheds());
     }
 
+    pub fn operations(&self) -> usize {
+        self.running + self.queue.len()
+    }
+
     pub fn close_waitlist(&mut self) {
         self.waitlist.close();
     }
@@ -201,7 +209,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         let short = (self.limit.window as usize / 4 / self.tenants.len()).max(1);
         let is_refused = self.tenants[&tenant].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
         let has_place = may_be_listed && self.has_places_for(self.queue.len() + 1);
-        if !is_refused || !self.limit.sheds || has_place || self.queue.weight_of_broker(&(), &tenant) < short
+        if protocol::knob!("G_SHORT", 1.0) == 0.0 || !is_refused || !self.limit.sheds || has_place || self.queue.weight_of_broker(&(), &tenant) < short
         {
             _ = self.queue.push(((), tenant, ()), (self.tickets, waker), 1);
         }
@@ -221,22 +229,34 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
             self.overloaded_since = now;
+            self.served_since = 0.0;
         }
         self.tenants.get_mut(&tenant).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = self.best_rate.at(now, BEST_RATE_SPAN).max(self.limit.window / 2.0);
-        let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
+        let gap = Duration::from_secs_f64((protocol::knob!("G_SHARE", RETURN_SHARE) * rate).max(protocol::knob!("G_SPARE", 0.0) * (rate - self.waitlist.usual())).recip().min(RETURN_GAP_MAX.as_secs_f64()));
         let lasted = (now - self.overloaded_since).min(RETRY_AFTER_MAX);
+        let slope = protocol::knob!("G_SLOPE", 0.0);
+        let free = Duration::from_secs_f64(protocol::knob!("G_FREE", 1.0));
+        let gap = if slope > 0.0 { gap.min(lasted.saturating_sub(free).mul_f64(slope)) } else { gap };
+        if slope > 0.0 && lasted.is_zero() {
+            self.returns_until = now;
+        }
         let retry_after = (self.returns_until - now)
-            .min(lasted.mul_f64(lasted.div_duration_f64(BURST)))
+            .min(lasted.mul_f64(lasted.div_duration_f64(BURST)).max(Duration::from_secs_f64(protocol::knob!("G_SERVED", 0.0) * self.served_since + protocol::knob!("G_NOCAP", 0.0))))
             .clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
         self.returns_until = now + retry_after + gap;
+        if protocol::knob!("G_TRACE", 0.0) > 0.0 {
+            let age = now - self.backlog_since;
+            eprintln!("REF {:p} t={:.1} q={} places={:.1} age={:.1} usual={:.2} win={:.2} run={} rate={rate:.2} ra={:.1}", self, (now - self.born).as_secs_f64(), self.queue.len(), self.waitlist.places(age), age.as_secs_f64(), self.waitlist.usual(), self.limit.window, self.running, retry_after.as_secs_f64());
+        }
         retry_after
     }
 
     /// Forgets the callers that have been asked back, and since when. A stall's length is no overload's.
     pub fn forget_returns(&mut self) {
         (self.returns_until, self.overloaded_since) = (self.now, self.now);
+        self.served_since = 0.0;
     }
 
     /// Takes an operation out of the queue, if it is there.
@@ -247,6 +267,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Counts an operation out.
     pub fn leave(&mut self, tenant: L, has_run: bool) {
         self.running -= usize::from(has_run);
+        self.served_since += f64::from(has_run);
         self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
         self.ended.add(self.now, RATE_SPAN, has_run.into());
         let rate = self.ended.at(self.now, RATE_SPAN) / RATE_SPAN.as_secs_f64();

@@ -32,6 +32,7 @@ const SURGE_SHOWS_IN: Duration = Duration::from_secs(3);
 pub struct Waitlist {
     /// The operations that ended within about the last [`SPAN`] with no overload, less what refusals have used up.
     earned: f64,
+    ended: f64,
     /// How many seconds of that span the client has been at work for.
     seconds: f64,
     noted_at: Option<Instant>,
@@ -43,6 +44,7 @@ impl Waitlist {
         if calm {
             self.fade_until(now);
             self.earned += 1.0;
+            self.ended += 1.0;
         }
         self.noted_at = Some(now);
     }
@@ -51,7 +53,12 @@ impl Waitlist {
     pub fn fade_until(&mut self, now: Instant) {
         let Some(at) = &mut self.noted_at else { return };
         let kept = (-(now - std::mem::replace(at, now)).as_secs_f64() / SPAN).exp();
+        self.ended *= kept;
         (self.earned, self.seconds) = (self.earned * kept, self.seconds * kept + SPAN * (1.0 - kept));
+    }
+
+    pub fn usual(&self) -> f64 {
+        self.ended / self.seconds.max(1.0)
     }
 
     pub fn close(&mut self) {
@@ -59,14 +66,15 @@ impl Waitlist {
     }
 
     pub fn note_refusal(&mut self, backlog_age: Duration) {
-        self.earned = if backlog_age <= SURGE_SHOWS_IN { 0.0 } else { (self.earned - REFUSAL_COST).max(0.0) };
+        self.earned = if backlog_age <= SURGE_SHOWS_IN || backlog_age.as_secs_f64() >= protocol::knob!("G_LASTING", 1e9) { 0.0 } else { (self.earned - protocol::knob!("G_COST", REFUSAL_COST)).max(0.0) };
     }
 
     /// How many may be on the list, once operations have been waiting for so long without a break.
     pub fn places(&self, backlog_age: Duration) -> f64 {
-        let seconds = (HEADROOM * backlog_age.as_secs_f64()).min(SECONDS_MAX);
-        let expected = self.earned * (seconds / self.seconds.max(1.0)).min(1.0);
-        expected + DEVIATIONS * (expected + self.earned.min(DOUBT)).sqrt()
+        let seconds = (HEADROOM * backlog_age.as_secs_f64()).min(protocol::knob!("G_SECMAX", SECONDS_MAX));
+        let expected = self.earned * (seconds / self.seconds.max(1.0)).min(protocol::knob!("G_HIST", 1.0));
+        let doubt = protocol::knob!("G_VAR", 0.0) * expected * expected / self.earned.max(1.0);
+        expected + protocol::knob!("G_DEV", DEVIATIONS) * (expected + doubt + self.earned.min(protocol::knob!("G_DOUBT", DOUBT))).sqrt()
     }
 
     /// By what factor the window grows, with so many `waiting`. Servers give every broker the same window, so without this
@@ -75,7 +83,7 @@ impl Waitlist {
         let ramp = backlog_age.saturating_sub(SURGE_SHOWS_IN).as_secs_f64().min(SECONDS_MAX);
         // A handful of operations says little of the usual rate.
         let spans = (waiting as f64).min(self.places(backlog_age)) / self.earned.max(4.0);
-        1.0 + (spans * self.seconds).min(ramp) / STRETCH_SECONDS
+        1.0 + (spans * self.seconds).min(ramp) / protocol::knob!("G_STRETCH", STRETCH_SECONDS)
     }
 }
 

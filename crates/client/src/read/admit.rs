@@ -115,7 +115,7 @@ impl Servers for Group<'_> {
 impl Core {
     /// A request that is admitted here, and at its first read, is never refused by this client afterwards.
     pub async fn admit_write(&self, broker: PeerKey) -> Result<Permit<'_, PeerKey>, Error> {
-        if self.stalled_for() > LONG_STALL {
+        if self.stalled_for() > LONG_STALL && protocol::knob!("G_RESTART", 1.0) > 0.0 {
             self.allowances.slow_start.lock().restart(Instant::now());
         }
         self.allowances
@@ -142,6 +142,10 @@ impl Core {
 
     /// One step of slow start.
     pub fn widen_start(&self) {
+        let operations = self.allowances.writes.operations();
+        if protocol::knob!("G_SS", 0.0) > 0.0 && 2 * operations < self.allowances.slow_start.lock().window(Instant::now()) {
+            return;
+        }
         if self.allowances.slow_start.lock().widen() {
             self.review_writes();
         }

@@ -265,7 +265,7 @@ impl Chase<'_> {
         self.tried.push(to.key);
         let (sent, timeout) = (self.hand(to), self.timeout());
         // Nothing is overtaken much sooner. Another copy of a long transaction would only slow the first on its way.
-        let uploads = protocol::consensus::slow_upload_time(UPLOADS * bytes);
+        let uploads = protocol::consensus::slow_upload_time(protocol::knob!("U_CLIENT", UPLOADS as f64) as usize * bytes);
         self.enter(
             Stage::Awaiting(sent, Instant::now() + timeout + uploads),
             timeout.min(3 * RESEND_MIN) + uploads,

@@ -31,7 +31,11 @@ const MEMORY_BLOCKS: u64 = 4096;
 
 /// How much longer than usual an office's uplink needs for `bytes`.
 pub fn slow_upload_time(bytes: usize) -> Duration {
-    ms(bytes.saturating_sub(USUAL_BYTES) as u64 / SLOW_BYTES_A_MS)
+    ms(bytes.saturating_sub(usual_bytes()) as u64 / crate::knob!("U_RATE", SLOW_BYTES_A_MS as f64) as u64)
+}
+
+fn usual_bytes() -> usize {
+    crate::knob!("U_BYTES", USUAL_BYTES as f64) as usize
 }
 
 /// One round's payload.
@@ -83,7 +87,7 @@ impl Uploads {
     /// A round was skipped for want of `upload`, and `took` that long.
     pub fn missed(&mut self, upload: Upload, took: Duration) {
         (self.last_round, self.fast_rounds_left) = (took, self.fast_rounds_left.saturating_sub(1));
-        if upload.broker.is_some() && upload.bytes > USUAL_BYTES && self.fast_rounds_left == 0 {
+        if upload.broker.is_some() && upload.bytes > usual_bytes() && self.fast_rounds_left == 0 {
             self.note_need(upload, slow_upload_time(upload.bytes).max(2 * self.time_for(upload)));
             self.patient_until = self.blocks + PATIENT_BLOCKS;
         }

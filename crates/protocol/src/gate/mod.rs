@@ -28,6 +28,16 @@ use self::throttle::{Interval, Load, SAMPLE_LIFE, TARGET_WAIT, Throttle};
 use crate::runtime::{Tick, ms};
 use crate::wire::{Allowance, LoadReport, Window};
 
+/// A throwaway switch, read from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
 const REVIEW_GAP: Duration = ms(200);
 const OVERDUE_MIN: Duration = ms(600);
 /// Even an idle log has a block more often than this.
@@ -173,12 +183,12 @@ impl Gate {
         link.is_member = class == Class::Member;
         link.rate += operations as f64 / RATE_SPAN;
         let read_lag = f64::from(link.report(now, REVIEW_GAP).read_lag_ms) / 1000.0;
-        let besides_log = here.as_secs_f64().max(read_lag * READ_LAG_PART);
+        let besides_log = here.as_secs_f64().max(read_lag * crate::knob!("G_LAG", READ_LAG_PART));
         let whole = (here + for_log).as_secs_f64().max(besides_log).max(self.rounds.strain() * TARGET_WAIT);
         let waits = [
             here.as_secs_f64(),
             for_log.as_secs_f64(),
-            read_lag * READ_LAG_PART,
+            read_lag * crate::knob!("G_LAG", READ_LAG_PART),
             self.rounds.strain() * TARGET_WAIT,
         ];
         self.waits.iter_mut().zip(waits).for_each(|(sum, wait)| *sum += wait);
@@ -235,7 +245,7 @@ impl Gate {
             self.excuse =
                 (wait.max(STALL + stall), until.max(now + (STALL_DRAINS_IN * stall).min(DRAIN_MAX)));
         }
-        if STALL + stall > LONG_STALL {
+        if STALL + stall > LONG_STALL && crate::knob!("G_REOPEN", 1.0) > 0.0 {
             self.common = Throttle::Open;
             self.links.values_mut().for_each(|link| link.own = Throttle::Open);
         }
@@ -318,7 +328,7 @@ impl Link {
 
     fn allowance(&self, common: Throttle) -> Allowance {
         let is_late = [self.own, common].iter().any(|throttle| matches!(throttle, Throttle::Late { .. }));
-        let surge = is_late.then(|| (self.rate * SURGE_SECONDS).max(LINK_WINDOW_MIN));
+        let surge = is_late.then(|| (self.rate * crate::knob!("G_SURGE", SURGE_SECONDS)).max(LINK_WINDOW_MIN));
         let common = common.window().filter(|_| self.has_waited != Some(false));
         let part = common.map(|all| all / f64::from(1 + self.siblings));
         let window = [self.own.window(), part, surge].into_iter().flatten().reduce(f64::min);

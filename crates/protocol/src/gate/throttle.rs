@@ -110,15 +110,15 @@ impl Throttle {
             }
             Self::Late { since, .. } if interval.end.since(since) < BURST => self,
             Self::Late { .. } if unexcused_wait <= BACKLOG_WAIT => Self::Open,
-            Self::Late { .. } if besides_log > BACKLOG_WAIT => limited(fitting),
+            Self::Late { .. } if besides_log > BACKLOG_WAIT => limited(fitting * crate::knob!("G_FIT", 1.0)),
             Self::Late { rate_before, .. } => limited(fitting.max(rate_before.min(rate) * OPERATION_SECONDS)),
             Self::Limited { window, peak, streak, .. } if wait > TARGET_WAIT => {
                 // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
-                let floor = (fitting * FLOOR_SECONDS).max(least).min(window);
+                let floor = (fitting * crate::knob!("G_FLOOR", FLOOR_SECONDS)).max(least).min(window);
                 let peak = wait.max(peak * (-seconds / DRAIN_SECONDS).exp());
                 let streak = if wait < peak { 0.0 } else { streak.min(0.0) - seconds };
-                let speed = if wait < peak { 0.0 } else { (wait / TARGET_WAIT).log2() * CUT * gain(streak) };
-                let window = (window / (speed.min(CUT_MAX) * seconds).exp2()).max(floor);
+                let speed = if wait < peak { 0.0 } else { (wait / TARGET_WAIT).log2() * crate::knob!("G_CUT", CUT) * gain(streak) };
+                let window = (window / (speed.min(crate::knob!("G_CUTMAX", CUT_MAX)) * seconds).exp2()).max(floor);
                 Self::Limited { window, calm: Duration::ZERO, peak, streak }
             }
             Self::Limited { window, calm, streak, .. } if !interval.is_overdue => {
@@ -128,7 +128,7 @@ impl Throttle {
                 let window = window + haste * growth * seconds;
                 let calmness = if is_refused { 0.0 } else { (2.0 * haste).min(1.0) };
                 let calm = calm + interval.length.mul_f64(calmness);
-                let is_slack = calm >= CALM / 3 && window >= rate * SLACK_SECONDS;
+                let is_slack = calm >= CALM / 3 && window >= rate * crate::knob!("G_SLACK", SLACK_SECONDS);
                 if is_slack || calm >= CALM {
                     Self::Open
                 } else {

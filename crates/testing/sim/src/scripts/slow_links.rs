@@ -123,6 +123,7 @@ fn slowest_write(plan: Plan, rows: usize) -> u64 {
                 let (rows, began) = (Vec::from_iter((0..rows).map(row)), sim.now_ms());
                 let saved = writer.broker.request().put(&rows).await;
                 slowest = slowest.max(sim.now_ms() - began);
+                println!("WRITE {} at {} skips {}", sim.now_ms() - began, sim.now_ms(), sim.oracle().skipped_rounds());
                 assert!(saved.is_ok(), "a write took {slowest} ms, and ended in {saved:?}");
             }
         };
@@ -289,4 +290,11 @@ fn refill_a_wiped_keeper(uploads: Uploads) {
         println!("{megabytes} MB by {} s", sim.now_ms() / 1000);
         assert!(serves && (15..27).contains(&megabytes), "it was sent {megabytes} MB, and serves: {serves}");
     });
+}
+
+#[test]
+fn probe_slow_offices() {
+    let peers = protocol::knob!("U_PEERS", 4.0) as usize;
+    let uploads = if protocol::knob!("U_LIMIT", 0.0) > 0.0 { Uploads::Limited } else { Uploads::Unlimited };
+    println!("SLOWEST {}", slowest_write(offices(peers, 2, uploads), protocol::knob!("U_ROWS", 4.0) as usize));
 }
