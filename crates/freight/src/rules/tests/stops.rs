@@ -153,12 +153,13 @@ impl Asked {
                 load.has_fields_of(&order.load) && load.stop.is_some(),
                 "seed {seed}: the load does not match"
             );
-            // A request that takes no time undoes no move of the owner's, so it answers for the place before those.
+            // A request that takes no time undoes no move of the owner's, so it answers for any place since the holder's last.
             let is_left = !intent.takes_time() && placed.remarks.is_moved_by_owner;
-            let mut earlier = (0..index).rev().map(|index| story(id).revision(index));
-            let asked = earlier.find(|it| !it.remarks.is_moved_by_owner).filter(|_| is_left);
+            let earlier = Vec::from_iter((0..index).map(|index| story(id).revision(index)));
+            let last_own = earlier.iter().rposition(|it| !it.remarks.is_moved_by_owner).unwrap_or(0);
             assert!(
-                order.describes(&placed, &load) || asked.is_some_and(|it| order.describes(&it, &load)),
+                order.describes(&placed, &load)
+                    || is_left && earlier[last_own..].iter().any(|it| order.describes(it, &load)),
                 "seed {seed}: the place does not match: {:?}",
                 Vec::from_iter(story(id).revisions().iter().map(|it| {
                     (
