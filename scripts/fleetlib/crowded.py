@@ -37,8 +37,8 @@ class Gateway:
         self.peer = meter.listed(rig.federation)[number]
         self.folder = rig.federation / self.peer["name"]
 
-    def call(self, method: str, path: str, body: object = None) -> str:
-        headers = {"Authorization": "Bearer " + self.peer["token"]} | ({"Idempotency-Key": uuid.uuid4().hex} if body else {})
+    def call(self, method: str, path: str, body: object = None, key: str | None = None) -> str:
+        headers = {"Authorization": "Bearer " + self.peer["token"]} | ({"Idempotency-Key": key or uuid.uuid4().hex} if body else {})
         with contextlib.closing(http.client.HTTPConnection(self.peer["http"].removeprefix("http://"), timeout=120)) as link:
             link.request(method, path, json.dumps(body) if body else None, headers)
             answer = link.getresponse()
