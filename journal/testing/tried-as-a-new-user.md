@@ -15,7 +15,7 @@ Not tried: a real network, NAT, a service manager, a second machine, or a browse
 | what happened | what was done |
 | --- | --- |
 | After "With no backup", `doctor` was all `ok` and four voters were listed. Stopping one other office then stopped the log, since the lost peer keeps its seats for up to two epochs. No booking was lost | The guide says so. `status` and `doctor` still do not |
-| `found` said that any broker may take a key under `facility/` and `space/`. Such a write is denied, since those are version 1's frozen folders | A fault of the program, which was reported |
+| `found` said that any broker may take a key under `facility/` and `space/`. Such a write is denied, since those are version 1's frozen folders | A fault of the program, which is fixed |
 | `stop` refused the revoked laptop, which had never had a seat, so the rehearsal could not be ended as the first day says | The guide gives `--force` |
 | The first answers speak of heights, versions, shards, keepers, crews and epochs. The glossary said that its first two tables were enough, and those had none of the words | The first day explains them or leads to them, and the glossary's first table has them |
 | Nothing said what `localhost` stood for in `harborline https`, what the exit codes were, or which column of `peers` has the name | Said |
