@@ -35,6 +35,10 @@ def lapse_of(revision: Revision) -> float:
     return instant(revision.shown["lapses_at"]) if state(revision) in ("held", "requested") else NEVER
 
 
+def extends(before: Any, start: int, minutes: int) -> bool:
+    return start == before.start and minutes > before.shown["minutes"]
+
+
 def as_visit(shown: dict) -> dict:
     """A facility's views lack what only the holder can read."""
     return {name: value for name, value in shown.items() if name not in ("private", "stop")}
@@ -104,6 +108,10 @@ class DockChecker(Checker):
     # ---- The log by itself
 
     def may_follow(self, before: Revision, each: Revision) -> bool:
+        if each.shown["change"] == "moved" and state(before) == "arrived":
+            is_extension = each.door == before.door and extends(before, each.start, each.shown["minutes"])
+            is_too_soon = any(stage["protocol"] < 4 and each.time < stage["at"] for stage in self.all("stage"))
+            return state(each) == "arrived" and is_extension and not is_too_soon
         sources, result = STEPS.get(change := each.shown["change"], ((), None))
         return state(before) in sources and (change == "moved" or state(each) == (result or state(before)))
 
@@ -219,6 +227,8 @@ class DockChecker(Checker):
 
         if plan.plan.get("requires_approval") and revision.broker != plan.owner:
             is_right = state(revision) == "requested" and choices[0][1] <= lapse_of(revision) <= revision.start
+        elif state(before) == "arrived":
+            is_right = state(revision) == "arrived"
         elif state(before) == "held":
             is_right = state(revision) == "held" and lapse_of(revision) == lapse_of(before)
         elif seconds := body.get("hold_seconds"):

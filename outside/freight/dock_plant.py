@@ -176,6 +176,12 @@ def cancel_what_is_marked(events: list) -> None:
     step(events, "cancelled")[0]["state"] = "arrived"
 
 
+@catches("a step is not allowed [arrived, moved, arrived")
+def move_a_truck_that_has_arrived(events: list) -> None:
+    for shown in step(events, "moved", lambda before, after: before["start"] != after["start"]):
+        shown["state"] = "arrived"
+
+
 @catches("a step is not allowed [completed, evicted")
 def evict_what_is_completed(events: list) -> None:
     step(events, "evicted")[0]["state"] = "completed"

@@ -9,7 +9,7 @@ from typing import Any
 sys.dont_write_bytecode = True
 import check
 from check import NO, SAVED, SLACK, UNKNOWN, Checker, plain, verdict, words
-from dock_check import RULINGS, DockChecker, as_visit, lapse_of, state
+from dock_check import RULINGS, DockChecker, as_visit, extends, lapse_of, state
 from model import MARKS, NEVER, UNMARKED, Revision, at, fold, instant
 
 GRAIN = 300  # A mark frees its door from the next multiple of this many seconds.
@@ -23,10 +23,6 @@ def is_owners_move(revision: Revision) -> bool:
 
 def is_holders_move(revision: Revision) -> bool:
     return revision.shown["change"] == "moved" and not is_owners_move(revision)
-
-
-def extends(before: Any, start: int, minutes: int) -> bool:
-    return start == before.start and minutes > before.shown["minutes"]
 
 
 def describes(body: dict, revision: Revision) -> bool:
@@ -99,8 +95,6 @@ class MotionChecker(DockChecker):
         if is_owners_move(each):
             wanted = {"no_show": "booked", "arrived": "arrived" if each.start <= max(before.start, each.date + 12 * 3600) else "booked"}
             return state(before) in (*UNMARKED, *wanted) and state(each) == wanted.get(str(state(before)), state(before))
-        if is_holders_move(each) and state(before) == "arrived":
-            return state(each) == "arrived" and each.door == before.door and extends(before, each.start, each.shown["minutes"])
         return super().may_follow(before, each)
 
     def kept_by(self, revision: Revision) -> list[str]:
