@@ -425,6 +425,11 @@ class DockChecker(Checker):
             owners = [self.plan(stop["facility"]).owner for stop in stops]
             owners += [self.model.sizes[run_of(call)][0].owner] if kind == "release" or "space" in body else []
             return any(self.may_be(True, owner, broker, call["began"], call["ended"]) for owner in owners)
+        if own and kind == "move" and answer == "taken" and state(own) == "arrived":
+            start, minutes = instant(body["start"]), stops[0]["minutes"]
+            is_extension = fold(body.get("door", own.door)) == own.door and extends(own, start, minutes)
+            wanted = (own.door, start, start + 60 * minutes)
+            return is_extension and self.are_taken(own.facility, [wanted], [height], own.id)
         if own:
             allowed = {"move": UNMARKED, "confirm": ("held", "booked", *MARKS), "amend": UNMARKED + MARKS}
             if state(own) in MARKS if kind == "cancel" else state(own) not in allowed[kind]:
