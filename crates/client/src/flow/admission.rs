@@ -31,6 +31,11 @@ pub trait Servers {
         false
     }
 
+    /// Whether the log stands still.
+    fn are_stalled(&self) -> bool {
+        false
+    }
+
     /// When a refused caller should come back, if the cause is no lack of capacity.
     fn retry_after(&self) -> Option<Duration> {
         None
@@ -112,6 +117,9 @@ impl<L: Ord + Copy> Admission<L> {
                 Err(_) if Instant::now() < due => self.change(|_| ()),
                 Err(_) => {
                     self.set_limit(servers.limit());
+                    if servers.are_stalled() {
+                        self.change(Controller::note_stall);
+                    }
                     is_listed = servers.allow_waitlist() && (is_listed || self.0.lock().has_places_for_all());
                     let is_over = match is_listed {
                         true => due >= arrived + LISTED_WAIT_MAX,

@@ -27,6 +27,8 @@ const REFUSAL_COST: f64 = 0.5;
 const STRETCH_SECONDS: f64 = 5.0;
 /// A backlog that overflows the list within this time is a surge's.
 const SURGE_SHOWS_IN: Duration = Duration::from_secs(3);
+/// A stall explains a backlog for this long after its end.
+const STALL_DRAINS_IN: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Waitlist {
@@ -35,6 +37,7 @@ pub struct Waitlist {
     /// How many seconds of that span the client has been at work for.
     seconds: f64,
     noted_at: Option<Instant>,
+    stalled_at: Option<Instant>,
 }
 
 impl Waitlist {
@@ -58,8 +61,17 @@ impl Waitlist {
         self.earned = 0.0;
     }
 
-    pub fn note_refusal(&mut self, backlog_age: Duration) {
-        self.earned = if backlog_age <= SURGE_SHOWS_IN { 0.0 } else { (self.earned - REFUSAL_COST).max(0.0) };
+    pub fn note_stall(&mut self, now: Instant) {
+        self.stalled_at = Some(now);
+    }
+
+    /// A stall's backlog overflows only by chance. That costs no places, or each refusal would bring about the next.
+    pub fn note_refusal(&mut self, now: Instant, backlog_age: Duration) {
+        if backlog_age <= SURGE_SHOWS_IN {
+            self.close();
+        } else if self.stalled_at.is_none_or(|at| now - at >= STALL_DRAINS_IN) {
+            self.earned = (self.earned - REFUSAL_COST).max(0.0);
+        }
     }
 
     /// How many may be on the list, once operations have been waiting for so long without a break.
@@ -118,11 +130,22 @@ mod tests {
     fn one_early_refusal_closes_the_list_and_late_ones_wear_it_down() {
         let places_after = |age, refusals| {
             let mut list = after_two_minutes(true);
-            (0..refusals).for_each(|_| list.note_refusal(age));
+            (0..refusals).for_each(|_| list.note_refusal(Instant::now(), age));
             list.places(10 * SECOND)
         };
         assert_eq!([places_after(SECOND, 1), places_after(10 * SECOND, 5000)], [0.0; 2]);
         assert!(places_after(10 * SECOND, 100) > 1400.0);
+    }
+
+    #[test]
+    fn refusals_cost_no_place_while_a_stall_explains_the_backlog() {
+        let (mut list, now) = (after_two_minutes(true), Instant::now());
+        list.note_stall(now);
+        let places = [now + SECOND, now + STALL_DRAINS_IN].map(|at| {
+            (0..5000).for_each(|_| list.note_refusal(at, 10 * SECOND));
+            list.places(10 * SECOND)
+        });
+        assert!(places[0] > 1400.0 && places[1] == 0.0, "{places:?}");
     }
 
     #[test]
