@@ -8,6 +8,7 @@ use proofs::claims::{Amendment, Change, Claims, Edit, Kind, Name, Note, Page, Re
 use proofs::codec::List;
 
 use crate::doors::{DAY, Dock, area, resource, time};
+use crate::visits::parse;
 
 impl Dock {
     /// Broker 1 sends `claims` once. Returns whether they committed.
@@ -228,4 +229,36 @@ async fn an_edit_that_a_mark_overtakes_does_not_call_the_marked_visit_stranded()
         let told = Vec::from_iter(history.revisions.iter().map(|it| it.appointment.change.to_string()));
         assert_eq!(told, ["booked", "arrived"], "holder {holder}, late: {is_late}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_calls_no_visit_stranded_that_its_holder_shortens_meanwhile_and_no_holder_keeps_another_untold()
+ {
+    let dock = Dock::open().await;
+    dock.edit(&["A", "B", "C"], 30, Stranding::Refuse).await.unwrap();
+    let mut ids = Vec::new();
+    for (holder, door) in [(1, "A"), (1, "B"), (2, "C")] {
+        ids.push(dock.book(holder, (door.into(), 600, 120)).await.unwrap().id);
+    }
+    let close = vec![freight::Closure { start: time(660), end: time(720), door: None }];
+    let changes = PlanChanges { close, ..PlanChanges::default() };
+    let edit = async |desk: Freight| {
+        desk.change_facility("F", &changes, Replaces::Any, Stranding::Allow, None).await
+    };
+    // Broker 1 then overtakes every further transaction, by edits of a visit that the plan does strand.
+    let overtake = async |nth| {
+        if nth == 0 {
+            let shorter = parse(serde_json::json!({"start": time(600), "minutes": 60}));
+            dock.desks[1].move_to(&ids[0], &shorter, None).await.unwrap();
+        } else {
+            let load = parse(serde_json::json!({"load": format!("E{nth}")}));
+            dock.desks[1].edit_load(&ids[1], &load, None).await.unwrap();
+        }
+    };
+    dock.overtaking_broker(0, edit, overtake).await.unwrap();
+    for (holder, id, expected) in [(1, &ids[0], ["booked", "moved"]), (2, &ids[2], ["booked", "stranded"])] {
+        let history = dock.new_desk(holder).await.history(id).await.unwrap().revisions;
+        assert_eq!(Vec::from_iter(history.iter().map(|it| it.appointment.change.to_string())), expected);
+    }
+    assert!(dock.holders(&ids[1]).await.stranded.is_some());
 }

@@ -581,7 +581,7 @@ async fn a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_note_that_a_move_overtakes_does_not_leave_its_appointment_stranded_in_the_feed() {
+async fn a_note_that_a_move_overtakes_never_calls_its_appointment_stranded() {
     let dock = Dock::open().await;
     dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
     // The owner's first transaction has the plan, and its second a note for the booking that raced the plan.
@@ -623,7 +623,7 @@ async fn a_note_that_a_move_overtakes_does_not_leave_its_appointment_stranded_in
     edited.unwrap();
     let revisions = dock.desks[1].history(&id.unwrap()).await.unwrap().revisions;
     let changes = Vec::from_iter(revisions.iter().map(|it| it.appointment.change.to_string()));
-    assert_eq!(changes, ["booked", "moved", "stranded", "restored"]);
+    assert_eq!(changes, ["booked", "moved"]);
 }
 
 #[tokio::test(start_paused = true)]

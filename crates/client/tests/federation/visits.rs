@@ -443,6 +443,16 @@ async fn the_day_does_not_count_towards_the_limit_a_visit_that_the_owner_has_mov
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_visit_that_the_owner_has_moved_over_some_of_its_own_time_leaves_room_under_the_limit() {
+    let dock = Dock::with_two_facilities().await;
+    dock.change_f(json!({"limit_per_day": 1})).await;
+    let id = dock.book(1, ("A".into(), 120, 60)).await.unwrap().id;
+    dock.owner_moves(&id, json!({"start": time(150)})).await.unwrap();
+    dock.book(1, ("A".into(), 360, 30)).await.unwrap();
+    assert_refused(dock.book(1, ("A".into(), 420, 30)).await, "limit");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stray_gift_changes_no_appointment_and_no_receipt() {
     let (dock, id, _) = Dock::with_an_appointment().await;
     let (_, tag) = dock.first_claim(&resource()).await;

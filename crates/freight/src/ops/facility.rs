@@ -157,7 +157,14 @@ impl Freight {
             let plan = plan.tidied(old.map_or(&[], |old| &old.doors))?;
             Ok(WholePlan { plan, removes: removes.clone() }.over(old))
         };
-        let edit = Edit { id: name, plan: &whole, replaces, stranding, is_blind: replaces == Replaces::Any };
+        let edit = Edit {
+            id: name,
+            plan: &whole,
+            replaces,
+            stranding,
+            is_blind: replaces == Replaces::Any,
+            retried_since: None,
+        };
         Box::pin(self.edit(ask, &edit, Some(plan))).await
     }
 
@@ -178,8 +185,14 @@ impl Freight {
         let whole =
             changes.applied(id, None).ok().map(|plan| Plan { hours: plan.hours.split_at_dashes(), ..plan });
         let as_typed = (replaces.qualify("put facility"), name.folded(), &whole, stranding);
-        let edit =
-            Edit { id: name, plan: &|old| changes.tidied(id, old), replaces, stranding, is_blind: false };
+        let edit = Edit {
+            id: name,
+            plan: &|old| changes.tidied(id, old),
+            replaces,
+            stranding,
+            is_blind: false,
+            retried_since: None,
+        };
         Box::pin(self.edit(&Ask::new(request_key, &parsed, &as_typed)?, &edit, whole.as_ref())).await
     }
 
@@ -211,8 +224,9 @@ impl Freight {
             )
         };
         let evidence = Evidence { places: &|_| places.to_vec(), is_borne_out: &is_saved };
+        let retries = &self.retries();
         let body = |tx: Tx| async move {
-            let mut loader = self.loader(&tx);
+            let (mut loader, edit) = (self.loader(&tx), &Edit { retried_since: retries(), ..*edit });
             loader.suspects = Some(suspects);
             loader.decide(ask, &|attempt| attempt.save_plan(edit)).await
         };

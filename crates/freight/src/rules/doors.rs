@@ -21,6 +21,7 @@ use crate::model::site::{Published, Site};
 use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::replay::appointment::in_zone;
 use crate::replay::story;
+use crate::replay::stretch::Stretch;
 use crate::replay::survey::Survey;
 use crate::rules::attempt::{Attempt, Stop};
 use crate::rules::room::list;
@@ -605,9 +606,8 @@ impl Survey {
             .and_then(|it| Some((it.schedule.plan.limit_per_day?, &it.schedule.zone)));
         let Some((limit, zone)) = limited else { return BTreeSet::new() };
         // What an owner has given counts against no one, or it could use up a visitor's limit.
-        let counts =
-            |claim: &proofs::claims::Claim| claim.origin.is_none() || Some(claim.tag) == id.map(Id::tag);
-        let own = self.stretches_in(&self.views, |claim| claim.holder == broker && counts(claim)).into_iter();
+        let counts = |it: &Stretch| it.claims.iter().all(|claim| claim.origin.is_none()) || it.id == id;
+        let own = self.stretches_in(&self.views, |claim| claim.holder == broker).into_iter().filter(counts);
         let mut days = BTreeMap::<_, BTreeSet<_>>::new();
         for (id, span) in own.filter_map(|it| Some((it.id?, it.span))).chain(planned) {
             days.entry(span.start.wall_clock(zone).date()).or_default().insert(id);

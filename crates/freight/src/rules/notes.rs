@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proofs::claims::{Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Party};
+use proofs::Time;
+use proofs::claims::{Against, Amendment, Change, Claims, Edit, Fact, GUARDS_MAX, Guard, Party};
 use proofs::codec::List;
 
 use crate::model::ask::Decision;
@@ -51,8 +52,8 @@ pub fn says_stranded(note: &Amendment) -> bool {
     matches!(&note.change, Change::Of(_, Edit::Note(it)) if matches!(Notice::parse(it), Some(Notice::Stranded(_))))
 }
 
-/// As many of the first `notes` as fit in a transaction that has `guards`. No plan strands a marked visit, so the transaction
-/// conflicts with any mark that overtakes it. Only the owner can cause that, and no holder by amending its own claim.
+/// As many of the first `notes` as fit in a transaction that has `guards`. A mark or a move may make a stranding untrue, so the
+/// transaction conflicts with any that overtakes it. See [`Survey::without_overtakers`].
 pub fn first_notes(notes: &[Amendment], mut guards: List<Guard, GUARDS_MAX>) -> Claims {
     let mut amendments = Vec::new();
     for note in notes.iter().take(NOTES_AT_ONCE) {
@@ -65,7 +66,7 @@ pub fn first_notes(notes: &[Amendment], mut guards: List<Guard, GUARDS_MAX>) -> 
             let Ok(more) = list(guards.iter().cloned().chain([guard])) else { break };
             guards = more;
         }
-        amendments.push(Amendment { is_guarded: is_stranding && is_own, ..note.clone() });
+        amendments.push(Amendment { is_guarded: is_stranding, ..note.clone() });
     }
     Claims { amendments: List::first_of(amendments), guards, ..Claims::default() }
 }
@@ -121,6 +122,22 @@ impl Survey {
             new.strands_stretch(it, now).is_some() && !old.is_some_and(|old| old.had_stranded(it, now))
         });
         all
+    }
+
+    /// `notes`, but for the strandings of each visitor that has amended a claim here `since` that date, or may have done so unseen.
+    /// A transaction that is tried again leaves those out, so no visitor can overtake it twice. A holder writes a missing note itself.
+    pub fn without_overtakers(&self, notes: &[Amendment], since: Option<Time>) -> Vec<Amendment> {
+        let Some(since) = since else { return notes.to_vec() };
+        let amended = self.sheets.iter().flat_map(|sheet| sheet.counted()).filter(|it| {
+            it.time >= since && it.party() == Party::Holder && matches!(it.fact, Fact::Amendment { .. })
+        });
+        let overtakers = BTreeSet::from_iter(amended.map(|it| it.holder));
+        let is_quiet = |Amendment { resource, page, holder, .. }: &Amendment| {
+            let is_counted =
+                self.page(*page).is_some_and(|(sheet, _)| sheet.has_room(*holder, Party::Holder));
+            *holder == resource.owner || is_counted && !overtakers.contains(holder)
+        };
+        notes.iter().filter(|note| !says_stranded(note) || is_quiet(note)).cloned().collect()
     }
 
     /// The owner's notes that bring what each holder has been told into line with `terms`, earliest first. [`first_notes`]

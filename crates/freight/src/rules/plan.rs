@@ -42,6 +42,8 @@ pub struct Edit<'a> {
     pub stranding: Stranding,
     /// Whether the caller may not know of a closure that its plan lacks.
     pub is_blind: bool,
+    /// When the request began, if this is not its first attempt.
+    pub retried_since: Option<Time>,
 }
 
 /// What a request key's marker keeps of an edit.
@@ -109,8 +111,11 @@ impl Attempt<'_> {
                 self.draft.borrow_mut().folder_read = Some(resource.folder());
             }
             let notes = survey.notes_due(&new, self.now);
-            claims = first_notes(&notes, guards.unwrap_or_default());
-            // Otherwise the last edit's notes, or a move of a claim that is noted here, may land while this is on its way.
+            claims = first_notes(
+                &survey.without_overtakers(&notes, edit.retried_since),
+                guards.unwrap_or_default(),
+            );
+            // Otherwise the last edit's notes, or a booking, may land while this is on its way.
             has_told_all = claims.amendments.len() == notes.len() && excludes_races;
         } else {
             self.check_no_other_maker(edit.id, None, what.clone())?;

@@ -279,7 +279,8 @@ impl World {
             ..serde_json::from_value(plan).unwrap()
         };
         let (plan, replaces) = (&|_: Option<&Plan>| Ok(plan.clone()), Default::default());
-        let edit = &Edit { id, plan, replaces, stranding: Stranding::Allow, is_blind: false };
+        let edit =
+            &Edit { id, plan, replaces, stranding: Stranding::Allow, is_blind: false, retried_since: None };
         self.submit(proved, OWNER, &|it| it.save_plan(edit))
     }
 
