@@ -16,6 +16,16 @@ Each has a test in `visits.rs` of the client's federation tests. Those tests wer
 Two generated histories on real peers, which compared every view across recoveries and restores, met none of these. Every view is derived from one replay, so the views agree even where the replay is wrong.
 What found them was a check of each answer against the documents' rules, and of old revisions against what had been said of them before. One of those two tests was dropped as a duplicate, and is in this commit's history as `tests/test_mixed_histories.py`.
 
+## Two more, on the last code
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A visit that its owner had moved over some of its own time still filled the daily limit | Only the gift was left out, and the kept part of the holder's claim counted | The whole stretch is left out |
+| **A feed told of a stranding that never was,** and took it back a block later. 0.2.0 has that too, and a test expected it | An edit's note was unguarded, so that no holder could starve the edit. It landed on a visit that had just been shortened | Every stranding note is guarded. A retry leaves out the holders that have amended a claim meanwhile, and the retraction is gone |
+
+Guarding only the first attempts would have made the false note rare, and not impossible. To leave a note out is safe, since a holder writes a missing one.
+A second reader found that the first version left an honest holder out after one retry for any reason. The notes that follow an edit now get four full attempts. This changes the edit of a plan and the daily limit, and no booking of the benchmarks.
+
 ## A gateway that answered one call every 30 s
 
 The same check found a hang that 0.2.0 has too. A gateway that was cut off before its first call of freight's answered twelve calls after 30, 60 and 90 s, and the rest later still.

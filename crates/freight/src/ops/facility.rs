@@ -224,7 +224,8 @@ impl Freight {
             )
         };
         let evidence = Evidence { places: &|_| places.to_vec(), is_borne_out: &is_saved };
-        let retries = &self.retries();
+        // Whoever is left out here is told afterwards.
+        let retries = &self.retries(1);
         let body = |tx: Tx| async move {
             let (mut loader, edit) = (self.loader(&tx), &Edit { retried_since: retries(), ..*edit });
             loader.suspects = Some(suspects);

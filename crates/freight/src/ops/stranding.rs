@@ -1,7 +1,7 @@
 //! Writing the [notes](crate::rules::notes) that an edit of a plan could not write in its own transaction.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use client::Tx;
 use proofs::Time;
@@ -14,11 +14,14 @@ use crate::replay::survey::Survey;
 use crate::rules::notes::first_notes;
 use crate::{Error, Freight};
 
+/// An honest holder does not overtake so many attempts running.
+const FULL_ATTEMPTS: usize = 4;
+
 impl Freight {
-    /// For each attempt at a transaction of notes to call. It gives the log's present date to all but the first.
-    pub(crate) fn retries(&self) -> impl Fn() -> Option<Time> + use<> {
-        let (began, has_tried) = (self.client().tip().time, AtomicBool::new(false));
-        move || has_tried.swap(true, Relaxed).then_some(began)
+    /// For each attempt at a transaction of notes to call. It gives the log's present date to all but the first `full` ones.
+    pub(crate) fn retries(&self, full: usize) -> impl Fn() -> Option<Time> + use<> {
+        let (began, attempts) = (self.client().tip().time, AtomicUsize::new(0));
+        move || (attempts.fetch_add(1, Relaxed) >= full).then_some(began)
     }
 
     /// Writes the notes that are due under the surveyed plan: those that did not fit in its transaction, and those for
@@ -38,7 +41,8 @@ impl Freight {
         while !rest.is_empty() {
             let notes;
             (notes, rest) = rest.split_at(first_notes(rest, List::default()).amendments.len());
-            let (claims, retries) = (&HashSet::<_>::from_iter(notes.iter().map(claim_of)), &self.retries());
+            let (claims, retries) =
+                (&HashSet::<_>::from_iter(notes.iter().map(claim_of)), &self.retries(FULL_ATTEMPTS));
             let body = |tx: Tx| async move {
                 if tx.rows(place).await?[0].as_ref() == Some(&published.row) {
                     // A guard covers only what follows this attempt's reads.

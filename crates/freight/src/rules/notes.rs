@@ -125,7 +125,7 @@ impl Survey {
     }
 
     /// `notes`, but for the strandings of each visitor that has amended a claim here `since` that date, or may have done so unseen.
-    /// A transaction that is tried again leaves those out, so no visitor can overtake it twice. A holder writes a missing note itself.
+    /// A transaction that has been overtaken leaves those out, so no visitor can starve it. A holder writes a missing note itself.
     pub fn without_overtakers(&self, notes: &[Amendment], since: Option<Time>) -> Vec<Amendment> {
         let Some(since) = since else { return notes.to_vec() };
         let amended = self.sheets.iter().flat_map(|sheet| sheet.counted()).filter(|it| {
