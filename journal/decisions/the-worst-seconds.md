@@ -3,7 +3,7 @@
 ## The problem
 
 [Among 20,000 peers](../measurements/the-peak-at-full-size.md#the-worst-seconds), machines that came back made 32% of the waits over 1.5 s, and epochs' edges 29%. Old repeats stayed `unknown` for a minute, and lists of the busiest facility took two.
-None of those had been traced. **No fix below has run at that size.**
+None of those had been traced. **No fix below had run at that size** when this was written. [A later run](../measurements/the-release-at-full-size.md#the-worst-seconds) showed no gain at edges, and found another cost of returns.
 
 ## Edges
 
