@@ -135,6 +135,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [stops](decisions/stops.md) | Sync by a firm's own names, in one row and one sealed field |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | A booking's stages and the machines' time, among 20,000 peers |
 | [the-peak-at-full-size](measurements/the-peak-at-full-size.md) | 20,000 peers hold 10,000 a second through edges and a loss of power, and what stops them at 20,400 |
+| [release-0.3.0-raced](measurements/release-0.3.0-raced.md) | The last changes against their parent, which ends the second overload and shows no gain of a last index, and the release against 0.2.0 |
 | [the-release-at-full-size](measurements/the-release-at-full-size.md) | On busier hosts, 20,000 peers book at most 18,100 a second and miss the bounds at 3,000, since a quorum waits for starved seats |
 
 ## Bugs

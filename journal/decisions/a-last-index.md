@@ -2,7 +2,7 @@
 
 ## The problem
 
-Among 600 peers at 100 appointments a second, a p50 of 590 ms and a p99 of 850 were wanted. We had 603 to 662 and 924 to 1,004, on 20 to 21 cores. **This entry does not show that aim to be met, nor 1,000 a second, and it saves no CPU.**
+Among 600 peers at 100 appointments a second, a p50 of 590 ms and a p99 of 850 were wanted. We had 603 to 662 and 924 to 1,004, on 20 to 21 cores. **This entry does not show that aim to be met, nor 1,000 a second, and it saves no CPU.** [A later race](../measurements/release-0.3.0-raced.md#the-last-changes-against-5e155e28) showed no gain on real peers, and perhaps a loss.
 
 ## No loss since ab207fd4
 

@@ -49,7 +49,7 @@ A cell has the share of new callers that were refused, even if only at first, in
 | at most 4 t², or 8 t² | 52, 3, 0, 0%, or 32, 7, 0, 0% | A burst of 2 s would wait 16 or 32 s, and not 2 |
 | **t² / 2 s, or after 2 s, 10 s for each that has ended** | **16, 3, 0, 1%** | Seed 2 had 11, 0.3, 0, 0.3%. Callers still return in waves, so the p99 is 2 to 3.4 s from 10 to 20 s afterwards |
 
-**The rule that we chose was not run on real peers.** A near one was, which allowed 2 s for each operation from the start. In two runs its last refusal came 1 and 4 s after the surge, and the p99 from 5 s afterwards was 0.8 and 1.4 s, against 0.7 and 0.9 before.
+**The rule that we chose ran on real peers only [later](../measurements/release-0.3.0-raced.md#the-last-changes-against-5e155e28).** A near one ran here, which allowed 2 s for each operation from the start. In two runs its last refusal came 1 and 4 s after the surge, and the p99 from 5 s afterwards was 0.8 and 1.4 s, against 0.7 and 0.9 before.
 The first of those also had the larger first window and the quicker returns. In a third run the driver fell behind, as told below.
 
 On real peers, with two threads for the driver:
