@@ -607,6 +607,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The outside check of instalments, dense forms and freight's pure core](testing/checks-of-instalments-and-dense-forms.md)
 - [The outside check of stops, visits in motion, search and roll calls](testing/checks-of-stops-visits-and-roll-calls.md)
 - [The outside check of whole days of visits, and of every part](testing/checks-of-days-of-visits.md)
+- [The last checks of release 0.3.0](testing/last-checks-of-0.3.0.md)
 
 ## The baseline
 

@@ -37,6 +37,8 @@ redb checks its checksums only after a crash, so each block names the next one, 
 
 [The figures](../../docs/performance.md#search) are of an optimized build with 64 codegen units, beside a load of 35 to 55 on 32 cores. A throwaway script booked trips of ten in random order of days. The gateway's memory was 560 MB before the index and 535 after among 150,000, and 765 and 794 among 2 million.
 A search that finds nothing scans every block, which takes about 0.13 s among 2 million on one thread. So the aim of 0.2 s holds there only while few are found. A scan on several threads is the next step.
+`scripts/searches` was written to time this again on a quiet machine, and **has not yet finished among 2 million.** Its first version built the index while it booked. Two runs outlasted 420 s, and a third ended on a connection that was reset, which was not traced.
+The present version repeats such a call and builds the index afterwards, and has run only among 5,000.
 Ten searches for a load at once took 0.1 s among 150,000, and 0.3 s among 2 million. One search by the command line took 0.06 and 0.29 s. Python's index in memory was not timed.
 
 Our generated histories passed while a quiet broker's search took 4 s, since they ran on a paused clock and checked only rows. A keeper holds a question about changes until there is one, unless the reader is over 16 blocks behind.
