@@ -22,15 +22,14 @@ use crate::wire::SeatMessage;
 /// A leader asks for an index at most this often, since each costs every seat a signature.
 pub const INDEX_GAP: Duration = ms(50);
 /// It waits this long for each member that it asks, if that is longer. A signature and its two messages take about so long,
-/// so all of a federation's indexes cost about one core. A proposal cuts that wait short, since no index can be asked for from
-/// then until the round ends. See journal/decisions/a-last-index.md.
+/// so all of a federation's indexes never cost more than one core.
 const GAP_A_MEMBER: Duration = Duration::from_micros(400);
 /// So many requests may be unanswered. A leader whose seats are slower than that asks for no more in that round.
 const ASKED_MAX: usize = 4;
 
 #[derive(Default)]
 pub struct Indexer {
-    /// The last round that we asked about, and when.
+    /// The last round that we asked about, and when we may ask about it again.
     last: (Round, Tick),
     asked: VecDeque<Asked>,
 }
@@ -64,7 +63,7 @@ fn follows_a_block(schedule: &Schedule) -> bool {
 impl Indexer {
     /// Asks the seats to sign the roots that callers wait for. We lead the present round, and have not proposed.
     ///
-    /// Once the proposal is due, one more index is asked for at most, and in an idle log none: the block is as quick.
+    /// Once the proposal is due, only the round's first index is asked for, and in an idle log none: the block is as quick.
     pub fn advance(
         &mut self,
         cx: &mut Context<impl RoleHost>,
@@ -74,20 +73,15 @@ impl Indexer {
     ) -> Option<()> {
         let (pool, round, timing) = (schedule.pool(), schedule.round(), schedule.timing);
         self.asked.retain(|each| each.statement.round >= round);
-        (follows_a_block(schedule) && gathered.wants_index(round) && self.asked.len() < ASKED_MAX)
-            .then_some(())?;
-        let (members, asked_at) =
-            (schedule.committee.members(), (self.last.0 >= round).then_some(self.last.1));
-        let is_time = if cx.now.tick < timing.due {
-            asked_at.is_none_or(|at| cx.is_time(at + INDEX_GAP.max(GAP_A_MEMBER * members.len() as u32)))
-        } else {
-            timing.is_busy && asked_at.is_none_or(|at| at + INDEX_GAP <= timing.due)
-        };
-        is_time.then_some(())?;
+        let is_first = self.last.0 < round;
+        let is_useful = follows_a_block(schedule) && (cx.now.tick < timing.due || is_first && timing.is_busy);
+        let is_wanted = is_useful && gathered.wants_index(round) && self.asked.len() < ASKED_MAX;
+        (is_wanted && (is_first || cx.is_time(self.last.1))).then_some(())?;
 
         let (committee, joined) = (schedule.committee.clone(), gathered.take_for_index(pool.epoch(), round));
         let statement = Unvoted { epoch: pool.epoch(), round, date: cx.now.wall, root: joined.root };
-        self.last = (round, cx.now.tick);
+        let members = committee.members();
+        self.last = (round, cx.now.tick + INDEX_GAP.max(GAP_A_MEMBER * members.len() as u32));
         let heeded = members.into_iter().filter(|member| !shunned.contains(member));
         cx.out.send_all(heeded.map(|member| pool.key(member)), SeatMessage::WantIndex(statement));
         self.asked.push_back(Asked { statement, committee, joined, tally: Tally::default() });
