@@ -5,7 +5,7 @@
 This range was written down before any of its seeds ran: **970,001 to 972,000.** Seeds of over 16 founders take most of the time, so the others run first, and the larger ones for as long as the machine is free.
 Should fewer than 2,000 have run by then, the seeds of up to 16 founders from 972,001 on make up that number.
 
-The program was a test build of 9650d101. Later commits change only freight, which these seeds do not run.
+The program was a test build of 9650d101. Later commits change only freight's edits of plans and its daily limit, which these seeds do not run.
 
 **2,152 seeds passed and two failed, so the aim of 2,000 with no failure is missed.** Neither failure is a loss or a wrong answer, and neither was fixed.
 
@@ -20,7 +20,7 @@ The seeds of up to 16 founders took 20 s of a core each. A seed that was stopped
 
 A newcomer never served all of its shards in 900 s. That plan's only fault is a loss of power at every peer, which came 289 times, or every 3.4 s. The log went on, and the newcomer voted in it.
 
-A trace shows that it had begun one shard, and kept asking that shard's keepers for runs: about 200 times in 300 s, against a dozen or so questions for chunks. One of those keepers lies.
+A trace shows that it had begun one shard, and kept asking that shard's keepers for runs: 196 times in 300 s, against 24 questions for chunks. One of those keepers lies.
 By reading, a keeper turns from runs to a new copy only after several rounds of failures, and each start forgets that count. We did not show that it finishes once the faults stop, nor whether 0.2.0 does the same.
 
 ### Seed 971494
