@@ -95,3 +95,18 @@ With slow disks, both together took 9 to 20 ms off the p50 and 30 to 90 off the 
 | Only 133 seats check the lot | 67 checks a block | [As before](a-shorter-path.md#not-built) |
 | One collector sends a seat that is no batcher its certificate | 6% of messages, and 1% of CPU | If that collector lies, the seat's keeper lacks the block that fresh reads want |
 | Proxies are always batchers | four hops, for two clients in three | 64 members would hold every client's links |
+
+## Raced by itself
+
+[The release's races](../measurements/release-0.3.0-raced.md) were slower among 600 peers than its parent's, so 1d0e6029 was raced against 913cbb19, which lacks only the last index. Each ran five times in turn, with the same seeds, at 100 a second. Every history passed `check`.
+
+| | with | without |
+| --- | --- | --- |
+| wait for the host in a whole run, s | 38, 12, 7, 2, 1 | 2, 2, 3, 1, 2 |
+| p50, ms | 602, 658, 617, 594, 639 | 604, 592, 670, 602, 622 |
+| p99, ms | 899, 998, 1,203, 924, 928 | 904, 874, 988, 900, 1,084 |
+| members' cores | **15.8, 15.6, 15.4, 15.8, 15.2** | 15.3, 14.8, 14.9, 15.6, 15.0 |
+| index messages a block | **761, 734, 725, 801, 744** | 679, 680, 648, 683, 668 |
+
+**It gains no time that five pairs can show, and costs 9% more index messages and 1 to 5% of members' CPU.** The p50s with it match the parent's 605 to 661, so the loss in the release's races was probably the host's.
+The index is still in the release, since this result came after the run at full size and the last seeds, which both had it. On this evidence it should go, unless slower disks show the simulated gain.
