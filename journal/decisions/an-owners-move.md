@@ -43,7 +43,7 @@ A check from outside then saw three more on real peers, with honest clients.
 | The day showed a completed visit as booked, once it had been called forward | The mark was beside only the first claim, all of which it freed | Marks and their notices go beside every claim |
 | A stop's cancellation showed the owner's earlier reason | The answer kept it, and the log's revision did not | The answer drops it |
 
-[A later check](../bugs/freight/where-stops-and-moves-met.md) found seven more.
+[A later check](../bugs/freight/where-stops-and-moves-met.md) found seven more. A test of modified owners then led to [one judge](one-judge.md) of these rows.
 
 ## What is left
 

@@ -3,7 +3,8 @@
 //! That a claim was committed proves nothing, since it may have been queued. So a receipt has the facility's deed, its
 //! lanes' names and all that counts in the appointment's pages, under one certified header. The verifier replays them.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
@@ -12,7 +13,8 @@ use client::{KeyRange, Snapshot};
 use futures::future::try_join_all;
 use jiff::tz::TimeZone;
 use proofs::claims::{
-    self, Edit, Entry, Fact, Hold, Label, Limits, Moment, Page, Position, Shown, Tag, Target, Tenure, View,
+    self, Claim, Edit, Entry, Fact, Hold, Label, Limits, Moment, Page, Position, Shown, Tag, Target, Tenure,
+    View,
 };
 use proofs::codec::{self, List};
 use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
@@ -24,10 +26,12 @@ use crate::fetch::survey::header_of;
 use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::site::Site;
-use crate::model::time::Span;
+use crate::model::time::{DAY_MINUTES, Span};
 use crate::model::title::Title;
 use crate::replay::frozen::{self, Era, Unmeasured};
+use crate::replay::judge::{Judged, Rows, Scope, judge};
 use crate::replay::marks::{Mark, marks};
+use crate::replay::stretch::page_of;
 use crate::replay::survey::{Survey, counted};
 use crate::replay::timeline::made;
 use crate::{Error, Freight, State};
@@ -50,17 +54,22 @@ pub struct ClaimReceipt {
 }
 
 /// Which claims a receipt is about.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Subject {
     pub facility: Label,
     pub holder: BrokerId,
     pub tag: Tag,
-    pub pages: List<Page, 2>,
+    /// Those of the revision, or all that the appointment has had if those few would mislead.
+    pub pages: List<Page, 255>,
     /// The transaction that moved or ended the appointment, for a receipt of where it was until then.
     pub before: Option<Position>,
     /// Whether the pages are shown without their evicted rows, as they must be after a flood.
     pub skips_evicted: bool,
+    /// Gifts under that id which these pages cannot rule out, and the appointment's whole history does. Only a modified owner makes one.
+    pub strays: List<Position, { 2 * Limits::PROTOCOL.counted_rows }>,
 }
+
+proofs::extended!(Subject { facility, holder, tag, pages, before, skips_evicted } + { strays });
 
 /// What a receipt proves.
 #[derive(Clone, Debug, PartialEq)]
@@ -143,7 +152,7 @@ impl Evidence {
         let id = Name::of_label(&subject.facility).ok_or(NEVER_STOOD)?;
         let title = Title::new(&id, None, &self.rows(&Title::keys(&id, None))?).ok_or(NEVER_STOOD)?;
         let (mut cells, mut rows) = (Vec::new(), Vec::new());
-        for page in subject.pages.iter().copied().collect::<std::collections::BTreeSet<_>>() {
+        for page in subject.pages.iter().copied().collect::<BTreeSet<_>>() {
             let [after, before] = old_keys::around_cells(&id, [page; 2]);
             let old = self.ranges(
                 genesis.may_have_old_rows(header).then(|| KeyRange::strictly_between(&after, &before)),
@@ -182,11 +191,12 @@ impl Evidence {
     ) -> Result<DoorHeld, Unproved> {
         let survey = self.survey(genesis, header, subject)?;
         let (holder, tag) = (subject.holder, subject.tag);
-        let own = survey
-            .views
-            .iter()
-            .flat_map(View::claims)
-            .filter(|claim| (claim.holder, claim.tag) == (holder, tag));
+        let judged = &subject.judge(&survey);
+        let counts = |claim: &&Claim| {
+            (claim.holder, claim.tag) == (holder, tag)
+                && (claim.origin.is_none() || judged.counts(claim.target))
+        };
+        let own = survey.views.iter().flat_map(View::claims).filter(counts);
         let lapses = own.clone().filter(|claim| claim.state == claims::State::Lapsed);
         let lapse = lapses.filter_map(|claim| Some(Moment { time: claim.hold?.lapse, position: None })).max();
         let lapse = lapse.filter(|_| !own.clone().any(|claim| claim.is_live()));
@@ -202,16 +212,6 @@ impl Evidence {
 
         let (mut tenures, mut are_cells, mut holds) = (Vec::<Tenure>::new(), true, Vec::new());
         let mut is_given = false;
-        // A move ends or amends each claim that it finds live, so a gift that leaves one of the holder's own untouched is no move.
-        let is_stray = |gift: &claims::Claim| {
-            let at = made(gift);
-            let is_untouched = |it: &claims::Claim| {
-                it.origin.is_none()
-                    && (it.is_live() && made(it) < at)
-                    && !it.amendments.iter().any(|entry| entry.moment() == at)
-            };
-            gift.origin.is_some() && own.clone().any(is_untouched)
-        };
         for sheet in &survey.sheets {
             let earlier = end.map_or_else(|| sheet.clone(), |end| sheet.before(end));
             let mut later = sheet.counted()[earlier.counted().len()..].iter();
@@ -222,14 +222,11 @@ impl Evidence {
             let now =
                 end.map_or(header.time, |end| Time(end.time.0.saturating_sub(end.position.is_none().into())));
             let view = earlier.at(now);
-            let live = view.live().filter(|claim| (claim.holder, claim.tag) == (holder, tag));
-            let live = live.filter(|claim| !is_stray(claim));
+            // A claim that has had all of its time vacated holds none.
+            let live = view.live().filter(counts).filter(|claim| !claim.live.is_empty());
             holds.extend(live.clone().filter_map(|claim| claim.hold));
             is_given |= live.clone().any(|claim| claim.origin.is_some());
-            for target in std::collections::BTreeSet::from_iter(live.map(|claim| claim.target))
-                .into_iter()
-                .take(CLAIMS_MAX)
-            {
+            for target in BTreeSet::from_iter(live.map(|claim| claim.target)).into_iter().take(CLAIMS_MAX) {
                 are_cells &= matches!(target, Target::Old(_));
                 tenures.push(earlier.tenure(holder, target, now, shown).ok_or(NEVER_STOOD)?);
             }
@@ -253,8 +250,20 @@ impl Evidence {
             until: end,
             hold: holds.into_iter().min_by_key(|hold| hold.lapse),
             is_given,
-            marks: marks(own, survey.site.resource().owner),
+            marks: marks(judged, survey.site.resource().owner),
         })
+    }
+}
+
+impl Subject {
+    /// What counts of its rows in `survey`, which has its pages.
+    fn judge(&self, survey: &Survey) -> Judged {
+        let all = survey.views.iter().flat_map(View::claims);
+        let own = all.filter(|claim| (claim.holder, claim.tag) == (self.holder, self.tag));
+        let rows = Rows { claims: own.map(Cow::Borrowed).collect(), ..Rows::default() };
+        // A verifier does not know who has left the federation.
+        let strays = &self.strays.iter().copied().map(Target::Claim).collect();
+        judge(rows, Scope::Days(strays), (survey.site.resource().owner, false))
     }
 }
 
@@ -337,7 +346,11 @@ impl Freight {
         };
         let has_ended = matches!(placed.state, State::Cancelled | State::Evicted);
         let changed = if has_ended { Some(placed.moment) } else { story.moved_after(index) };
-        let (before, [first, last]) = (story.freed_at(index).or(changed), placed.span.pages());
+        let before = story.freed_at(index).or(changed).or(story.judged().spared());
+        // An extension releases nothing, so only the claim that it adds shows where this revision ended.
+        let next = moments.iter().position(|it| Some(*it) == before).map(|next| story.revision(next).span);
+        let longer = next.filter(|it| it.start <= placed.span.start && placed.span.end <= it.end);
+        let [first, last] = longer.filter(|it| it.minutes() <= DAY_MINUTES).unwrap_or(placed.span).pages();
         // A verifier would take the hold for lapsed.
         let stopped = |lapse| story.survey.time < lapse && lapse <= story.survey.header.time;
         if before.is_none() && newest.hold.is_some_and(|hold| stopped(hold.lapse)) {
@@ -354,16 +367,38 @@ impl Freight {
             pages: List::first_of(first.through(last)),
             before: before.and_then(|moment| moment.position),
             skips_evicted: false,
+            strays: List::default(),
         };
-        Ok(Receipt::Claims(Box::new(Box::pin(self.prove(snapshot, subject)).await?)))
+        Ok(Receipt::Claims(Box::new(Box::pin(self.prove(snapshot, subject, story.judged())).await?)))
     }
 
-    /// Fetches proofs until they convince the verifier.
-    async fn prove(&self, snapshot: &Snapshot, mut subject: Subject) -> Result<ClaimReceipt, Error> {
+    /// Fetches proofs until they convince the verifier, and have it count no gift or mark that the appointment's `whole` history
+    /// rules out.
+    async fn prove(
+        &self,
+        snapshot: &Snapshot,
+        mut subject: Subject,
+        whole: &Judged,
+    ) -> Result<ClaimReceipt, Error> {
         let (header, mut evidence, mut scans) = (header_of(snapshot), Evidence::default(), Vec::new());
+        let mut is_widened = false;
         let refusal = |why| Error::Conflict(format!("no receipt can be made: {why}"));
         loop {
-            let lacked = match evidence.replay(self.client().genesis(), &header, &subject) {
+            let genesis = self.client().genesis();
+            if let Ok(survey) = evidence.survey(genesis, &header, &subject) {
+                let local = subject.judge(&survey);
+                if !is_widened && local.is_misleading(whole) {
+                    let pages = whole.claims().iter().map(page_of).chain(subject.pages.iter().copied());
+                    (subject.pages, is_widened) = (List::first_of(BTreeSet::from_iter(pages)), true);
+                    continue;
+                }
+                if local.claims().iter().any(|it| whole.strays().contains(&it.target)) {
+                    let rows = survey.sheets.iter().flat_map(|it| it.counted()).map(|it| it.position);
+                    subject.strays =
+                        List::first_of(rows.filter(|it| whole.strays().contains(&Target::Claim(*it))));
+                }
+            }
+            let lacked = match evidence.replay(genesis, &header, &subject) {
                 Ok(_) => break,
                 Err(Unproved::Untrue(why)) => return Err(refusal(why)),
                 Err(Unproved::Lacks(ranges)) => ranges,

@@ -42,7 +42,7 @@ async fn pages(index: Option<&Index>, desk: &Freight, search: &Value) -> (Vec<Ap
     }
 }
 
-async fn until_complete(index: &Index, desk: &Freight) {
+pub async fn until_complete(index: &Index, desk: &Freight) {
     for _ in 0..200 {
         if pages(Some(index), desk, &json!({"limit": 100})).await.1 {
             return;

@@ -19,6 +19,7 @@ mod hindrances;
 mod hosted;
 mod indexed;
 mod joining;
+mod judged;
 mod lagging;
 mod lateness;
 mod lists;

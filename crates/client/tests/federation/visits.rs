@@ -537,3 +537,33 @@ async fn a_no_show_is_not_moved_to_where_it_was() {
     assert_refused(dock.owner_moves(&id, json!({"minutes": 60})).await, "set it to booked");
     assert_eq!(dock.owner_moves(&id, json!({"minutes": 90})).await.unwrap().change, ChangeKind::Moved);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_visit_counts_towards_the_limit_whatever_its_marks_until_the_owner_shortens_it() {
+    let mut dock = Dock::with_two_facilities().await;
+    dock.change_f(json!({"limit_per_day": 1})).await;
+    let id = dock.book(1, ("A".into(), 120, 60)).await.unwrap().id;
+    dock.wait_until(60).await;
+    for state in ["completed", "booked"] {
+        dock.marks(&id, json!({"state": state})).await.unwrap();
+        assert_refused(dock.book(1, ("B".into(), 360, 30)).await, "limit");
+    }
+    dock.owner_moves(&id, json!({"minutes": 30})).await.unwrap();
+    dock.book(1, ("B".into(), 360, 30)).await.unwrap();
+    let holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
+    assert_eq!(Vec::from_iter(holdings.into_iter().map(|it| it.breaks)), [None, None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revision_keeps_its_receipt_once_it_has_been_extended_across_midnight() {
+    for (start, by_owner, to) in [(1380, false, 1380), (1380, true, 1380), (1440, false, 1410)] {
+        let (dock, ..) = Dock::with_an_appointment().await;
+        let at = |minute: u32| if minute < 1440 { time(minute) } else { time(0).replace(DAY, "1970-01-06") };
+        let request = parse(json!({"facility": "F", "start": at(start), "minutes": 60, "load": "L"}));
+        let booked = dock.desks[1].book(&request, None).await.unwrap();
+        let (id, to) = (&booked.value.id, json!({"start": at(to), "minutes": 90}));
+        if by_owner { dock.owner_moves(id, to).await } else { dock.holder_moves(id, to).await }.unwrap();
+        let held = dock.verify(&dock.receipt(1, id, booked.height).await).unwrap();
+        assert_eq!((held.start, held.minutes, held.until.is_some()), (at(start), 60, true));
+    }
+}

@@ -16,7 +16,7 @@ use proofs::{BrokerId, Height};
 use crate::model::notice::Notice;
 use crate::model::remark::Remark;
 use crate::replay::filing::Retold;
-use crate::replay::survey::Survey;
+use crate::replay::survey::{Survey, counted};
 use crate::{Error, Freight};
 
 /// More than nearly any broker has at one facility in a day.
@@ -120,16 +120,41 @@ pub async fn rows_ever(
     Ok(entries)
 }
 
-/// Makes whole those of the `amendments` at `resource` that are notices or remarks.
+/// Those pages of `survey` that have a bulk eviction and that `are_wanted`, with the rows that were swept.
+pub async fn unswept(
+    snapshot: &Snapshot,
+    survey: &Survey,
+    are_wanted: impl Fn(Page) -> bool,
+) -> Result<Vec<PageRows>, Error> {
+    let is_swept =
+        |it: &&PageRows| are_wanted(it.page()) && it.counted().iter().any(|it| it.fact == Fact::Eviction);
+    let (resource, swept) = (survey.site.resource(), Vec::from_iter(survey.sheets.iter().filter(is_swept)));
+    let mut whole = Vec::new();
+    if swept.is_empty() {
+        return Ok(whole);
+    }
+    let ranges = Vec::from_iter(swept.iter().map(|it| counted(resource, [it.page(); 2], 0, Sieve::first)));
+    for (sheet, rows) in swept.into_iter().zip(snapshot.scan(&ranges).await?) {
+        let mut entries = Vec::from_iter(Entry::parse_all(rows.iter()));
+        // Either party's rows may be cut short before a claim, since an owner can give one.
+        let sections = entries.chunk_by(|a, b| (a.holder, a.section()) == (b.holder, b.section()));
+        let cut_short = sections.filter(|rows| rows.len() > Limits::PROTOCOL.counted_rows);
+        for holder in BTreeSet::from_iter(cut_short.map(|rows| rows[0].holder)) {
+            entries.extend(rows_ever(snapshot, (resource, sheet.page()), holder, 0).await?);
+        }
+        whole.push(sheet.retold(sheet.counted().iter().cloned().chain(entries), sheet.old().to_vec()));
+    }
+    Ok(whole)
+}
+
+/// Makes whole those of the cut `amendments` at `resource` that are notices or remarks.
 #[boxed]
 pub async fn complete(
     snapshot: &Snapshot,
     resource: &Resource,
     mut amendments: Vec<&mut Entry>,
 ) -> Result<(), Error> {
-    amendments.retain(|it| {
-        it.may_be_cut() && (Notice::in_entry(it).is_some() || Remark::valid_in(it, resource.owner).is_some())
-    });
+    amendments.retain(|it| Notice::in_entry(it).is_some() || Remark::valid_in(it, resource.owner).is_some());
     if amendments.is_empty() {
         return Ok(());
     }

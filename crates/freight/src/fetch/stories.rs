@@ -5,21 +5,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use client::Snapshot;
-use proofs::claims::{self, Copies, Fact, Kind, Page, Resource};
+use client::{At, Snapshot};
+use proofs::claims::{self, Copies, Entry, Fact, Kind, Moment, Page, Resource};
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Position};
 
-use crate::fetch::copies::{complete, copies_in, unsieved};
+use crate::fetch::copies::{complete, copies_in, unsieved, unswept};
 use crate::fetch::survey::Doors;
 use crate::model::booked::{Booked, MovedTo};
 use crate::model::name::{Id, Name};
+use crate::model::remark::Remark;
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
 use crate::replay::filing::{self, Filed, Whose};
 use crate::replay::frozen::{Era, Recorded};
-use crate::replay::moves::LINKS_MAX;
+use crate::replay::judge::{Judged, LINKS_MAX, Scope};
 use crate::replay::story::{Placed, Story};
+use crate::replay::stretch::page_of;
+use crate::replay::survey::Survey;
 use crate::replay::timeline::lapse;
 use crate::{Error, Freight};
 
@@ -228,23 +231,26 @@ impl Freight {
         mut filed: Vec<(Whose, Filed)>,
     ) -> Result<BTreeMap<Whose, Story>, Error> {
         let mut stories = BTreeMap::new();
-        // One round may go back from a gift to the holder's own claim, and each other follows a link.
-        for _ in 0..LINKS_MAX + 2 {
+        // Two rounds may go back from a gift to its link, and each other follows a link. The last makes do with what it has read.
+        for rounds_left in (0..LINKS_MAX + 3).rev() {
             let some;
-            (some, filed) = self.replay_pages(snapshot, filed).await?;
+            (some, filed) = self.replay_pages(snapshot, filed, rounds_left == 0).await?;
             stories.extend(some);
             if filed.is_empty() {
                 break;
             }
+            tokio::task::yield_now().await;
         }
         Ok(stories)
     }
 
-    /// The same by the pages that are `filed`. Also all that is filed at each facility where links lead further, with those pages.
+    /// The same by the pages that are `filed`. Unless this round `is_last`, those whose links lead further are given back instead, with
+    /// those pages.
     async fn replay_pages(
         &self,
         snapshot: &Snapshot,
         filed: Vec<(Whose, Filed)>,
+        is_last: bool,
     ) -> Result<(BTreeMap<Whose, Story>, Vec<(Whose, Filed)>), Error> {
         let mut facilities = BTreeMap::<_, Vec<_>>::new();
         for (id, filed) in filed {
@@ -284,26 +290,58 @@ impl Freight {
                     }
                 }
             }
-            let mut claims = filing::claims_of(survey, &filed, &retold);
-            let mut has_more = false;
-            for (whose, Filed { pages, .. }) in &mut filed {
-                let Some(links) = claims.get(whose).map(|it| &it.links) else { continue };
-                // A rival's record need not name its pages.
-                let origins = links.origins.iter().filter(|_| whose.0 != self.broker_id());
-                links.pages.iter().chain(origins).for_each(|page| has_more |= pages.insert(*page));
+            let (resource, rows) = (survey.site.resource(), filing::rows_of(survey, &filed, &retold));
+            // A claim that was in a gift's way may have been swept since.
+            let gifts = rows.values().flat_map(|it| &it.claims).filter(|it| it.origin.is_some());
+            let given = BTreeSet::from_iter(gifts.map(|it| page_of(it)));
+            let whole = Box::pin(unswept(snapshot, survey, |page| given.contains(&page))).await?;
+            let whole = Vec::from_iter(whole.iter().map(|sheet| sheet.at(survey.time)));
+            let pages = &survey.views.iter().chain(&whole).map(|view| (view.page(), view)).collect();
+            let mut judged = BTreeMap::new();
+            for (whose, rows) in rows {
+                let (mut leads, its) = (rows.leads(pages, resource.owner), &filed[&whose].pages);
+                // A rival's rows need not name its pages.
+                if whose.0 != self.broker_id() {
+                    leads.pages.extend(leads.origins);
+                    if leads.pages.is_subset(its) && resource.owner == self.broker_id() {
+                        leads.pages = Box::pin(self.pages_of_links(survey, whose.0, &leads.unlinked)).await?;
+                    }
+                }
+                if is_last || leads.pages.is_subset(its) {
+                    judged.insert(whose, survey.judge(whose.0, rows, Scope::Whole(pages)));
+                } else {
+                    let pages = its | &leads.pages;
+                    further.extend(filed.remove(&whose).map(|it| (whose, Filed { pages, ..it })));
+                }
             }
-            further.extend(filed.iter().filter(|_| has_more).map(|(whose, it)| (*whose, it.clone())));
-            let amendments = Vec::from_iter(
-                claims.values_mut().flat_map(|it| &mut it.claims).flat_map(|it| &mut it.amendments),
-            );
-            complete(snapshot, survey.site.resource(), amendments).await?;
-            let lapses = claims.values().flat_map(|it| &it.claims).filter_map(lapse);
+            complete(snapshot, resource, judged.values_mut().flat_map(Judged::notes_mut).collect()).await?;
+            let lapses = judged.values().flat_map(Judged::claims).filter_map(lapse);
             let earliest = lapses.map(|(moment, _)| moment.time).min();
             let generation = &self.generation(earliest).await;
             stories.extend(
-                filing::stories(survey, filed, claims, generation).map(|story| (story.whose(), story)),
+                filing::stories(survey, filed, judged, generation).map(|story| (story.whose(), story)),
             );
         }
         Ok((stories, further))
+    }
+
+    /// The pages in which this broker, which owns the facility of `survey`, has put links about `holder` at these `moments`. A gift
+    /// of release 0.3.0 does not lead to its link, and a holder can delete the row of its own that does.
+    async fn pages_of_links(
+        &self,
+        survey: &Survey,
+        holder: BrokerId,
+        moments: &BTreeSet<Moment>,
+    ) -> Result<BTreeSet<Page>, Error> {
+        if moments.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let all = Copies(holder).by_owner(self.broker_id(), Page::FIRST..=Page::LAST);
+        let keep = |row| {
+            let (_, it) = Entry::parse_copy(&row).filter(|(_, it)| moments.contains(&it.moment()))?;
+            matches!(Remark::in_entry(&it), Some(Remark::Link(_))).then_some(it.page)
+        };
+        let (between, at) = (Some((&all.after, &all.before)), At::AtLeast(survey.header.height));
+        Ok(self.client().sift(&all.folder, between, at, keep).await?.0.into_iter().collect())
     }
 }

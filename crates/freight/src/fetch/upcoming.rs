@@ -51,7 +51,8 @@ impl Freight {
         let (ids, mut ends) = (Vec::from_iter(self.carriers(load, height).await?.1), Vec::new());
         if !ids.is_empty() {
             ends = self.at_least(height).ends_of(&ids, Records::Read).await?;
-            ends.retain(|[_, (newest, _)]| newest.state.holds_door());
+            // An owner can give a claim that has the id of an appointment elsewhere.
+            ends.retain(|[_, (newest, _)]| newest.state.holds_door() && *newest.site.resource() == load.0);
         }
         let found = Arc::new(OtherDoors { search: search.name, ends, in_the_way: OnceLock::new() });
         Ok(kept.insert((key, height, found)).2.clone())

@@ -30,7 +30,7 @@ pub enum Remark<'a> {
     Stated(Time),
     /// When the truck arrived, by a correction that comes with a `completed` mark.
     Arrival(Time),
-    /// The owner has [moved](crate::replay::moves) the appointment to the pages from one to the other.
+    /// The owner has [moved](crate::replay::judge) the appointment to the pages from one to the other.
     Link([Page; 2]),
     /// The holder has given this appointment's stop another, so no one may move it any more.
     Replaced,

@@ -21,6 +21,7 @@ use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
 use crate::model::site::Published;
 use crate::model::time::{DAY_MINUTES, Span};
+use crate::replay::judge::Judged;
 use crate::replay::story::Story;
 use crate::replay::stretch::{Stretch, page_of, sprawlers};
 use crate::replay::survey::Survey;
@@ -114,21 +115,28 @@ impl Freight {
             (&published.schedule, survey.site.resource().owner, survey.header.height);
         let whole = Span::of_day(day, &schedule.zone);
 
-        let mut stretches = survey.stretches_in(&survey.views_without(None), |_| true);
+        let sighted = Box::pin(self.beyond_the_day(snapshot, &survey, whole)).await?;
+        let (stories, none) =
+            (Box::pin(self.stories_at(snapshot, facility, sighted.clone())).await?, Judged::default());
+        // A gift whose id has no story belongs to no appointment.
+        let told = sighted.keys().map(|(holder, id)| ((*holder, id.tag()), &none));
+        let told = told.chain(stories.iter().map(Story::as_told));
+        let mut stretches = survey.stretches_in(&survey.views_without(None), |_| true, told);
         let is_shown = |it: &Stretch| {
             [owner, it.holder].contains(&self.broker_id()) && !survey.expelled.contains(&it.holder)
         };
         stretches.extend(survey.late_cancellations().into_iter().filter(is_shown));
         stretches
             .retain(|it| it.span.overlaps(whole) && (it.id.is_some() || schedule.doors.contains(&it.door)));
-        Box::pin(self.disown_strays(snapshot, &survey, &mut stretches)).await?;
         let place =
             |it: &Stretch| self.may_open(owner, it.holder, it.id).filter(|_| it.state != State::Queued);
         let (places, [mut holdings, mut queued, mut late_cancellations]) =
             (Vec::from_iter(stretches.iter().map(place)), [const { Vec::new() }; 3]);
-        let (loads, edited) =
-            try_join(self.loads(&places, height), Box::pin(self.edited_loads(snapshot, &survey, &places)))
-                .await?;
+        let shown = BTreeSet::from_iter(places.iter().flatten());
+        let edited = stories.iter().filter(|it| shown.contains(&it.whose())).map(Story::newest);
+        let edited = self.open_all(edited.filter(|it| it.remarks.load.is_some()).collect(), height);
+        let (loads, edited) = try_join(self.loads(&places, height), Box::pin(edited)).await?;
+        let edited = BTreeMap::from_iter(edited.into_iter().map(|(it, load)| ((it.holder, it.id), load)));
         let mut breaches = self.lineage().breaches(&survey, &published, whole, &stretches).into_iter();
         for ((load, place), stretch) in loads.into_iter().zip(&places).zip(&stretches) {
             let load = place.and_then(|whose| edited.get(&whose).cloned()).unwrap_or(load);
@@ -181,66 +189,38 @@ impl Freight {
         })
     }
 
-    /// Shows as the owner's own those of `stretches` that it has given to no appointment. Only a modified client makes one.
-    async fn disown_strays(
+    /// The appointments on `day` that `survey` cannot judge or show by itself: those that have a gift, and those
+    /// whose loads and marks this broker is shown, and that have been edited, or have been moved to another page.
+    async fn beyond_the_day(
         &self,
         snapshot: &Snapshot,
         survey: &Survey,
-        stretches: &mut [Stretch],
-    ) -> Result<(), Error> {
-        let mut sighted = Sighted::new();
-        for gift in stretches.iter().flat_map(|it| &it.claims).filter(|claim| claim.origin.is_some()) {
-            sighted.entry((gift.holder, Id::of_tag(gift.tag))).or_default().insert(page_of(gift));
-        }
-        if sighted.is_empty() {
-            return Ok(());
-        }
-        let stories = self.stories_at(snapshot, survey.site.id(), sighted).await?;
-        let stories = BTreeMap::from_iter(stories.iter().map(|story| (story.whose(), story)));
-        for stretch in stretches {
-            let story = stretch.id.and_then(|id| stories.get(&(stretch.holder, id)));
-            if stretch
-                .claims
-                .iter()
-                .any(|it| it.origin.is_some() && !story.is_some_and(|story| story.has_claim(it.target)))
-            {
-                (stretch.holder, stretch.id) = (survey.site.resource().owner, None);
-            }
-        }
-        Ok(())
-    }
-
-    /// The present loads of those of the surveyed `appointments` that have been edited. One that has been moved to another
-    /// page may have been edited outside the survey, so this reads more of the survey's `snapshot`.
-    async fn edited_loads(
-        &self,
-        snapshot: &Snapshot,
-        survey: &Survey,
-        appointments: &[Option<(BrokerId, Id)>],
-    ) -> Result<BTreeMap<(BrokerId, Id), Option<Load>>, Error> {
-        let (all, mut moves) = (BTreeSet::from_iter(appointments.iter().flatten().copied()), Vec::new());
-        for (holder, id) in &all {
+        day: Span,
+    ) -> Result<Sighted, Error> {
+        let (owner, claims) = (survey.site.resource().owner, survey.views.iter().flat_map(View::claims));
+        let near = claims.clone().filter(|it| Span::of_claim(it.area.span).overlaps(day));
+        let present =
+            BTreeSet::from_iter(near.clone().filter(|it| it.is_live()).map(|it| (it.holder, it.tag)));
+        let open = near.filter_map(|it| self.may_open(owner, it.holder, Id::of_claim(it.tag, it.target)));
+        let (open, mut moves) = (BTreeSet::from_iter(open), Vec::new());
+        for (holder, id) in &open {
             moves.push(keys::pages(&self.name_of(*holder).await?, *id));
         }
         let was_moved = BTreeMap::from_iter(
-            all.into_iter().zip(snapshot.rows(&moves).await?.iter().map(Option::is_some)),
+            open.into_iter().zip(snapshot.rows(&moves).await?.iter().map(Option::is_some)),
         );
         let mut sighted = Sighted::new();
-        for claim in survey.views.iter().flat_map(View::claims) {
+        for claim in claims {
             let whose = (claim.holder, Id::of_tag(claim.tag));
             let has_edit =
                 || claim.amendments.iter().any(|it| matches!(Remark::in_entry(it), Some(Remark::Load(_))));
-            if was_moved
-                .get(&whose)
-                .is_some_and(|was_moved| *was_moved || claim.origin.is_some() || has_edit())
-            {
+            let is_open_and_changed = |was_moved: &bool| *was_moved || claim.origin.is_some() || has_edit();
+            let is_given = claim.origin.is_some() && present.contains(&(claim.holder, claim.tag));
+            if is_given || was_moved.get(&whose).is_some_and(is_open_and_changed) {
                 sighted.entry(whose).or_default().insert(page_of(claim));
             }
         }
-        let stories = self.stories_at(snapshot, survey.site.id(), sighted).await?;
-        let edited = stories.iter().map(Story::newest).filter(|it| it.remarks.load.is_some()).collect();
-        let opened = self.open_all(edited, survey.header.height).await?;
-        Ok(opened.into_iter().map(|(it, load)| ((it.holder, it.id), load)).collect())
+        Ok(sighted)
     }
 
     /// Where an appointment of `minutes`, or else of one slot, could start at `facility` on `day`.

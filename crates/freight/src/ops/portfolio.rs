@@ -417,6 +417,7 @@ impl Portfolio {
         let snapshot = &self.freight.at_tip().snapshot().await?;
         let all = pages.into_iter().map(|page| ((resource.clone(), page), BTreeSet::from([None]))).collect();
         let ids = Vec::from_iter(self.freight.ids_of(snapshot, &all).await?.ids());
-        Ok(self.freight.stories(snapshot, &ids).await?.iter().map(Story::newest).collect())
+        let stories = self.freight.stories(snapshot, &ids).await?;
+        Ok(stories.iter().filter(|it| it.is_at(resource)).map(Story::newest).collect())
     }
 }

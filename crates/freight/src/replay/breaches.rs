@@ -58,18 +58,18 @@ impl Lineage {
             let ((log, height), this_log) = (self.in_force_since(plan, rule), self.first_generation);
             at.generation >= log && at.height.0 > height || log < this_log && this_log <= at.generation
         };
-        // An appointment takes its turn in the day's limit when it first comes to that day, unless the owner has placed it there.
-        let (mut first, mut turns) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for claim in
-            survey.views.iter().flat_map(View::claims).filter(|it| Span::of_claim(it.area.span).overlaps(day))
-        {
-            let its = (claim.target, claim.origin.is_some());
-            let earliest = first.entry((claim.holder, claim.tag)).or_insert(its);
-            *earliest = (its.0.min(earliest.0), its.1 || earliest.1);
-        }
+        // An appointment takes its turn in the day's limit when it first comes to that day, unless the owner has moved it there.
+        let claims =
+            survey.views.iter().flat_map(View::claims).filter(|_| schedule.plan.limit_per_day.is_some());
+        let (judged, mut turns) = (survey.judge_each(claims), BTreeMap::<_, Vec<_>>::new());
+        let first =
+            judged.iter().filter(|(_, it)| !it.was_ever_moved_by_owner()).filter_map(|(whose, it)| {
+                let on_day = it.claims().iter().filter(|it| Span::of_claim(it.area.span).overlaps(day));
+                Some((*whose, on_day.map(|claim| claim.target).min()?))
+            });
+        let first = BTreeMap::from_iter(first);
         let turn = |it: &Stretch| {
-            let (turn, is_given) = *first.get(&(it.holder, it.claims[0].tag))?;
-            (!is_given && it.span.start >= day.start).then_some(turn)
+            first.get(&(it.holder, it.claims[0].tag)).copied().filter(|_| it.span.start >= day.start)
         };
         for stretch in stretches.iter().filter(|it| it.state.holds_door()) {
             turns

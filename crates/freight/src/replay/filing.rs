@@ -1,5 +1,6 @@
 //! From surveyed pages and their holders' own rows to the stories of some appointments.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,11 +14,9 @@ use crate::model::remark::Remark;
 use crate::replay::by_tag::ByTag;
 use crate::replay::frozen::Recorded;
 use crate::replay::generation::Generation;
-use crate::replay::moves;
-use crate::replay::story::{Claimed, Story};
-use crate::replay::stretch::page_of;
+use crate::replay::judge::{Judged, Rows, Scope, judge};
+use crate::replay::story::Story;
 use crate::replay::survey::Survey;
-use crate::replay::swept::settle;
 
 /// What a broker's own rows say of one of its appointments.
 #[derive(Clone)]
@@ -79,12 +78,12 @@ fn written_by(entries: &[Entry], position: Position) -> &[Entry] {
 }
 
 /// The claims in `survey` of the appointments that are `filed` so. `retold` has each page where one of their holders needs that.
-pub fn claims_of(
-    survey: &Survey,
+pub fn rows_of<'a>(
+    survey: &'a Survey,
     filed: &BTreeMap<Whose, Filed>,
-    retold: &BTreeMap<(Page, BrokerId), Arc<Retold>>,
-) -> BTreeMap<Whose, Claimed> {
-    let (mut all, tags) = (BTreeMap::<_, Claimed>::new(), &filed.keys().map(|(_, id)| id.tag()).collect());
+    retold: &'a BTreeMap<(Page, BrokerId), Arc<Retold>>,
+) -> BTreeMap<Whose, Rows<'a>> {
+    let (mut all, tags) = (BTreeMap::<_, Rows>::new(), &filed.keys().map(|(_, id)| id.tag()).collect());
     for (nth, sheet) in survey.sheets.iter().enumerate() {
         let page = sheet.page();
         let is_in_page = |claim: &Claim| {
@@ -96,11 +95,13 @@ pub fn claims_of(
             apart.chain(survey.tagged(nth, tags).into_iter().map(|claim| (claim, true)))
         {
             let whose = (claim.holder, Id::of_tag(claim.tag));
-            if !filed.contains_key(&whose) || is_in_page(claim) != is_surveyed {
+            if !filed.get(&whose).is_some_and(|it| it.pages.contains(&page))
+                || is_in_page(claim) != is_surveyed
+            {
                 continue;
             }
             let entries = retold.get(&(page, claim.holder)).map_or(sheet.counted(), |it| &it.entries);
-            let (mut claim, claimed) = (claim.clone(), all.entry(whose).or_default());
+            let (mut claim, claimed) = (Cow::Borrowed(claim), all.entry(whose).or_default());
             // An eviction of many claims has one ruling for each page.
             let evicts = |it: &&Entry| {
                 it.holder == whose.0
@@ -110,7 +111,7 @@ pub fn claims_of(
                 claim.ending().and_then(|end| written_by(entries, end.position).iter().rfind(evicts))
                 && let Err(index) = claim.amendments.binary_search_by_key(&ruling.position, |it| it.position)
             {
-                claim.amendments.insert(index, ruling.clone());
+                claim.to_mut().amendments.insert(index, ruling.clone());
             }
             if let Ok(made) = entries.binary_search_by_key(&claim.target, |it| Target::Claim(it.position))
                 && let Some((_, hold, _)) = entries[made].fact.claim()
@@ -121,26 +122,37 @@ pub fn claims_of(
             claimed.claims.push(claim);
         }
     }
-    let owner = survey.site.resource().owner;
-    for (whose, claimed) in &mut all {
-        claimed.links = moves::follow(&mut claimed.claims, &claimed.holds, &filed[whose].pages, owner);
-        settle(&mut claimed.claims, owner, survey.expelled.contains(&whose.0));
-    }
     all
 }
 
-/// The story of each appointment that is `filed` so and has `claims`. Every view of an appointment is one of its revisions.
+impl Survey {
+    /// What counts of the `rows` of one of the ids of `holder`.
+    pub fn judge(&self, holder: BrokerId, rows: Rows, scope: Scope) -> Judged {
+        judge(rows, scope, (self.site.resource().owner, self.expelled.contains(&holder)))
+    }
+
+    /// The same for all of some `claims`, which come by page, as far as those show.
+    pub fn judge_each<'a>(
+        &self,
+        claims: impl Iterator<Item = &'a Claim>,
+    ) -> BTreeMap<(BrokerId, Tag), Judged> {
+        let mut all = BTreeMap::<_, Rows>::new();
+        claims.for_each(|it| all.entry((it.holder, it.tag)).or_default().claims.push(Cow::Borrowed(it)));
+        let none = &BTreeSet::new();
+        all.into_iter().map(|(whose, rows)| (whose, self.judge(whose.0, rows, Scope::Days(none)))).collect()
+    }
+}
+
+/// The story of each appointment that is `filed` so and has been `judged`. Every view of an appointment is one of its revisions.
 pub fn stories(
     survey: &Arc<Survey>,
     filed: BTreeMap<Whose, Filed>,
-    mut claims: BTreeMap<Whose, Claimed>,
+    mut judged: BTreeMap<Whose, Judged>,
     generation: &Generation,
 ) -> impl Iterator<Item = Story> {
     let waits = Arc::default();
-    filed.into_iter().filter_map(move |(whose, Filed { mut pages, booked, old, .. })| {
-        let mut claimed = claims.remove(&whose).unwrap_or_default();
-        pages.extend(&claimed.links.pages);
-        claimed.claims.retain(|claim| pages.contains(&page_of(claim)));
-        Story::new(whose, (survey.clone(), Arc::clone(&waits)), (booked, old), claimed, generation.clone())
+    filed.into_iter().filter_map(move |(whose, Filed { booked, old, .. })| {
+        let judged = judged.remove(&whose).unwrap_or_default();
+        Story::new(whose, (survey.clone(), Arc::clone(&waits)), (booked, old), judged, generation.clone())
     })
 }

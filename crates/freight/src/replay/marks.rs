@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use proofs::claims::{Claim, Moment, Target};
+use proofs::claims::{Moment, Target};
 use proofs::{BrokerId, Time};
 
 use crate::State;
 use crate::model::remark::Remark;
+use crate::replay::judge::Judged;
+use crate::replay::timeline::ended;
 
 /// A mark that a facility's owner has signed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,15 +22,15 @@ pub struct Mark {
 }
 
 /// Oldest first. A move repeats the mark that it keeps, and that is no new mark.
-pub fn marks<'a>(claims: impl Iterator<Item = &'a Claim>, owner: BrokerId) -> Vec<Mark> {
-    let (mut rulings, mut times, mut arrivals) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-    for claim in claims {
-        for entry in &claim.amendments {
+pub fn marks(judged: &Judged, owner: BrokerId) -> Vec<Mark> {
+    let (mut carried, mut times, mut arrivals) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    for claim in judged.claims() {
+        let end = ended(claim);
+        for entry in claim.amendments.iter().take_while(|it| end.is_none_or(|end| it.moment() <= end)) {
             match Remark::valid_in(entry, owner) {
-                Some(Remark::Ruling(state, _)) if state != State::Evicted => {
-                    let is_beside_gift = claim.target == Target::Claim(entry.position);
-                    let (its, is_carried) = rulings.entry(entry.moment()).or_insert((state, true));
-                    (*its, *is_carried) = (state, *is_carried && is_beside_gift);
+                Some(Remark::Ruling(..)) => {
+                    *carried.entry(entry.moment()).or_insert(true) &=
+                        claim.target == Target::Claim(entry.position);
                 }
                 Some(Remark::Stated(time)) => _ = times.insert(entry.moment(), time),
                 Some(Remark::Arrival(time)) => _ = arrivals.insert(entry.moment(), time),
@@ -37,8 +39,8 @@ pub fn marks<'a>(claims: impl Iterator<Item = &'a Claim>, owner: BrokerId) -> Ve
         }
     }
     let (mut all, mut last) = (Vec::new(), State::Booked);
-    for (saved, (state, is_carried)) in rulings {
-        let stated = times.get(&saved).copied();
+    for (&saved, &state) in judged.rulings().iter().filter(|(_, state)| **state != State::Evicted) {
+        let (stated, is_carried) = (times.get(&saved).copied(), carried.get(&saved) == Some(&true));
         if let Some(arrival) = arrivals.get(&saved).filter(|_| state == State::Completed) {
             all.push(Mark { state: State::Arrived, saved, stated: Some(*arrival) });
             last = State::Arrived;

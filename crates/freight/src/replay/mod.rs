@@ -1,7 +1,7 @@
 //! From proved rows to what stands. Nothing here reads or writes the store.
 //!
 //! A [`Survey`](survey::Survey) is a facility's state, whichever protocol versions wrote its rows, and a [`Story`](story::Story) has all
-//! of one appointment's revisions. Lists, feeds, histories and receipts only choose among those.
+//! of one appointment's revisions, from the rows that the [judge] has let count. Lists, feeds, histories and receipts only choose among those.
 
 pub mod appointment;
 pub mod breaches;
@@ -9,13 +9,12 @@ pub mod by_tag;
 pub mod filing;
 pub mod frozen;
 pub mod generation;
+pub mod judge;
 pub mod marks;
-pub mod moves;
 pub mod pallets;
 pub mod parts;
 pub mod run;
 pub mod story;
 pub mod stretch;
 pub mod survey;
-pub mod swept;
 pub mod timeline;

@@ -2,22 +2,29 @@
 //! is shown each stretch as a visit of its own, and approves or marks only the one that it names.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use proofs::claims::Claim;
 
-use crate::State;
 use crate::replay::story::{Placed, Remarks, Story, version};
-use crate::replay::stretch::{are_scattered, mark_of};
+use crate::replay::stretch::are_scattered;
 
-/// The visits that `stories`, which share a survey, stand for. Those of one id come in order of start.
+/// The visits that `stories` stand for. Those of one id come in order of start.
 pub fn visits(stories: &[Story]) -> Vec<Placed> {
     let (scattered, mut all): (Vec<_>, Vec<_>) =
-        stories.iter().map(Story::newest).partition(|it| are_scattered(&it.claims));
+        stories.iter().map(Story::newest).partition(|it| it.freed.is_none() && are_scattered(&it.claims));
     if scattered.is_empty() {
         return all;
     }
     let mut stretches = BTreeMap::<_, Vec<_>>::new();
-    for stretch in stories[0].survey.stretches() {
+    // Each round of reads has a survey of its own.
+    let ids = BTreeSet::from_iter(scattered.iter().map(|it| (it.holder, it.id)));
+    let mut told = Vec::from_iter(stories.iter().filter(|it| ids.contains(&it.whose())));
+    told.sort_by_key(|it| Arc::as_ptr(&it.survey));
+    for stretch in told.chunk_by(|one, next| Arc::ptr_eq(&one.survey, &next.survey)).flat_map(|some| {
+        let (survey, told) = (&some[0].survey, BTreeMap::from_iter(some.iter().map(|it| it.as_told())));
+        survey.stretches_in(&survey.views, |it| told.contains_key(&(it.holder, it.tag)), told.clone())
+    }) {
         stretches.entry((stretch.holder, stretch.id)).or_default().push(stretch);
     }
     for mut whole in scattered {
@@ -30,8 +37,7 @@ pub fn visits(stories: &[Story]) -> Vec<Placed> {
         }
         whole.claims.clear();
         for stretch in its {
-            let mark = mark_of(&stretch.claims, whole.site.resource().owner).map(|(mark, _)| mark);
-            let state = mark.filter(|_| stretch.state == State::Booked).unwrap_or(stretch.state);
+            let (mark, state) = (stretch.mark, stretch.mark.unwrap_or(stretch.state));
             let Remarks { arrived, completed, .. } = whole.remarks;
             all.push(Placed {
                 version: version(whole.id, &stretch.door, stretch.span, state, whole.sequence),

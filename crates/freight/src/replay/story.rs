@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
-use proofs::{BrokerId, Height, Protocol, Rule, Time, Value};
+use proofs::{BrokerId, Height, Rule, Time, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,13 +24,13 @@ use crate::model::time::{Minute, Span};
 use crate::model::version;
 use crate::replay::frozen::Recorded;
 use crate::replay::generation::Generation;
-use crate::replay::moves::{Links, replaced_at, vacated};
+use crate::replay::judge::{EARLY_MINUTES_MAX, Judged, vacated};
 use crate::replay::stretch::{is_confirmation, is_holders, page_of};
 use crate::replay::survey::Survey;
 use crate::replay::timeline::{self, Waits, ended, lapse, made};
 
 /// A sequence leaps by this much for each recovery or restore, since a calendar ignores a change whose sequence is no
-/// higher than a lost one's.
+/// higher than a lost one's. It also leaps past whatever release 0.3.0 made of rows that are [overruled](Judged::overruled).
 pub const LEAP: u32 = 100_000;
 
 type Standing = (State, Option<Hold>);
@@ -44,10 +44,7 @@ pub struct Story {
     sealed: Option<Value>,
     /// Its record, if version 1 booked it. That is then its first revision.
     old: Option<Recorded>,
-    /// Every claim that it has had.
-    claims: Vec<Claim>,
-    /// See [`Claimed::holds`].
-    holds: BTreeMap<Target, Hold>,
+    judged: Judged,
     /// Of the whole survey.
     waits: Arc<OnceLock<Waits>>,
     /// For each revision, once any earlier one is asked for.
@@ -56,19 +53,6 @@ pub struct Story {
     /// Oldest first, and never empty.
     steps: Vec<Step>,
     generation: Generation,
-    /// See [`Links::count`].
-    pub links: usize,
-}
-
-/// Every claim that an appointment has had.
-#[derive(Default)]
-pub struct Claimed {
-    pub claims: Vec<Claim>,
-    /// The holds that its claims were made with. A confirmed claim has forgotten its hold.
-    pub holds: BTreeMap<Target, Hold>,
-    /// The protocol version that wrote each.
-    pub protocols: BTreeMap<Target, Protocol>,
-    pub links: Links,
 }
 
 /// What one transaction did, or a lapse.
@@ -294,16 +278,16 @@ impl Story {
         (holder, id): (BrokerId, Id),
         (survey, waits): (Arc<Survey>, Arc<OnceLock<Waits>>),
         (booked, old): (Option<Booked>, Option<Recorded>),
-        Claimed { claims, holds, protocols, links }: Claimed,
+        judged: Judged,
         generation: Generation,
     ) -> Option<Self> {
-        let mut steps = BTreeMap::<Moment, Step>::new();
+        let (mut steps, claims) = (BTreeMap::<Moment, Step>::new(), judged.claims());
         let takes = claims.iter().map(|claim| (made(claim), claim.origin.is_none()));
         for (moment, by_holder) in takes.chain(old.as_ref().map(|_| (Moment::default(), true))) {
             steps.insert(moment, Step { by_holder, has_moved: true, ..Step::default() });
         }
-        // A page shows the mark beside a gift, so that one counts here too, whatever else its transaction rules.
-        let mut in_order = Vec::from_iter(&claims);
+        // The ruling beside a gift has no room for a reason.
+        let mut in_order = Vec::from_iter(claims);
         in_order.sort_by_key(|claim| claim.origin.map(|_| claim.target));
         for claim in in_order {
             if let Some((moment, hold)) = lapse(claim) {
@@ -319,10 +303,11 @@ impl Story {
                 if notice.is_some() || remark.is_some() || is_holders(entry) || !is_note {
                     let step = steps.entry(entry.moment()).or_default();
                     match remark {
-                        Some(Remark::Ruling(state, why)) => {
+                        Some(Remark::Ruling(_, why)) => {
                             let is_beside_gift = claim.target == Target::Claim(entry.position);
                             let given = step.remarks.reason.take().filter(|_| is_beside_gift);
-                            (step.ruled, step.remarks.reason) = (Some(state), sealed(why).or(given));
+                            step.remarks.reason = sealed(why).or(given);
+                            step.ruled = judged.rulings().get(&entry.moment()).copied();
                             step.keeps_times = entry.protocol.has(Rule::NoShowsKeepTimes);
                         }
                         Some(Remark::IN_VERSION) => step.remarks.is_load_in_version = true,
@@ -331,8 +316,11 @@ impl Story {
                         Some(Remark::Arrival(time)) => step.arrival = Some(time),
                         Some(Remark::Link(_) | Remark::Replaced) | None => {}
                     }
-                    if let Some(span) =
-                        vacated(entry).and_then(|area| area.span.intersection(claim.area.span))
+                    if let Some(span) = vacated(entry)
+                        .filter(|area| {
+                            claim.area.lanes.iter().next().is_some_and(|it| area.lanes.contains(it))
+                        })
+                        .and_then(|area| area.span.intersection(claim.area.span))
                     {
                         step.vacates = true;
                         step.freed = step.freed.into_iter().chain([Minute::of_claim(span.start())]).min();
@@ -344,8 +332,8 @@ impl Story {
                 }
             }
         }
-        let booked_in = match protocols.first_key_value().filter(|_| old.is_none()) {
-            Some((Target::Claim(at), protocol)) => generation_in_version(at.generation, *protocol),
+        let booked_in = match judged.first_protocol().filter(|_| old.is_none()) {
+            Some((Target::Claim(at), protocol)) => generation_in_version(at.generation, protocol),
             _ => None,
         };
         let mut story = Self {
@@ -354,24 +342,26 @@ impl Story {
             survey,
             sealed: booked.map(|booked| booked.sealed),
             old,
-            claims,
-            holds,
+            judged,
             waits,
             stretches: OnceLock::new(),
             states: OnceLock::new(),
             steps: Vec::new(),
             generation,
-            links: links.count,
         };
         let says_stranded = |step: &Step| matches!(step.notice, Some(Notice::Stranded(_)));
         for (moment, mut step) in steps {
             // The owner and the holder may both note one edit.
             let is_known = story.steps.last().is_some_and(|last| says_stranded(last) == says_stranded(&step));
             let freed = story.steps.last().and_then(|last| last.freed);
-            if let Some(has_new_place) = links.moves.get(&moment) {
-                (step.is_placed, step.is_owners_move) = (true, *has_new_place || freed.is_none());
+            let is_overruled = story.judged.overruled() == Some(moment);
+            // A gift that does not count, and frees nothing, leaves the appointment where it was.
+            let is_void =
+                (is_overruled && !step.has_moved && !step.vacates && freed.is_none()).then_some(true);
+            if let Some(is_move) = story.judged.placing(moment).or(is_void) {
+                (step.is_placed, step.is_owners_move) = (true, is_move);
             }
-            let has_time = step.has_moved || step.is_placed || step.vacates;
+            let has_time = step.has_moved || step.is_placed || step.vacates || is_overruled;
             let is_note = !step.by_holder && !has_time && !step.has_act() && step.lapsed.is_none();
             if is_note && (is_known || step.notice.is_none()) {
                 continue;
@@ -379,12 +369,15 @@ impl Story {
             // An owner evicts or moves its own appointment by rows that it signs as the holder.
             step.by_holder &= step.ruled.is_none() && !step.is_placed;
             // An hour allows for the owner's clock.
-            let latest = Minute::of_block(moment.time).plus(super::moves::EARLY_MINUTES_MAX + 60);
+            let latest = Minute::of_block(moment.time).plus(EARLY_MINUTES_MAX + 60);
             let frees_early = step.freed.is_some_and(|from| freed.is_none() && from > latest);
             if !(step.is_placed || step.by_holder && step.has_moved) {
                 step.freed = step.freed.into_iter().chain(freed).min();
             }
-            (step.moment, step.sequence) = (moment, story.sequence_in(story.generation.at(moment)));
+            step.freed.take_if(|_| story.judged.is_unfreed_at(moment));
+            let leap = if is_overruled { LEAP } else { 0 };
+            step.sequence = story.sequence_in(story.generation.at(moment)).saturating_add(leap);
+            step.moment = moment;
             match story.steps.last().filter(|_| !step.by_holder && !step.is_owners_move) {
                 Some(last) => {
                     step.notice = step.notice.or_else(|| last.notice.clone());
@@ -419,7 +412,11 @@ impl Story {
 
     /// The pages in which it has had a claim.
     pub fn pages(&self) -> BTreeSet<claims::Page> {
-        self.claims.iter().map(page_of).collect()
+        self.judged.claims().iter().map(page_of).collect()
+    }
+
+    pub fn is_at(&self, facility: &claims::Resource) -> bool {
+        self.survey.site.resource() == facility
     }
 
     pub fn whose(&self) -> (BrokerId, Id) {
@@ -451,11 +448,11 @@ impl Story {
             is_holders(entry)
                 || entry.party() == Party::Holder && matches!(Remark::in_entry(entry), Some(Remark::Load(_)))
         };
-        let amendments = self.claims.iter().flat_map(|claim| &claim.amendments).filter(counts);
+        let amendments = self.judged.claims().iter().flat_map(|claim| &claim.amendments).filter(counts);
         let made =
             |claim: &Claim| if let Target::Claim(position) = claim.target { Some(position) } else { None };
         let rows = BTreeSet::from_iter(
-            self.claims.iter().filter_map(made).chain(amendments.map(|entry| entry.position)),
+            self.judged.claims().iter().filter_map(made).chain(amendments.map(|entry| entry.position)),
         );
         let follows_gap = |at: &Position| at.row > 0 && !rows.contains(&Position { row: at.row - 1, ..*at });
         rows.iter().filter(|at| at.generation < generation).any(follows_gap)
@@ -476,17 +473,23 @@ impl Story {
             .map(|step| step.moment)
     }
 
-    pub fn has_claim(&self, target: Target) -> bool {
-        self.claims.iter().any(|claim| claim.target == target)
+    /// As [`Survey::stretches_in`] takes it.
+    pub fn as_told(&self) -> ((BrokerId, claims::Tag), &Judged) {
+        ((self.holder, self.id.tag()), &self.judged)
     }
 
-    /// Where its holder first signed a claim of it. Version 1 has left no such row.
-    pub fn origin(&self) -> Option<(claims::Page, Position)> {
+    pub fn judged(&self) -> &Judged {
+        &self.judged
+    }
+
+    /// The claim of the holder's own from which links lead to the claim `target`, or else its first. Version 1 has left no such row.
+    pub fn origin(&self, target: Target) -> Option<(claims::Page, Position)> {
         let own = |claim: &Claim| match claim.target {
             Target::Claim(position) if claim.origin.is_none() => Some((page_of(claim), position)),
             _ => None,
         };
-        self.claims.iter().filter_map(own).min_by_key(|(_, position)| *position)
+        let (root, all) = (self.judged.root(target), self.judged.claims().iter());
+        all.filter_map(own).min_by_key(|(_, position)| (Target::Claim(*position) != root, *position))
     }
 
     pub fn revisions(&self) -> Vec<Placed> {
@@ -525,33 +528,35 @@ impl Story {
     fn remarks_at(&self, index: usize, start: Minute) -> Remarks {
         let remarks = self.steps[index].remarks.clone();
         // A holder cannot move a visit that is marked, so only an owner's move can follow an arrival that states no time.
-        let due = remarks.arrived.filter(|it| it.saved.is_some() || self.links > 0).and_then(|arrived| {
-            let then = self.steps[..=index].iter().rposition(|step| step.moment.time <= arrived.at);
-            Some(self.stretch_after(then.unwrap_or(0))?.1.start).filter(|due| *due != start)
-        });
+        let due =
+            remarks.arrived.filter(|it| it.saved.is_some() || self.judged.links() > 0).and_then(|arrived| {
+                let then = self.steps[..=index].iter().rposition(|step| step.moment.time <= arrived.at);
+                Some(self.stretch_after(then.unwrap_or(0))?.1.start).filter(|due| *due != start)
+            });
         Remarks { due, ..remarks }
     }
 
     /// Where the appointment was after revision `index`, or where it last was if it had ended.
     fn stretch_after(&self, index: usize) -> Option<(claims::Lane, Span)> {
         let is_all_live = index + 1 == self.steps.len() && self.steps[index].freed.is_none();
-        let live = self.claims.iter().take_while(|_| is_all_live).flat_map(|claim| &claim.live);
+        let live = self.judged.claims().iter().take_while(|_| is_all_live).flat_map(|claim| &claim.live);
         first_stretch(live.cloned().collect()).or_else(|| {
-            self.stretches.get_or_init(|| timeline::stretches(&self.claims, self.moments()))[index]
+            self.stretches.get_or_init(|| timeline::stretches(self.judged.claims(), self.moments()))[index]
         })
     }
 
     /// The state and the hold of its least firm claim after revision `index`, if any was live.
     fn state_after(&self, index: usize) -> Option<Standing> {
         if index + 1 == self.steps.len() {
-            let live = self.claims.iter().filter(|claim| claim.is_live());
+            let live = self.judged.claims().iter().filter(|claim| claim.is_live());
             return live.map(|claim| (State::of(claim), claim.hold)).max_by_key(|it| it.0);
         }
         let waits = self.waits.get_or_init(|| {
             self.survey.sheets.iter().zip(&self.survey.views).flat_map(timeline::waits).collect()
         });
-        self.states.get_or_init(|| timeline::states(&self.claims, (&self.holds, waits), self.moments()))
-            [index]
+        self.states.get_or_init(|| {
+            timeline::states(self.judged.claims(), (self.judged.holds(), waits), self.moments())
+        })[index]
     }
 
     /// Cuts the `live` claims that version 1's record stands for down to the cells that are really held. Returns why the
@@ -579,8 +584,11 @@ impl Story {
     }
 
     fn was_requested_before(&self, index: usize) -> bool {
-        let has_request =
-            self.claims.iter().any(|claim| claim.hold.is_some_and(|hold| hold.confirmer == Party::Owner));
+        let has_request = self
+            .judged
+            .claims()
+            .iter()
+            .any(|claim| claim.hold.is_some_and(|hold| hold.confirmer == Party::Owner));
         has_request && index > 0 && matches!(self.state_after(index - 1), Some((State::Requested, _)))
     }
 
@@ -605,14 +613,13 @@ impl Story {
         let door = door.unwrap_or_else(|| Name::new("door", "unnamed").expect("it is a name"));
         let door = old_door.filter(|old| *old == door).map_or(door, |old| self.survey.site.spelled(old));
         let span = stretch.map(|(_, span)| span).or(self.old.as_ref().map(|old| old.span));
-        let span = span.unwrap_or_else(|| Span::of_claim(self.claims[0].area.span));
+        let span = span.unwrap_or_else(|| Span::of_claim(self.judged.claims()[0].area.span));
 
         let is_newest = index + 1 == self.steps.len();
         let mut claims = Vec::from_iter(
-            self.claims.iter().take_while(|_| is_newest).filter(|claim| claim.is_live()).cloned(),
+            self.judged.claims().iter().take_while(|_| is_newest).filter(|claim| claim.is_live()).cloned(),
         );
-        let is_cut = step.is_cut || step.freed.is_some() && !state.frees_time();
-        let cut = is_cut.then(|| "the facility's owner has taken back some of its time".to_owned());
+        let cut = step.is_cut.then(|| "the facility's owner has taken back some of its time".to_owned());
         let notice = if let Some(Notice::Stranded(why)) = &step.notice { Some(why.clone()) } else { None };
         let change = match state {
             State::Cancelled => ChangeKind::Cancelled,
@@ -653,7 +660,7 @@ impl Story {
             state,
             change,
             is_declined: state == State::Evicted && self.was_requested_before(index),
-            is_replaced: is_newest && replaced_at(&self.claims, self.survey.site.resource().owner).is_some(),
+            is_replaced: is_newest && self.judged.is_replaced(self.survey.site.resource().owner),
             ruled: step.ruled,
             sequence: step.sequence_in_whole.unwrap_or(step.sequence),
             next_sequence: self

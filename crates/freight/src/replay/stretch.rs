@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, PageRows, Party, Target};
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, PageRows, Party, Tag, Target};
 use proofs::{BrokerId, Time};
 
 use crate::State;
@@ -14,6 +14,7 @@ use crate::model::notice::Notice;
 use crate::model::remark::Remark;
 use crate::model::site::SiteRules;
 use crate::model::time::{Minute, Span};
+use crate::replay::judge::Judged;
 use crate::replay::survey::Survey;
 
 /// One holder's claims in a page are shown at this many doors besides the first of each piece. An honest claim has one door,
@@ -28,6 +29,8 @@ pub struct Stretch {
     pub holder: BrokerId,
     pub id: Option<Id>,
     pub state: State,
+    /// Arrived, completed or a no-show, if it is otherwise booked.
+    pub mark: Option<State>,
     /// The claims that it is made of, [abridged].
     pub claims: Vec<Arc<Claim>>,
 }
@@ -41,9 +44,8 @@ pub fn is_confirmation(entry: &Entry) -> bool {
     matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. })
 }
 
-/// Whether `entry` is the note with which `owner` evicts.
-pub fn is_eviction_ruling(entry: &Entry, owner: BrokerId) -> bool {
-    matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Evicted, _)))
+fn is_ruling(entry: &Entry, owner: BrokerId) -> bool {
+    matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(..)))
 }
 
 /// Whether `entry` is part of its holder's own booking, move or cancellation.
@@ -68,20 +70,6 @@ pub fn last_changed(claims: &[Arc<Claim>]) -> Time {
         .chain(claims.iter().filter_map(|claim| claim.time))
         .max()
         .unwrap_or_default()
-}
-
-/// The mark that `owner` has left on an appointment's `claims`, and where.
-pub fn mark_of(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(State, claims::Position)> {
-    let ruled = |entry: &Entry| match Remark::valid_in(entry, owner)? {
-        Remark::Ruling(state, _) => Some((state, entry.position)),
-        _ => None,
-    };
-    let rulings = || claims.iter().flat_map(|claim| &claim.borrow().amendments).filter_map(ruled);
-    let (state, last) = rulings().filter(|(state, _)| *state != State::Evicted).max_by_key(|(_, at)| *at)?;
-    // A history shows one ruling of each transaction, so the holder may never have been told of this one.
-    let is_contradicted =
-        rulings().any(|(other, at)| other != state && claims::Position { row: last.row, ..at } == last);
-    (state != State::Booked && !is_contradicted).then_some((state, last))
 }
 
 /// The last notice that bears on the clocks by which `claims` were booked. One that the appointment is restored says that those
@@ -149,17 +137,15 @@ fn released(claim: &Claim) -> Vec<(&Entry, Area)> {
 }
 
 /// `claim` without its live areas, and with only its confirmation, its holder's last change, its last notice, the last word on
-/// its clocks and its last mark. A claim may have thousands of stretches, and as many amendments.
+/// its clocks and its last ruling. A claim may have thousands of stretches, and as many amendments.
 fn abridged(claim: &Claim, owner: BrokerId) -> Claim {
-    let mark = mark_of(&[claim], owner).map(|(_, at)| at);
     let word = word_on_clocks(std::slice::from_ref(claim), owner).map(|(entry, _)| entry.position);
-    let kinds: [&dyn Fn(&Entry) -> bool; 6] = [
+    let kinds: [&dyn Fn(&Entry) -> bool; 5] = [
         &is_confirmation,
         &accepts_plan,
         &|entry| Notice::in_entry(entry).is_some(),
-        &|entry| Some(entry.position) == mark,
         &|entry| Some(entry.position) == word,
-        &|entry| matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(State::Booked, _))),
+        &|entry| matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(it, _)) if it != State::Evicted),
     ];
     let last = kinds.iter().filter_map(|is_of_kind| claim.amendments.iter().rfind(|entry| is_of_kind(entry)));
     let mut amendments = Vec::from_iter(last.cloned());
@@ -178,14 +164,9 @@ pub fn sprawlers(view: &claims::View) -> BTreeSet<BrokerId> {
 }
 
 impl Stretch {
-    pub fn is_marked_by(&self, owner: BrokerId) -> bool {
-        self.state == State::Booked && mark_of(&self.claims, owner).is_some()
-    }
-
     /// As the broker `reader` is shown it, held to `terms` as of `now`, and without its load. `holder` is its holder's name.
     pub fn show(&self, holder: String, reader: BrokerId, terms: &SiteRules, now: Minute) -> Holding {
         let is_party = [terms.owner, self.holder].contains(&reader);
-        let mark = mark_of(&self.claims, terms.owner).filter(|_| is_party && self.state == State::Booked);
         Holding {
             door: self.door.to_string(),
             start: self.span.start.in_zone(&terms.schedule.zone),
@@ -194,7 +175,7 @@ impl Stretch {
             id: self.id.map(|id| id.to_string()),
             load: None,
             details: None,
-            state: mark.map_or(self.state, |(mark, _)| mark),
+            state: self.mark.filter(|_| is_party).unwrap_or(self.state),
             breaks: None,
             stranded: terms.strands_stretch(self, now),
             disputed: self.claims.iter().any(|claim| claim.state == claims::State::Disputed),
@@ -212,40 +193,68 @@ impl Stretch {
 impl Survey {
     /// Every live claim at a door, queued ones included, in order of start.
     pub fn stretches(&self) -> Vec<Stretch> {
-        self.stretches_in(&self.views, |_| true)
+        self.stretches_in(&self.views, |_| true, [])
     }
 
     /// The same, less those that have no id or are of brokers that have been expelled.
     pub fn members_stretches(&self) -> Vec<Stretch> {
-        let mut stretches = self.stretches_in(&self.views, |claim| !self.expelled.contains(&claim.holder));
+        let mut stretches =
+            self.stretches_in(&self.views, |claim| !self.expelled.contains(&claim.holder), []);
         stretches.retain(|each| each.id.is_some());
         stretches
     }
 
-    /// The same in other `views` of these pages, for the claims that are wanted.
-    pub fn stretches_in(&self, views: &[claims::View], is_wanted: impl Fn(&Claim) -> bool) -> Vec<Stretch> {
+    /// The same in other `views` of these pages, for the claims that are wanted. An id's gifts and marks are judged by its whole
+    /// history if that is among those `told`, and else by these views. A gift that does not count is shown as the owner's own.
+    pub fn stretches_in<'a>(
+        &self,
+        views: &[claims::View],
+        is_wanted: impl Fn(&Claim) -> bool,
+        told: impl IntoIterator<Item = ((BrokerId, Tag), &'a Judged)>,
+    ) -> Vec<Stretch> {
+        let owner = self.site.resource().owner;
+        let mut judged: BTreeMap<_, &Judged> = told.into_iter().collect();
+        let wanted = views.iter().flat_map(claims::View::claims).filter(|claim| is_wanted(claim));
+        let is_ruled =
+            |it: &&Claim| it.origin.is_some() || it.amendments.iter().any(|it| is_ruling(it, owner));
+        let mut ruled = BTreeSet::from_iter(wanted.clone().filter(is_ruled).map(|it| (it.holder, it.tag)));
+        ruled.retain(|whose| !judged.contains_key(whose));
+        let others = self.judge_each(wanted.filter(|it| ruled.contains(&(it.holder, it.tag))));
+        judged.extend(others.iter().map(|(whose, it)| (*whose, it)));
         let mut areas = Vec::new();
         for view in views {
             let sprawlers = sprawlers(view);
             for claim in view.live().filter(|claim| is_wanted(claim)) {
                 // Claims that hold nothing may overlap without bound.
                 let is_whole = State::of(claim).holds_door() && !sprawlers.contains(&claim.holder);
+                let is_stray =
+                    claim.origin.is_some() && !judged[&(claim.holder, claim.tag)].counts(claim.target);
                 areas.extend(claim.live.iter().map(|Area { span, lanes }| {
                     let lanes = if is_whole { lanes.clone() } else { lanes.iter().take(1).collect() };
-                    ((), State::of(claim), claim, Area { span: *span, lanes })
+                    (is_stray, State::of(claim), claim, Area { span: *span, lanes })
                 }));
             }
         }
-        self.join(areas.into_iter()).into_iter().map(|((), stretch)| stretch).collect()
+        let judge = |(is_stray, it): (bool, Stretch)| {
+            if is_stray {
+                return Stretch { holder: owner, id: None, ..it };
+            }
+            let its = judged.get(&(it.holder, it.claims[0].tag)).filter(|_| it.state == State::Booked);
+            let mark = its.and_then(|its| its.mark_of(it.claims.iter().map(Arc::as_ref), owner));
+            Stretch { mark: mark.map(|(mark, _)| mark), ..it }
+        };
+        self.join(areas.into_iter()).into_iter().map(judge).collect()
     }
 
     /// The time that holders gave up only once it had begun, in order of start.
     pub fn late_cancellations(&self) -> Vec<Stretch> {
         let all = self.views.iter().flat_map(|view| view.claims());
         // An owner evicts or moves its own appointment by releases that it signs as the holder.
-        let rulings = self.sheets.iter().flat_map(PageRows::counted).filter(|it| {
-            matches!(Remark::valid_in(it, self.site.resource().owner), Some(Remark::Ruling(..)))
-        });
+        let rulings = self
+            .sheets
+            .iter()
+            .flat_map(PageRows::counted)
+            .filter(|it| is_ruling(it, self.site.resource().owner));
         let evictions = BTreeSet::from_iter(rulings.map(Entry::moment));
         let areas = all
             .flat_map(|claim| released(claim).into_iter().map(move |(entry, area)| (entry, claim, area)))
@@ -283,7 +292,10 @@ impl Survey {
             let (span, claims) =
                 (Span { end: some[some.len() - 1].1.end, ..first }, some.iter().map(|it| it.2.clone()));
             let id = some.iter().find_map(|it| Id::of_claim(tag, it.2.target));
-            stretches.push((key, Stretch { door, lane, span, holder, id, state, claims: claims.collect() }));
+            stretches.push((
+                key,
+                Stretch { door, lane, span, holder, id, state, mark: None, claims: claims.collect() },
+            ));
         }
         stretches
             .sort_by(|(_, a), (_, b)| (a.span.start, a.door.folded()).cmp(&(b.span.start, b.door.folded())));
@@ -337,7 +349,7 @@ impl SiteRules {
 
     pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
-        (state.holds_door() && !stretch.is_marked_by(self.owner))
+        (state.holds_door() && stretch.mark.is_none())
             .then(|| self.strands(door, *span, *holder, self.clocks_accepted(claims), now))
             .flatten()
     }

@@ -40,7 +40,7 @@ pub fn made(claim: &Claim) -> Moment {
 }
 
 /// The partial releases of `claim` at `lane`, oldest first. Vacated time is free for others, and is still part of the appointment.
-fn cuts(
+pub fn cuts(
     claim: &Claim,
     lane: Lane,
     with_vacated: bool,

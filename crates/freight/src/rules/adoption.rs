@@ -157,6 +157,7 @@ impl Attempt<'_> {
         let found = self.found(&lost.iter().filter_map(|it| Id::in_tag(it.tag)).collect())?;
         Ok(found
             .into_iter()
+            .filter(|it| *it.placed.site.id() == order.facility)
             .find(|it| !it.placed.state.holds_door() && stop.may_have(&it.load) && it.answers(order)))
     }
 }

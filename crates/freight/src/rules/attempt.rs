@@ -305,6 +305,13 @@ impl Attempt<'_> {
         Ok(ids.iter().flat_map(|id| &self.facts.stories[id]).collect())
     }
 
+    /// Those of them that are at the facility of `survey`. An owner can give a claim that has the id of an appointment elsewhere.
+    pub fn stories_at(&self, survey: &Survey, ids: &BTreeSet<Id>) -> Result<Vec<&Story>, Stop> {
+        let mut stories = self.stories(ids)?;
+        stories.retain(|story| story.is_at(survey.site.resource()));
+        Ok(stories)
+    }
+
     pub fn story(&self, id: Id) -> Result<&Story, Stop> {
         self.stories(&[id].into())?.pop().ok_or_else(|| no_appointment(self.name, &id.to_string()).into())
     }

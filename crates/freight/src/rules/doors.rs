@@ -21,7 +21,6 @@ use crate::model::site::{Published, Site};
 use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::replay::appointment::in_zone;
 use crate::replay::story;
-use crate::replay::stretch::Stretch;
 use crate::replay::survey::Survey;
 use crate::rules::attempt::{Attempt, Stop};
 use crate::rules::room::list;
@@ -561,7 +560,7 @@ impl Attempt<'_> {
             space.views().iter().flat_map(View::live).filter(is_near).map(|it| (it.holder, it.tag)),
         );
         let mut in_the_way =
-            survey.stretches_in(space.views(), |claim| near.contains(&(claim.holder, claim.tag)));
+            survey.stretches_in(space.views(), |claim| near.contains(&(claim.holder, claim.tag)), []);
         in_the_way.retain(|each| {
             starts
                 .iter()
@@ -605,11 +604,14 @@ impl Survey {
             .as_ref()
             .and_then(|it| Some((it.schedule.plan.limit_per_day?, &it.schedule.zone)));
         let Some((limit, zone)) = limited else { return BTreeSet::new() };
-        // What an owner has given counts against no one, or it could use up a visitor's limit.
-        let counts = |it: &Stretch| it.claims.iter().all(|claim| claim.origin.is_none()) || it.id == id;
-        let own = self.stretches_in(&self.views, |claim| claim.holder == broker).into_iter().filter(counts);
+        let own = self.judge_each(self.views.iter().flat_map(View::claims).filter(|it| it.holder == broker));
+        // What an owner has moved counts against no one, or it could use up a visitor's limit.
+        let counted = own.iter().filter_map(|((_, tag), it)| {
+            let its = Id::of_claim(*tag, it.claims().first()?.target)?;
+            Some((its, it.span()?)).filter(|_| !it.is_moved_by_owner() || Some(its) == id)
+        });
         let mut days = BTreeMap::<_, BTreeSet<_>>::new();
-        for (id, span) in own.filter_map(|it| Some((it.id?, it.span))).chain(planned) {
+        for (id, span) in counted.chain(planned) {
             days.entry(span.start.wall_clock(zone).date()).or_default().insert(id);
         }
         days.retain(|_, ids| ids.len() >= limit as usize && id.is_none_or(|id| !ids.contains(&id)));

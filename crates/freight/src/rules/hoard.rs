@@ -14,8 +14,9 @@ use proofs::claims::{
 use proofs::codec::encoded_len;
 
 use crate::model::time::{DAY_MINUTES, Minute, Span};
-use crate::replay::stretch::{are_scattered, mark_of};
+use crate::replay::stretch::are_scattered;
 use crate::replay::survey::Survey;
+use crate::replay::timeline::made;
 use crate::rules::room::{list, party_of};
 use crate::{Error, State};
 
@@ -72,16 +73,26 @@ impl Hoard {
         // A modified client can put any claims under a marked id. A mark spares only what the owner was shown,
         // or what an honest change has made of that.
         let mut spared = BTreeSet::new();
-        for claims in appointments.values() {
-            let Some((mark, at)) = mark_of(claims, resource.owner) else { continue };
-            // The holder may extend a visit that has arrived. A gift's mark has the gift's own position.
-            let minutes = claims.iter().flat_map(|it| &it.live).map(|it| Span::of_claim(it.span).minutes());
-            let is_extended =
-                mark == State::Arrived && !are_scattered(claims) && minutes.sum::<u32>() <= DAY_MINUTES;
-            let earlier = claims.iter().filter(|claim| is_extended || claim.target <= Target::Claim(at));
+        let all = survey.views.iter().flat_map(|view| view.claims());
+        let amended = appointments.values().flatten().filter(|it| !it.amendments.is_empty());
+        let amended = BTreeSet::from_iter(amended.map(|it| it.tag));
+        for ((_, tag), judged) in
+            survey.judge_each(all.filter(|it| it.holder == holder && amended.contains(&it.tag)))
+        {
+            let claims =
+                appointments[&tag].iter().filter(|it| it.origin.is_none() || judged.counts(it.target));
+            let Some((mark, at)) = judged.mark_of(claims.clone(), resource.owner) else { continue };
+            // The holder may extend a visit that has arrived.
+            let minutes = claims.clone().flat_map(|it| &it.live).map(|it| Span::of_claim(it.span).minutes());
+            let is_extended = mark == State::Arrived
+                && claims.clone().any(|it| made(it) <= at)
+                && !are_scattered(claims.clone())
+                && minutes.sum::<u32>() <= DAY_MINUTES;
+            let earlier = claims.filter(|claim| is_extended || made(claim) <= at);
             let is_whole = !are_scattered(earlier.clone());
-            let is_marked =
-                |claim: &Claim| mark_of(&[claim], resource.owner).is_some() && claim.area.lanes.len() == 1;
+            let is_marked = |claim: &Claim| {
+                judged.mark_of([claim].into_iter(), resource.owner).is_some() && claim.area.lanes.len() == 1
+            };
             spared.extend(earlier.filter(|claim| is_whole || is_marked(claim)).map(|claim| claim.target));
         }
         let is_doomed =

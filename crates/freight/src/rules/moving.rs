@@ -19,7 +19,7 @@ use crate::model::same::strictest_reading;
 use crate::model::site::Site;
 use crate::model::version::{DIGEST_MIN, Replaces};
 use crate::model::{keys, time};
-use crate::replay::moves::LATE_MINUTES_MAX;
+use crate::replay::judge::LATE_MINUTES_MAX;
 use crate::replay::story::{self, LEAP, Placed, Remarks, Story};
 use crate::replay::stretch::{outside, page_of};
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};

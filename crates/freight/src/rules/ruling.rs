@@ -12,7 +12,7 @@ use crate::model::name::Name;
 use crate::model::notice::Notice;
 use crate::model::remark::{Remark, STATED_AHEAD_MS_MAX};
 use crate::model::time::DAY_MINUTES;
-use crate::replay::moves::CLAIMS_MAX;
+use crate::replay::judge::CLAIMS_MAX;
 use crate::replay::parts;
 use crate::replay::story::{Placed, Story};
 use crate::replay::stretch::{are_scattered, page_of};

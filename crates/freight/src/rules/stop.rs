@@ -17,7 +17,7 @@ use crate::model::name::Id;
 use crate::model::remark::Remark;
 use crate::model::stop::StopRow;
 use crate::model::time::{Minute, Span};
-use crate::replay::moves::LATE_MINUTES_MAX;
+use crate::replay::judge::LATE_MINUTES_MAX;
 use crate::replay::story::Placed;
 use crate::rules::adoption::Found;
 use crate::rules::attempt::{Attempt, Stop};

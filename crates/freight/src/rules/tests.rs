@@ -37,6 +37,7 @@ use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
 use crate::replay::filing::{self, Filed, Whose};
 use crate::replay::generation::Generation;
+use crate::replay::judge::{Judged, Scope};
 use crate::replay::story::{Opened, Story};
 use crate::replay::survey::Survey;
 use crate::{
@@ -160,10 +161,13 @@ impl World {
         let mut all = Vec::from_iter(self.booked.iter().map(file));
         for survey in &surveys {
             let filed = all.extract_if(.., |(_, it)| it.facility == *survey.site.id()).collect();
-            let mut claims = filing::claims_of(survey, &filed, &BTreeMap::new());
+            let (retold, pages) = (BTreeMap::new(), survey.views.iter().map(|it| (it.page(), it)).collect());
+            let judge =
+                |(whose, rows): (Whose, _)| (whose, survey.judge(whose.0, rows, Scope::Whole(&pages)));
+            let mut claims =
+                BTreeMap::from_iter(filing::rows_of(survey, &filed, &retold).into_iter().map(judge));
             // A page has only the start of a long note, and its holder's copy has all of it.
-            let notes = claims.values_mut().flat_map(|it| &mut it.claims).flat_map(|it| &mut it.amendments);
-            for note in notes.filter(|it| it.may_be_cut()) {
+            for note in claims.values_mut().flat_map(Judged::notes_mut) {
                 *note =
                     Entry::parse_copy(&self.row(&note.copy_key(survey.site.resource())).unwrap()).unwrap().1;
             }

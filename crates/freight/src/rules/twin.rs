@@ -44,6 +44,7 @@ const ALREADY_HAS: &str = "this load already has appointment ";
 pub struct Trace {
     pub id: Id,
     pub claim: Target,
+    is_gift: bool,
     pub span: Span,
 }
 
@@ -459,6 +460,7 @@ impl Attempt<'_> {
                     Some(Trace {
                         id: Id::in_tag(claim.tag)?,
                         claim: claim.target,
+                        is_gift: claim.origin.is_some(),
                         span: Span::of_claim(area.span),
                     })
                 };
@@ -475,7 +477,8 @@ impl Attempt<'_> {
     /// is one with other details or another door that still has its time.
     pub fn traces_left_by(&self, survey: &Survey, order: &Order) -> Result<Vec<Trace>, Stop> {
         let mut near = self.traces_near(survey, order)?;
-        let stories = self.stories(&near.iter().map(|it| it.id).collect())?;
+        let stories = self.stories_at(survey, &near.iter().map(|it| it.id).collect())?;
+        near.retain(|it| !it.is_gift || stories.iter().any(|story| story.judged().counts(it.claim)));
         let firsts = self.opened(&Vec::from_iter(stories.iter().map(|story| (*story, 0))))?;
         for (story, first) in stories.iter().zip(firsts) {
             let (first, newest) = (Revision::new(first, &order.withheld), story.newest());
@@ -498,7 +501,7 @@ impl Attempt<'_> {
     ) -> Result<Vec<Standing>, Stop> {
         let near = self.traces_near(survey, order)?;
         let mut stories =
-            self.stories(&near.iter().map(|it| it.id).filter(|id| seen.insert(*id)).collect())?;
+            self.stories_at(survey, &near.iter().map(|it| it.id).filter(|id| seen.insert(*id)).collect())?;
         stories.retain(|story| story.newest().state.holds_door());
         let ends = self.opened(&Vec::from_iter(
             stories.iter().flat_map(|story| [(*story, 0), (*story, story.last())]),

@@ -1,6 +1,6 @@
 //! Deciding what an owner does to a visitor's time: moving it, freeing it by a mark, and taking it anew when that mark is taken back.
 //!
-//! Each amends every claim that it bears on, and so conflicts with the holder's own changes. [`moves`](crate::replay::moves) says
+//! Each amends every claim that it bears on, and so conflicts with the holder's own changes. [`judge`](crate::replay::judge) says
 //! which gifts readers count.
 
 use proofs::Rule;
@@ -12,8 +12,7 @@ use crate::model::load::Load;
 use crate::model::name::Name;
 use crate::model::remark::Remark;
 use crate::model::time::{Minute, Span};
-use crate::replay::moves::LATE_MINUTES_MAX;
-use crate::replay::moves::{EARLY_MINUTES_MAX, LINKS_MAX};
+use crate::replay::judge::{EARLY_MINUTES_MAX, LATE_MINUTES_MAX, LINKS_MAX};
 use crate::replay::story::{Placed, Remarks, Story};
 use crate::replay::stretch::are_scattered;
 use crate::rules::attempt::{Attempt, Stop};
@@ -55,13 +54,13 @@ impl Story {
         span: Span,
         state: State,
     ) -> Result<Vec<Amendment>, Stop> {
-        if self.links >= LINKS_MAX {
+        if self.judged().links() >= LINKS_MAX {
             let why = format!(
                 "has been given time by the facility {LINKS_MAX} times. Have its holder book a new one"
             );
             return Err(refusal(placed, &why));
         }
-        let Some((page, origin)) = self.origin() else {
+        let Some((page, origin)) = self.origin(placed.claims[0].target) else {
             return Err(refusal(
                 placed,
                 "was booked under protocol version 1, so only its holder can move it",

@@ -164,6 +164,10 @@ impl LaneSet {
         std::mem::replace(word, *word | bit) & bit == 0
     }
 
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(word, others)| word & others != 0)
+    }
+
     pub fn remove_all(&mut self, other: &Self) {
         self.0.iter_mut().zip(&other.0).for_each(|(word, removed)| *word &= !removed);
     }

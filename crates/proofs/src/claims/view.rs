@@ -67,24 +67,23 @@ impl Remainder {
         Self(vec![(area.span, LaneSet::of(&area.lanes))])
     }
 
+    /// A release that frees nothing splits no span, and looks at none that it does not overlap.
     fn release(&mut self, Area { span, lanes }: &Area) {
-        for edge in [span.start(), span.end()] {
-            let at = self.0.partition_point(|(each, _)| each.end() <= edge);
-            if let Some((each, lanes)) = self.0.get(at).cloned()
-                && let Some((before, after)) =
-                    Span::between(each.start(), edge).zip(Span::between(edge, each.end()))
-            {
-                self.0[at].0 = after;
-                self.0.insert(at, (before, lanes));
-            }
-        }
+        let hit = self.0.partition_point(|(each, _)| each.end() <= span.start())
+            ..self.0.partition_point(|(each, _)| each.start() < span.end());
         let released = LaneSet::of(lanes);
-        self.0.retain_mut(|(each, lanes)| {
-            each.intersection(*span).is_none() || {
-                lanes.remove_all(&released);
-                *lanes != LaneSet::default()
-            }
-        });
+        if !self.0[hit.clone()].iter().any(|(_, lanes)| lanes.overlaps(&released)) {
+            return;
+        }
+        let mut left = Vec::new();
+        for (each, lanes) in &self.0[hit.clone()] {
+            let mut rest = lanes.clone();
+            rest.remove_all(&released);
+            left.extend(Span::between(each.start(), span.start()).map(|before| (before, lanes.clone())));
+            left.extend(each.intersection(*span).zip(Some(rest).filter(|it| *it != LaneSet::default())));
+            left.extend(Span::between(span.end(), each.end()).map(|after| (after, lanes.clone())));
+        }
+        self.0.splice(hit, left);
     }
 }
 

@@ -122,12 +122,13 @@ fn appointment_receipt() -> Vec<u8> {
             List::first_of(HISTORY.log.view(key.as_str(), |view| ScanProof::prove(view, &scan))),
         )
     };
-    let (holder, tag, before, skips_evicted) = Default::default();
+    let (holder, tag, before, skips_evicted, strays) = Default::default();
     let (scans, pages) = (
         List::first_of(name.deed_keys().into_iter().map(prove)),
         List::first_of([fixtures::claims::page(0)]),
     );
-    let subject = freight::Subject { facility: name.label, holder, tag, pages, before, skips_evicted };
+    let subject =
+        freight::Subject { facility: name.label, holder, tag, pages, before, skips_evicted, strays };
     freight::ClaimReceipt { provenance: provenance(), subject, scans }.to_file()
 }
 

@@ -4,18 +4,18 @@
 //! holder's own changes. Later ones do not, so a hoarder cannot hold the eviction up. The answer is counted afterwards, from
 //! the rows that were committed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use async_recursion::async_recursion as boxed;
 use client::{Snapshot, Tx};
-use proofs::claims::{Against, Claim, Entry, Fact, Old, Page};
+use proofs::claims::{Against, Claim, Entry, Page};
 use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::fetch::copies::unsieved;
+use crate::fetch::copies::unswept;
 use crate::fetch::survey::Doors;
 use crate::model::ask::{Ask, Decision, key_of_part};
 use crate::model::load::Load;
@@ -23,8 +23,8 @@ use crate::model::remark::Remark;
 use crate::model::time::DAY_MINUTES;
 use crate::ops::dock::visits::Dock;
 use crate::ops::write::{BY_CLAIMS, Written};
+use crate::replay::judge::Judged;
 use crate::replay::survey::Survey;
-use crate::replay::swept::was_finished;
 use crate::rules::hoard::{Hoard, around};
 use crate::{Error, Saved, State};
 
@@ -167,7 +167,7 @@ impl Dock {
     /// How many appointments the `committed` transactions ended, and how many are left. A release ends nothing if its claim had
     /// just lapsed or been given up.
     async fn count(&self, hoard: &Result<Hoard, Error>, committed: &Committed) -> Result<Evicted, Error> {
-        let &Hoard { ref resource, holder, .. } = hoard.as_ref().map_err(Error::clone)?;
+        let &Hoard { holder, .. } = hoard.as_ref().map_err(Error::clone)?;
         if committed.positions.first().is_some_and(|position| position.height == Height(0)) {
             return Err(Error::Conflict(
                 "the request began before a restore. Send it under a new key".into(),
@@ -175,40 +175,23 @@ impl Dock {
         }
         let snapshot = &self.freight.at_tip().snapshot().await?;
         let survey = self.pages(snapshot, [committed.first, Page::LAST]).await?;
-        // A page is read without the rows that were swept.
-        let swept = survey.sheets.iter().filter(|sheet| sheet.evicted(holder).is_some());
-        let swept = Vec::from_iter(swept.map(|sheet| unsieved(resource.holder(sheet.page(), holder))));
-        let swept = snapshot.scan(&swept).await?;
-        let (mut swept, mut ended, mut live) = (swept.iter(), BTreeSet::new(), BTreeSet::new());
+        let is_swept = |page| survey.page(page).is_some_and(|(sheet, _)| sheet.evicted(holder).is_some());
+        let whole = Box::pin(unswept(snapshot, &survey, is_swept)).await?;
+        let whole = Vec::from_iter(whole.iter().map(|sheet| sheet.at(survey.time)));
+        let views = BTreeMap::from_iter(survey.views.iter().chain(&whole).map(|view| (view.page(), view)));
         let is_ours = |entry @ Entry { position: at, .. }: &Entry| {
             // An imported row has a height of an earlier log.
             self.freight.lineage().height_of(entry.moment()).is_some()
                 && committed.positions.contains(&Position { height: at.height, index: at.index })
         };
-        for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
-            let whole = sheet.evicted(holder).and_then(|_| swept.next()).map(|rows| {
-                let entries = rows.iter().filter_map(Entry::parse);
-                let old = view.claims().iter().filter(|claim| claim.time.is_none());
-                let old = old.map(|it| Old {
-                    holder: it.holder,
-                    tag: it.tag,
-                    area: it.area.clone(),
-                    is_inherited: false,
-                });
-                sheet.retold(entries.map(|it| it.1), old).at(survey.time)
-            });
-            for claim in whole.as_ref().unwrap_or(view).claims().iter().filter(|it| it.holder == holder) {
-                live.extend(claim.is_live().then_some(claim.tag));
-                let is_spared = |it: &Entry| {
-                    it.fact == Fact::Eviction && was_finished(std::slice::from_ref(claim), it, resource.owner)
-                };
-                ended.extend(
-                    Claim::ending(claim).is_some_and(|it| is_ours(it) && !is_spared(it)).then_some(claim.tag),
-                );
-            }
-        }
+        let judged =
+            survey.judge_each(views.values().flat_map(|it| it.claims()).filter(|it| it.holder == holder));
+        let is_evicted = |claims: &&[Claim]| {
+            !claims.iter().any(Claim::is_live) && claims.iter().filter_map(Claim::ending).any(is_ours)
+        };
+        let evicted = judged.values().map(Judged::claims).filter(is_evicted).count();
         let remaining = Hoard::new(&survey, holder, self.freight.now()).appointments;
-        Ok(Evicted { evicted: ended.difference(&live).count(), remaining })
+        Ok(Evicted { evicted, remaining })
     }
 
     /// A hoarder can fill more pages than a transaction has time to read, so they are all read once beforehand.

@@ -7,13 +7,12 @@ use client::Snapshot;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
-use proofs::claims::{Entry, Fact, Limits, Page, Target, View};
-use proofs::read::Sieve;
+use proofs::claims::{Page, PageRows, Target, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::error::quoted;
-use crate::fetch::copies::rows_ever;
+use crate::fetch::copies::unswept;
 use crate::fetch::stories::Sighted;
 use crate::fetch::survey::Doors;
 use crate::model::ask::Ask;
@@ -26,7 +25,7 @@ use crate::ops::wanted::Wanted;
 use crate::replay::parts;
 use crate::replay::story::Story;
 use crate::replay::stretch::page_of;
-use crate::replay::survey::{Survey, counted};
+use crate::replay::survey::Survey;
 use crate::{Appointment, Appointments, Error, Freight, Search, State};
 
 /// One facility, as its owner works with it. Every method fails with [`Error::NotOwner`] for any other broker.
@@ -166,22 +165,8 @@ impl Dock {
         let mut all =
             BTreeSet::from_iter(claims.map(|claim| (claim.holder, claim.tag, page_of(claim), claim.target)));
         // A survey lacks the claims that were evicted in bulk.
-        let swept =
-            survey.sheets.iter().filter(|sheet| sheet.counted().iter().any(|it| it.fact == Fact::Eviction));
-        let swept = Vec::from_iter(
-            swept.map(|sheet| counted(survey.site.resource(), [sheet.page(); 2], 0, Sieve::first)),
-        );
-        let rows = snapshot.scan(&swept).await?;
-        let mut entries =
-            Vec::from_iter(rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse).map(|it| it.1));
-        // Either party's rows may be cut short before a claim, since an owner can give one.
-        let sections =
-            entries.chunk_by(|a, b| (a.page, a.holder, a.section()) == (b.page, b.holder, b.section()));
-        let cut_short = sections.filter(|rows| rows.len() > Limits::PROTOCOL.counted_rows);
-        for (page, holder) in BTreeSet::from_iter(cut_short.map(|rows| (rows[0].page, rows[0].holder))) {
-            entries.extend(Box::pin(rows_ever(snapshot, (survey.site.resource(), page), holder, 0)).await?);
-        }
-        for entry in entries {
+        for entry in Box::pin(unswept(snapshot, &survey, |_| true)).await?.iter().flat_map(PageRows::counted)
+        {
             if let Some((tag, ..)) = entry.fact.claim() {
                 all.insert((entry.holder, tag, entry.page, Target::Claim(entry.position)));
             }

@@ -287,16 +287,17 @@ impl Keeper {
         self.known(|known| known.is_blocked = matches!(read, Err(Error::Unread { .. })))?;
         let read = read?;
 
-        let mut unsettled = BTreeMap::from_iter(facilities.keys().map(|id| (id.tag(), Some(ALWAYS))));
-        unsettled.extend(read.iter().map(|(entry, from)| (entry.rank.1, *from)));
+        let mut unsettled =
+            BTreeMap::from_iter(facilities.iter().map(|(id, at)| (id.tag(), (Some(ALWAYS), at))));
+        unsettled.extend(read.iter().map(|(entry, from)| (entry.rank.1, (*from, &entry.facility))));
         // A search that sees these entries must know how new they are, and must not yet take them for complete.
         let (store, mut progress, is_last) = self.known(|known| {
             known.progress.newest = header_of(snapshot).height.max(known.progress.newest);
             (known.store.clone(), known.progress.clone(), known.stale.count() == some.len())
         })?;
-        for (tag, from) in unsettled {
+        for (tag, (from, facility)) in unsettled {
             progress.unsettled.remove(&tag);
-            progress.unsettled.extend(from.map(|from| (tag, (from, facilities[&Id::of_tag(tag)].clone()))));
+            progress.unsettled.extend(from.map(|from| (tag, (from, facility.clone()))));
         }
         let is_synced = is_last && self.settled.is_none() || self.synced_at.elapsed() >= SYNC_PAUSE;
         let settled = if is_last { progress.height } else { self.settled };

@@ -127,11 +127,12 @@ pub async fn search(
         // A later row is of a claim that the snapshot has, or else of none that matters.
         let mut outdated = freight.ids_touched(snapshot, seen.touched).await?;
         outdated.merge(stale);
+        // An owner can write rows about the id of an appointment at another facility.
         let mut unsure =
-            BTreeMap::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
+            BTreeSet::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
         let lapsed = progress.unsettled.into_iter().filter(|(_, (from, _))| *from <= header.time);
         unsure.extend(lapsed.map(|(tag, (_, facility))| (Id::of_tag(tag), facility)));
-        unsure.retain(|_, facility| wanted.admits_facility(facility));
+        unsure.retain(|(_, facility)| wanted.admits_facility(facility));
 
         let from = Rank::first_at(wanted.starts()[0].start).max(wanted.after.unwrap_or_default());
         let scan = Scan { store, reading, wanted: wanted.clone(), from: Some(from) };
@@ -151,7 +152,7 @@ async fn propose(
     freight: &Freight,
     snapshot: &Snapshot,
     mut scan: Scan,
-    mut unsure: BTreeMap<Id, Label>,
+    mut unsure: BTreeSet<(Id, Label)>,
 ) -> Result<Result<Appointments, Damaged>, Error> {
     let wanted = &scan.wanted.clone();
     // One more than a page shows whether there is a next.
@@ -170,7 +171,7 @@ async fn propose(
                 Err(trouble) => return Err(trouble),
             }
         }
-        let mut ids = BTreeSet::from_iter(std::mem::take(&mut unsure));
+        let mut ids = std::mem::take(&mut unsure);
         let proposed = waiting.drain(..count.min(waiting.len()));
         ids.extend(proposed.map(|it| (Id::of_tag(it.rank.1), it.facility)));
         let (stories, missing) = freight.stories_across(snapshot, &ids, wanted.partial).await?;
