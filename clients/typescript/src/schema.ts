@@ -6089,6 +6089,8 @@ export interface operations {
             query?: {
                 /** @description Name the facilities that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
                 partial?: boolean;
+                /** @description Also list what else has changed unasked: an owner's moves, no-shows, and holds that have lapsed. */
+                unasked?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
                 min_height?: number;
                 /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */

@@ -33,13 +33,15 @@ use crate::model::title::Title;
 use crate::ops::unread::read_each;
 use crate::ops::wanted::Wanted;
 use crate::replay::frozen::{Era, Recorded};
-use crate::replay::story::Placed;
+use crate::replay::story::{Placed, Story};
 use crate::replay::survey::counted;
 use crate::{Appointment, Appointments, Error, Freight};
 
 /// So many of one facility's pages are read with its plan, which is enough for a calendar.
 const PAGES_AHEAD_MAX: usize = 128;
 const DEEDS_AT_ONCE: usize = 16;
+/// An owner may move a visit to a time that is over long before its holder's truck is due. It is looked for so far back.
+const UNASKED_DAYS_BACK: u32 = 7;
 
 /// Some of this broker's claims at each facility.
 type ByFacility = BTreeMap<Label, Vec<(Id, Span)>>;
@@ -149,6 +151,13 @@ impl Freight {
     /// The same, as a list that may be [`partial`](crate::Search::partial).
     #[boxed]
     pub async fn search_stranded(&self, partial: bool) -> Result<Appointments, Error> {
+        self.search_upsets(partial, false).await
+    }
+
+    /// The same. With `unasked`, also those that an owner has moved or marked as no-shows, and holds that have lapsed, until
+    /// every time at which their holder may still expect them is over.
+    #[boxed]
+    pub async fn search_upsets(&self, partial: bool, unasked: bool) -> Result<Appointments, Error> {
         let (snapshot, now) = (&self.snapshot().await?, self.now());
         let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
         let copies =
@@ -160,10 +169,20 @@ impl Freight {
             self.old_records(header_of(snapshot).height, |old| (old.span.end > now).then_some(old.day))
                 .await?,
         );
-        let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
+        days.extend((0..=UNASKED_DAYS_BACK).filter(|_| unasked).map(|back| date(now.minus(back * 24 * 60))));
+        let is_upset = |story: &Story| {
+            let it = story.newest();
+            let is_unasked = match it.state {
+                crate::State::Lapsed | crate::State::NoShow => true,
+                crate::State::Booked | crate::State::Held => it.remarks.is_moved_by_owner,
+                _ => false,
+            };
+            it.span.end > now && it.check(None, now).stranded.is_some()
+                || unasked && is_unasked && story.places_since_holder().iter().any(|at| at.span.end > now)
+        };
+        let wanted = &Wanted { partial, cancelled: unasked, ..Wanted::default() };
         // An appointment may start a day before its page, and its facility's date may be another day behind.
-        self.list(snapshot, None, &around(&days, 2), &Wanted { partial, ..Wanted::default() }, is_stranded)
-            .await
+        self.list(snapshot, None, &around(&days, 2), wanted, is_upset).await
     }
 
     pub(crate) async fn list(
@@ -172,7 +191,7 @@ impl Freight {
         at: Option<&Title>,
         days: &BTreeSet<Date>,
         wanted: &Wanted,
-        is_wanted: impl Fn(&Placed) -> bool,
+        is_wanted: impl Fn(&Story) -> bool,
     ) -> Result<Appointments, Error> {
         let has_cancelled = wanted.has_cancelled();
         let list = async {
@@ -197,10 +216,11 @@ impl Freight {
             };
             let facilities = near.keys().filter(|it| wanted.admits_facility(it)).cloned().collect();
             let (stories, unread) = read_each(facilities, wanted.partial, read).await?;
-            let mut found = Vec::from_iter(stories.into_iter().map(|story| story.newest()));
+            let stories = stories.into_iter().filter(|story| is_wanted(story));
+            let mut found = Vec::from_iter(stories.map(|story| story.newest()));
             // A gift may have the id of an appointment at another facility.
             let is_here = |it: &Placed| at.is_none_or(|title| title.id == *it.site.id());
-            found.retain(|it| is_here(it) && days.contains(&it.day()) && is_wanted(it));
+            found.retain(|it| is_here(it) && days.contains(&it.day()));
             let day = days.first().map(Date::to_string).unwrap_or_default();
             Ok(Appointments { unread, day, ..self.choose(snapshot, wanted, found, false).await? })
         };

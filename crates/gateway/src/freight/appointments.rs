@@ -212,6 +212,10 @@ pub struct Completeness {
     #[serde(default)]
     #[param(required = false)]
     partial: bool,
+    /// Also list what else has changed unasked: an owner's moves, no-shows, and holds that have lapsed.
+    #[serde(default)]
+    #[param(required = false)]
+    unasked: bool,
 }
 
 /// This broker's appointments that have not ended and cannot be kept, on any day. Each one's `stranded` says why.
@@ -219,9 +223,9 @@ pub struct Completeness {
 pub async fn stranded_appointments(
     State(gateway): Shared,
     Query(since): Query<Since>,
-    Query(Completeness { partial }): Query<Completeness>,
+    Query(Completeness { partial, unasked }): Query<Completeness>,
 ) -> Reply<Appointments> {
-    Ok(Json(gateway.freight_since(since).await?.search_stranded(partial).await?))
+    Ok(Json(gateway.freight_since(since).await?.search_upsets(partial, unasked).await?))
 }
 
 /// One of this broker's appointments, in any state.
