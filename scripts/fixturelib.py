@@ -55,10 +55,11 @@ class Federation:
         self.dev.terminate()
         self.dev.wait()
 
-    def run(self, words: str) -> str:
+    def run(self, words: str, check: bool = True) -> str:
         environment = os.environ | {"HARBORLINE_DIR": str(self.folder)}
         command = [str(self.program), *words.split()]
-        return subprocess.check_output(command, cwd=self.folder, env=environment, text=True).strip()
+        ran = subprocess.run(command, cwd=self.folder, env=environment, stdout=subprocess.PIPE, text=True, check=check)
+        return ran.stdout.strip()
 
     def send(self, peer: int, request: str, body: object = None, key: str | None = None, **more: str) -> Any:
         """A `body` that is text is sent as it is. `more` has further headers."""

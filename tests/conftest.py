@@ -15,6 +15,7 @@ import pytest
 PROGRAM = os.environ.get("HARBORLINE_TEST_PROGRAM", Path(__file__).parents[1] / "target/debug/harborline")
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("HARBORLINE_")}
 fetch = build_opener(ProxyHandler({})).open
+pytest.register_assert_rewrite("released")
 
 
 @pytest.hookimpl(wrapper=True)
