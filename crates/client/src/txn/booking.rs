@@ -369,6 +369,9 @@ impl Request<'_> {
             tx.certify();
             reads.iter().for_each(|read| tx.check(read.clone()));
             write_all(&tx, writes);
+            if writes.is_empty() {
+                tx.mark_as_check();
+            }
             Ok(vec![()])
         };
         let evidence =

@@ -27,6 +27,7 @@ use crate::txn::marker::{MarkerPlace, Refusal, are_unused, marker_row};
 use crate::txn::marker_index::marker_key;
 use crate::txn::move_note::is_move_note;
 use crate::txn::plain_markers::{is_reservation, is_reserved_ahead, reserve};
+use crate::txn::tx::CHECK_MARK;
 use crate::{At, Broker, Client, Done, Error, FirstUse, MarkerIndex, Request, RequestKey, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
@@ -425,10 +426,11 @@ impl Client {
     }
 }
 
-/// Whether the transaction that committed at `position`, in `body`, changed the registry or wrote anything but a
-/// marker. One that did not has only certified that its request was refused, or had been done already.
+/// Whether the transaction that committed at `position`, in `body`, changed the registry, wrote anything but a marker, or was
+/// sent to check its reads. Any other has only certified that its request was refused, or had been done already.
 pub fn changed_anything(body: &Body, position: Position) -> bool {
-    body.transactions.get(position.index as usize).is_some_and(|each| each.transaction.action().is_some())
+    let sent = body.transactions.get(position.index as usize).map(|each| &each.transaction);
+    sent.is_some_and(|it| it.action().is_some() || it.offer().nonce.starts_with(CHECK_MARK))
         || body.rows(position.height).any(|row| row.position == position && !is_marker(&row.key))
 }
 

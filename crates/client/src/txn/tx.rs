@@ -28,6 +28,10 @@ use crate::state::lease::Clocks;
 use crate::txn::listings::Listings;
 use crate::{At, Attempt, Client, Error, Lease, Rows};
 
+/// How the nonce starts of a transaction that only checks its reads. A refusal that is certified writes nothing either, and a block
+/// shows nothing else that tells the two apart.
+pub(crate) const CHECK_MARK: &[u8] = b"check";
+
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
 const FOLD_MARGIN_BLOCKS: u64 = 12;
 /// An idle host checks a header about every 3 s. A tip of this age leaves two-thirds of the window.
@@ -88,6 +92,8 @@ struct TxChanges {
     overwrites: bool,
     /// Whether to send it even if it writes nothing.
     needs_certifying: bool,
+    /// Whether a check of its reads is all that its caller has asked for.
+    is_check: bool,
     needs_fresh_reads: bool,
     is_fresh: bool,
     /// How long its request has waited for room, if the request has yet to pass a shard's admission.
@@ -445,7 +451,7 @@ impl Tx {
     /// Forgets all that was to be written, and keeps what has been read.
     pub(crate) fn withdraw_writes(&self) {
         let draft = &mut *self.0.draft.lock();
-        (draft.writes, draft.choices, draft.claims) = Default::default();
+        (draft.writes, draft.choices, draft.claims, draft.is_check) = Default::default();
     }
 
     /// Leaves nothing to send.
@@ -532,6 +538,11 @@ impl Tx {
     /// Has the seats certify that the reads still hold, even if nothing is written.
     pub(crate) fn certify(&self) {
         self.0.draft.lock().needs_certifying = true;
+    }
+
+    /// Marks a transaction that is sent only to have its reads checked.
+    pub(crate) fn mark_as_check(&self) {
+        self.0.draft.lock().is_check = true;
     }
 
     /// What a key that has been fetched holds. The transaction does not depend on it.
@@ -627,8 +638,12 @@ impl Tx {
                 tip.height
             }
         };
+        let mut nonce = core.nonce();
+        if draft.lock().is_check {
+            nonce[..CHECK_MARK.len()].copy_from_slice(CHECK_MARK);
+        }
         let mut offer = Offer {
-            nonce: core.nonce(),
+            nonce,
             read_height,
             common,
             choices,

@@ -76,7 +76,7 @@ pub async fn set_state(
                 "token {} has scope gate, and can only mark arrived, completed or no_show",
                 by.token.name
             );
-            return Err(Refusal(Kind::Forbidden, why));
+            return Err(Refusal(Kind::OutOfScope, why));
         }
         Box::pin(freight.dock(&id)?.rule_at_gate(&appointment, &ruling, key.as_deref())).await
     } else {
