@@ -1,6 +1,7 @@
 """All that release 0.3.0 stored or gave out means the same to this program. scripts/make-v4-fixture recorded it."""
 
 import hashlib
+import json
 
 from released import *
 
@@ -15,6 +16,18 @@ def test_no_row_of_an_oddly_marked_batch_is_decided_again(old):
         rows = old.again(first)["answer"]["rows"]
         assert [row["result"] for row in rows[:3]] == ["already", "failed", "taken"], first["key"]
         assert rows[0]["appointment"]["id"] == first["answer"]["rows"][0]["appointment"]["id"]
+    old.check_reads(peers=[1])
+
+
+def test_an_oddly_marked_batch_books_nothing_with_other_columns(old):
+    """That release did not record which columns it shared, so the repeat is refused unless its markers are found."""
+    for first in (old.made["first"][key] for key in old.made["odd_batches"]):
+        body = json.loads(first["body"]) | {"share": ["Rate"], "private": [], "second_door": True}
+        if "appointments" in body:
+            body = {"appointments": [row | {"private": {"rate": 1}} for row in body["appointments"]]}
+        answer = old.again(first | {"body": json.dumps(body)})["answer"]
+        ended = [row["result"] for row in answer.get("rows", [])[:3]]
+        assert answer.get("kind") == "key_reused" or ended == ["already", "failed", "taken"], (first["key"], answer)
     old.check_reads(peers=[1])
 
 

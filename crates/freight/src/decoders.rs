@@ -17,8 +17,9 @@ use crate::ops::batch::WEEKS_MAX;
 use crate::replay::frozen::{self, Recorded};
 use crate::replay::run::CheckedTrailerRun;
 use crate::rules::order::Order;
-use crate::sheet::reader::read_sheet;
+use crate::sheet::reader::{Cells, read_sheet};
 use crate::sheet::row::weeks_later;
+use crate::sheet::workbook::Opened;
 use crate::{
     AppointmentRequest, BatchRequest, Capacity, EvictionRequest, LoadChanges, MoveRequest, Replaces, Ruling,
     SealingKey, SpaceRequest, TripRequest, WholePlan,
@@ -88,10 +89,13 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     _ = (
         from_slice::<crate::TripRequest>(bytes),
         from_slice::<crate::BatchRequest>(bytes),
-        read_sheet(&text, crate::typed::Reading::Present, Default::default()),
+        read_sheet(Cells::Text(&text), crate::typed::Reading::Present, Default::default()),
     );
     _ = from_slice(bytes).map(|stop| crate::rules::stop_order::StopOrder::parse(("L", "1"), &stop).is_ok());
-    _ = (crate::sheet::workbook::to_csv(bytes, None), crate::DateOrder::Mdy.rewrite(&text));
+    _ = Opened::new(bytes, None).map(|it| {
+        (it.to_csv(), read_sheet(Cells::Typed(&it.grid), crate::typed::Reading::Present, Default::default()))
+    });
+    _ = (crate::sheet::format::Format::parse(&text).show(-1234.5), crate::DateOrder::Mdy.rewrite(&text));
     _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
     _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));
     appointment.as_ref().is_ok_and(|it| book(&it.start, it.minutes) & seal(&it.load, it.details.as_ref()))
@@ -110,11 +114,14 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
 pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
     let Some(schedule) = schedule_of(plan) else { return false };
     let batch = from_slice::<BatchRequest>(bytes).unwrap_or_default();
-    let rows =
-        read_sheet(&String::from_utf8_lossy(bytes), crate::typed::Reading::Present, Default::default())
-            .into_iter()
-            .flat_map(|sheet| sheet.rows)
-            .flat_map(|row| row.typed);
+    let rows = read_sheet(
+        Cells::Text(&String::from_utf8_lossy(bytes)),
+        crate::typed::Reading::Present,
+        Default::default(),
+    )
+    .into_iter()
+    .flat_map(|sheet| sheet.rows)
+    .flat_map(|row| row.typed);
     let rows = rows
         .flat_map(|row| {
             row.order(batch.weeks.unwrap_or(0).min(WEEKS_MAX), &schedule.zone)

@@ -92,7 +92,10 @@ pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
         return Err(Refusal::revoked());
     }
     if len > BODY_BYTES_MAX {
-        let advice = format!("a request's body has at most {} MiB: split it", BODY_BYTES_MAX >> 20);
+        let advice = format!(
+            "a request's body has at most {} MiB: split it. A workbook is smaller without its pictures, or as CSV",
+            BODY_BYTES_MAX >> 20
+        );
         return Err(Refusal(Kind::TooLarge, advice));
     }
     if bytes.len() < len {

@@ -15,9 +15,9 @@ use unicode_normalization::UnicodeNormalization;
 use crate::DetailsText;
 use crate::model::load::Load;
 
-/// Case does not count in the name of a column, and a space may stand for `_`.
+/// Case does not count in the name of a column, and any white space may stand for `_`.
 pub fn folded_column(name: &str) -> String {
-    name.trim().replace(' ', "_").to_lowercase()
+    Vec::from_iter(name.split_whitespace()).join("_").to_lowercase()
 }
 
 /// Spells each whole number in `value` with no fraction, as JavaScript does. Says whether any had one.

@@ -1,5 +1,6 @@
 //! Many appointments at once: the rows of a spreadsheet, or a weekly series. Each is a booking of its own, with its own result.
 
+mod binding;
 mod foresight;
 mod former;
 mod key;
@@ -42,9 +43,10 @@ use crate::rules::turns::{limited_reach, neighbours, rank, whole_pages};
 use crate::rules::twin::other_appointment;
 use crate::sheet::columns::Choices;
 use crate::sheet::dates::DateOrder;
-use crate::sheet::reader::{Sheet, read_sheet};
-use crate::sheet::row::{BOOKINGS_MAX, Row, Typed, key_of_row};
-use crate::sheet::workbook;
+use crate::sheet::grid::Grid;
+use crate::sheet::reader::{Cells, Sheet, read_sheet};
+use crate::sheet::row::{BOOKINGS_MAX, Row, Typed, key_of_row, marker_of};
+use crate::sheet::workbook::Opened;
 use crate::typed::Reading;
 use crate::{Appointment, AppointmentRequest, Difference, Error, Freight, Saved, StopChange};
 
@@ -113,6 +115,10 @@ pub struct BatchRequest {
     #[schema(maximum = 10000)]
     #[serde(deserialize_with = "crate::model::number::whole_or_zero")]
     pub offset: usize,
+    /// The typed cells of `xlsx`, once that has been opened.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub grid: Option<Arc<Grid>>,
 }
 
 /// Null counts as left out.
@@ -269,7 +275,7 @@ fn each_week<'a>(
         let mut order = typed.order(week, &zone_of(typed)?)?;
         let Order { facility, wanted, hold_seconds, .. } = &order;
         let place = json(&(facility.folded(), wanted.canonical(), wanted.latest.since_epoch(), hold_seconds));
-        let first = *seen.entry((place.clone(), typed.marked_load(&order))).or_insert(*number);
+        let first = *seen.entry((place.clone(), marker_of(&order))).or_insert(*number);
         require!(first == *number, "row {first} asks for the very same appointment");
         if !order.is_wrong() && !may_take_second_doors {
             let readings =
@@ -304,7 +310,13 @@ impl BatchRequest {
             Some(csv) => {
                 let Self { share, private, ignore, columns, date_order, sync, .. } = self;
                 let (headings, date_order, has_stops) = (Some(columns), *date_order, *sync);
-                read_sheet(csv, reading, Choices { share, private, ignore, headings, date_order, has_stops })?
+                let grid = self.grid.as_deref().filter(|_| reading == Reading::Present);
+                let cells = grid.map_or(Cells::Text(csv), Cells::Typed);
+                read_sheet(
+                    cells,
+                    reading,
+                    Choices { share, private, ignore, headings, date_order, has_stops },
+                )?
             }
             None => {
                 require!(
@@ -331,7 +343,7 @@ impl BatchRequest {
         Ok(sheet)
     }
 
-    /// The same with the sheet of its workbook as CSV, if it has a workbook.
+    /// The same with the sheet of its workbook opened, if it has a workbook. Its `csv` is then what release 0.3.0 read.
     fn unpacked(&self) -> Result<Option<Self>, Error> {
         let Some(xlsx) = &self.xlsx else { return Ok(None) };
         require!(
@@ -341,8 +353,10 @@ impl BatchRequest {
         let file = BASE64_STANDARD
             .decode(xlsx)
             .map_err(|_| Error::Invalid("xlsx is a workbook's bytes in base64".into()))?;
+        let opened = Opened::new(&file, self.sheet.as_deref())?;
         Ok(Some(Self {
-            csv: Some(workbook::to_csv(&file, self.sheet.as_deref())?),
+            csv: Some(opened.to_csv()?),
+            grid: Some(opened.grid.into()),
             xlsx: None,
             ..self.clone()
         }))
@@ -460,7 +474,7 @@ impl Freight {
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
         let (weeks, gives_up_at) = (batch.weeks.unwrap_or(1), OnceLock::new());
-        let (Sheet { rows: sheet, columns }, digest) =
+        let (Sheet { rows: sheet, columns }, digest, binding) =
             self.rows_of(batch, weeks, (request_key, spelling)).boxed().await?;
         let steps = Steps::new(batch, weeks, &sheet);
         let read = self.facilities_of([&sheet, steps.rows()]).boxed().await;
@@ -473,7 +487,7 @@ impl Freight {
             usable = shared.map_err(|it| it.of_one_part().under_key(request_key))?;
         }
         if let Some(key) = key {
-            usable = key.bind((&sheet, digest), &facilities, usable).boxed().await?;
+            usable = key.bind((&sheet, digest, &binding), &facilities, usable).boxed().await?;
         }
         let mut orders = Self::orders(&sheet, (weeks, batch.second_door), &facilities, key).boxed().await;
         steps.sort(&mut orders, &facilities, &usable);

@@ -80,6 +80,32 @@ impl Columns {
         Ok(Self { shared, private, left_out, withheld, all: all.into() })
     }
 
+    /// The folded names of all that are not fields.
+    pub fn others(&self) -> BTreeSet<String> {
+        &folded(&self.shared) | &self.withheld
+    }
+
+    /// A digit for each of the [others](Self::others): 1 if it is shared, and 2 if it is private.
+    pub fn fates(&self) -> String {
+        let [shared, private] = [&self.shared, &self.private].map(|names| folded(names));
+        let fate = |name| {
+            if shared.contains(&name) {
+                '1'
+            } else if private.contains(&name) {
+                '2'
+            } else {
+                '0'
+            }
+        };
+        self.others().into_iter().map(fate).collect()
+    }
+
+    /// What to share, and what to keep private, so that the columns have those [`fates`](Self::fates).
+    pub fn chosen_by(&self, fates: &str) -> [Vec<String>; 2] {
+        let all = || self.others().into_iter().zip(fates.chars());
+        ['1', '2'].map(|wanted| all().filter(|(_, fate)| *fate == wanted).map(|(name, _)| name).collect())
+    }
+
     /// What may be sealed to the owner of the `cells` of one row, and what is sealed to the broker alone.
     pub fn split(&self, mut cells: Details) -> [Details; 2] {
         [&self.shared, &self.private]

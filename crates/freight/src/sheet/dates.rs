@@ -1,5 +1,7 @@
 //! Dates such as `01/12/27`, which have one meaning only once a sender has stated their order.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,7 +27,40 @@ impl std::str::FromStr for DateOrder {
     }
 }
 
+/// The day that databases and spreadsheets give a time that has none.
+const NO_DAYS: [&str; 4] = ["12/30/1899", "30/12/1899", "30.12.1899", "1899-12-30"];
+
+/// `9:30:00` from `12/30/1899 9:30:00`.
+pub fn time_in(cell: &str) -> &str {
+    cell.split_once(' ').filter(|(day, _)| NO_DAYS.contains(day)).map_or(cell, |(_, time)| time)
+}
+
+/// The first two numbers of each date in `cell` that is all digits, and ends with its year.
+fn fronts(cell: &str) -> impl Iterator<Item = [u32; 2]> {
+    time_in(cell).split_whitespace().filter_map(|word| {
+        let [first, second, year] =
+            Vec::from_iter(word.trim_end_matches(',').split(['/', '-', '.'])).try_into().ok()?;
+        number(year, 2..=4).and(Some([number(first, 1..=2)?, number(second, 1..=2)?]))
+    })
+}
+
+/// Whether a spreadsheet has read a column's dates in the wrong order. It then swaps the day and the month of those that allow that,
+/// which become its `moments`, and leaves the rest as `texts`.
+pub fn is_half_converted(moments: &[&str], texts: &[&str]) -> bool {
+    let days = Vec::from_iter(moments.iter().filter_map(|it| parse_day(it.get(..10)?).ok()));
+    days.iter().all(|it| it.day() <= 12)
+        && days.iter().any(|it| it.day() != it.month())
+        && texts.iter().flat_map(|it| fronts(it)).any(|[first, second]| first.max(second) > 12)
+}
+
 impl DateOrder {
+    /// Whether this order puts the dates of `cells` on one day of three months or more, where another puts them in one month.
+    pub fn scatters<'a>(self, cells: impl Iterator<Item = &'a str>) -> bool {
+        let dates = BTreeSet::from_iter(cells.flat_map(fronts));
+        let days = BTreeSet::from_iter(dates.iter().map(|it| it[usize::from(self == Self::Mdy)]));
+        self != Self::Ymd && dates.len() >= 3 && days.len() == 1 && days.last() <= Some(&12)
+    }
+
     /// `cell` with any such date in it written as `2027-01-12`. One that fits only another order is refused.
     pub fn rewrite(self, cell: &str) -> Result<String, Error> {
         let words = cell
@@ -35,6 +70,7 @@ impl DateOrder {
     }
 
     fn date(self, word: &str) -> Option<Result<String, Error>> {
+        (!NO_DAYS.contains(&word)).then_some(())?;
         let [first, second, third] = Vec::from_iter(word.split(['/', '-', '.'])).try_into().ok()?;
         let is_name = |part: &str| part.len() >= 3 && part.bytes().all(|byte| byte.is_ascii_alphabetic());
         // A year of four digits in front has one meaning, and so has a month's name.

@@ -1,6 +1,8 @@
 //! Columns that are not fields of a request, and yet change what a row means: a time zone, a door under another heading, an end,
 //! a status. Each is obeyed if it has one meaning. Otherwise its row is refused, by the column's name.
 
+use std::collections::BTreeSet;
+
 use csv::StringRecord;
 use jiff::tz::{Offset, TimeZone};
 
@@ -9,7 +11,8 @@ use crate::model::time::{DAY_MINUTES, Minute};
 use crate::model::words::plain;
 use crate::model::zone;
 use crate::rules::order::Doubt;
-use crate::typed::{TypedTime, on_day_of, parse_day};
+use crate::sheet::dates::time_in;
+use crate::typed::{TypedTime, check_ends, on_day_of, parse_day};
 use crate::{AppointmentRequest, Error};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +32,8 @@ pub enum Kind {
     Dock,
     /// It asks for something that only another column or a flag gives.
     Other,
+    /// Its heading tells nothing, as one in another language does not. Only a cell that speaks for itself counts.
+    Unknown,
 }
 
 /// The headings of each kind, in lower case and without [`FILLERS`] or spaces.
@@ -79,13 +84,15 @@ const COMMON_HEADINGS: [&str; 4] = ["zone", "to", "state", "action"];
 const DEAD: &str = "cancel cancl cxl cncl void delet remov reject declin withdr abort tonu inactive expired \
     refus denied fail error";
 const LIVE: &str = "new open active book confirm schedul plan tender accept cover dispatch assign ready request pending \
-    approv creat add ok intransit enroute loaded";
+    approv creat add ok intransit enroute loaded reschedul rebook available needs unassign uncover";
 /// These may stand beside a word for a live status.
-const NEUTRAL: &str = "to be for appt appointment load carrier";
+const NEUTRAL: &str = "to be for at appt appointment load carrier pickup delivery";
 
 /// A row cancels its stop only by a cell that has just one of these words. `Rejected` and `Cancel requested` are less sure.
 const CANCELLING: &str =
     "cancel cancelled canceled cxl cxld cncl void voided delete deleted remove removed tonu";
+/// These say so under any heading. `Cancel` and `Delete` may be the buttons of a page that was copied.
+const ENDED: &str = "cancelled canceled cxl cxld cncl void voided deleted tonu";
 
 const CANCELLED: &str = "says that it is cancelled, or may be. Only a sheet that is synced cancels, and only by a column `status` that \
     has just Cancelled, Void or Deleted. Otherwise remove the row, and cancel any appointment that it has";
@@ -140,7 +147,7 @@ pub fn may_head_loads(heading: &str) -> bool {
 }
 
 impl Bearing {
-    pub fn of(at: usize, name: &str) -> Option<Self> {
+    pub fn of(at: usize, name: &str) -> Self {
         let words = words_of(name);
         let gist = words.concat();
         let listed = HEADINGS.iter().find(|(_, all)| is_listed(all, |heading| heading == gist));
@@ -148,10 +155,10 @@ impl Bearing {
             words.iter().any(|it| it == word) || words.windows(2).any(|two| two.concat() == word)
         };
         let telling = || TELLING_WORDS.iter().find(|(_, all)| !gist.contains(UNITS) && is_listed(all, has));
-        let (kind, _) = listed.or_else(telling)?;
+        let kind = listed.or_else(telling).map_or(Kind::Unknown, |(kind, _)| *kind);
         let is_common = listed.is_none() || COMMON_HEADINGS.contains(&&*gist);
         let is_plain = listed.is_some() && words_without(SURE_FILLERS, name) == words;
-        Some(Self { at, kind: *kind, name: name.chars().take(60).collect(), is_common, is_plain })
+        Self { at, kind, name: name.chars().take(60).collect(), is_common, is_plain }
     }
 
     /// A column that its sender has said to be of `kind`.
@@ -159,13 +166,12 @@ impl Bearing {
         Self { at, kind, name: name.chars().take(60).collect(), is_common: false, is_plain: true }
     }
 
-    /// Whether this column is surely the row's status, and has one in `record` that does not cancel.
+    /// Whether this column surely tells if the row is cancelled, and has something else in `record`. A load can be cancelled and
+    /// not `Deleted`.
     pub fn has_other_status(&self, record: &StringRecord) -> bool {
-        self.kind == Kind::Status
-            && self.is_plain
-            && !self.is_common
-            && !record[self.at].is_empty()
-            && !self.cancels(record)
+        let tells =
+            self.kind == Kind::Status || self.kind == Kind::Cancelled && plain(&self.name).contains("cancel");
+        tells && self.is_plain && !self.is_common && !record[self.at].is_empty() && !self.cancels(record)
     }
 
     /// Whether this column of `record` says, beyond doubt, that the row is cancelled.
@@ -183,6 +189,14 @@ impl Bearing {
 fn words(column: &str, why: &str) -> String {
     format!(
         "its column `{column}` {why}. If that column does not bear on the booking, name it in `ignore` (`--ignore`)"
+    )
+}
+
+/// Ignoring the column of statuses would mend this row, and book the cancelled ones.
+fn words_of_status(column: &str) -> String {
+    format!(
+        "its column `{column}` has a status that may mean that no door is wanted. Write it as Confirmed or as Cancelled. Do not \
+         ignore a column that says which loads are cancelled, since those would then be booked"
     )
 }
 
@@ -234,7 +248,7 @@ fn looks_like_a_zone(cell: &str) -> bool {
     cell.len() > 1 && zone_in(cell).is_some() || is_short && cell.ends_with('T')
 }
 
-/// Whether `load` is what a spreadsheet leaves of one that it has taken for a number, a date or a formula.
+/// Whether `load`, or a stop's name, is what a spreadsheet leaves of one that it has taken for a number, a date or a formula.
 pub fn is_destroyed(load: &str) -> bool {
     let are_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let is_rounded = load.to_lowercase().split_once("e+").is_some_and(|(digits, power)| {
@@ -247,27 +261,29 @@ pub fn is_destroyed(load: &str) -> bool {
             .iter()
             .any(|(day, month)| are_digits(day) && day.len() <= 2 && is_month(*month))
     });
-    is_rounded
-        || is_date
-        || is_listed("#N/A #REF! #VALUE! #NAME? #NUM! #DIV/0! #NULL!", |it| it == load)
-        || load.starts_with("###")
+    // Each language has its own names for errors.
+    let is_error = load.starts_with('#') && load.ends_with(['!', '?'])
+        || is_listed("#N/A #N/D #N/B #N/V #NV #NB #SAKNAS", |it| it == load)
+        || load.strip_prefix("Err:").is_some_and(are_digits);
+    is_rounded || is_date || is_error || load.starts_with("###")
 }
 
 impl Meaning {
     /// Reads the `bearing` columns of `record`, and gives `request` any door that they name.
     pub fn read(bearing: &[Bearing], record: &StringRecord, request: &mut AppointmentRequest) -> Self {
         let mut meaning = Self::default();
-        if is_destroyed(&request.load) {
-            let why = "a spreadsheet has turned its load into a rounded number, a date or an error, so the real one is lost. \
-                Format the column `load` as text, and fill it again";
-            meaning.note(Doubt::Wrong(why.into()));
-        }
         for column in bearing.iter().filter(|column| !record[column.at].is_empty()) {
             if let Some(doubt) = meaning.obey(column, &record[column.at], request) {
                 meaning.note(doubt);
             }
         }
         meaning
+    }
+
+    /// All of this that changes which booking a row asks for.
+    pub fn gist(&self) -> [Vec<&String>; 2] {
+        [&self.zones, &self.ends]
+            .map(|cells| BTreeSet::from_iter(cells.iter().map(|(_, cell)| cell)).into_iter().collect())
     }
 
     pub fn note(&mut self, doubt: Doubt) {
@@ -280,7 +296,14 @@ impl Meaning {
         let Bearing { kind, name, is_common, .. } = column;
         let (wrong, unsure) =
             (|why| Some(Doubt::Wrong(words(name, why))), |why| Some(Doubt::Unsure(words(name, why))));
+        if *kind == Kind::Unknown {
+            let is_zone =
+                cell.contains('/') && cell.starts_with(char::is_alphabetic) && zone_in(cell).is_some();
+            self.other_zones.extend(is_zone.then(|| (name.clone(), cell.into())));
+            return is_listed(ENDED, |word| word.eq_ignore_ascii_case(cell)).then(|| wrong(CANCELLED))?;
+        }
         let (start, text) = (TypedTime::parse(&request.start).ok(), plain(cell));
+        let cell = time_in(cell);
         // A start with an offset lends its day too, since a row has one set of clocks.
         let dated = match &start {
             Some(start) if TypedTime::parse(cell).is_err() => {
@@ -292,6 +315,7 @@ impl Meaning {
         let is_door = |door: &String| Name::new("door", door).ok() == Name::new("door", cell).ok();
         let is_no = is_listed("n no false f 0 - none n/a", |it| it == text);
         match kind {
+            Kind::Unknown => {}
             Kind::Zone if *is_common && !looks_like_a_zone(cell) => {}
             Kind::Zone => self.zones.push((name.clone(), cell.into())),
             Kind::OtherZone => self.other_zones.push((name.clone(), cell.into())),
@@ -321,7 +345,7 @@ impl Meaning {
                 }
                 let is_live = |word: &&str| is_among(LIVE, word) || is_listed(NEUTRAL, |it| it == *word);
                 if !is_common && !its.iter().all(is_live) {
-                    return unsure("has a status that may mean that no door is wanted");
+                    return Some(Doubt::Unsure(words_of_status(name)));
                 }
             }
             Kind::Cancelled | Kind::Other if is_no => {}
@@ -387,6 +411,8 @@ impl Meaning {
             let (length, _) = length
                 .filter(|_| request.latest_start.is_none())
                 .ok_or_else(|| wrong("does not clearly give its length. Put that in `minutes`"))?;
+            check_ends(&request.start, end)
+                .map_err(|_| wrong("or its start may lack an AM or a PM. Add that to both"))?;
             request.minutes = length as u32;
         }
         Ok(clocks)

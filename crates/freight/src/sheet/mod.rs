@@ -2,7 +2,10 @@
 
 pub mod columns;
 pub mod dates;
+pub mod format;
+pub mod grid;
 pub mod meaning;
+pub mod package;
 pub mod reader;
 pub mod row;
 pub mod workbook;

@@ -1,7 +1,7 @@
 //! From a spreadsheet of appointments to requests.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use csv::StringRecord;
@@ -10,7 +10,8 @@ use crate::error::{quoted, require};
 use crate::model::same::folded_column;
 use crate::rules::order::Doubt;
 use crate::sheet::columns::{self, Choices, Columns};
-use crate::sheet::dates::DateOrder;
+use crate::sheet::dates::{DateOrder, is_half_converted, time_in};
+use crate::sheet::grid::{Grid, Role};
 use crate::sheet::meaning::{Bearing, Kind, Meaning, day_in, is_destroyed, may_head_loads};
 use crate::sheet::row::{BOOKINGS_MAX, Row, Typed};
 use crate::typed::{Reading, Table, TypedTime, looks_like_a_time, parse_day};
@@ -18,6 +19,18 @@ use crate::{AppointmentRequest, Details, Error};
 
 const COLUMNS: [&str; 9] =
     ["facility", "start", "load", "day", "minutes", "door", "load_type", "latest_start", "hold_seconds"];
+
+const ROLES: [Role; 9] = [
+    Role::Name,
+    Role::Start,
+    Role::Name,
+    Role::Day,
+    Role::Count,
+    Role::Name,
+    Role::Name,
+    Role::Time,
+    Role::Count,
+];
 
 /// The other fields that a sender can name a column for, besides `stop`.
 const BEARING: [(&str, Kind); 4] =
@@ -44,18 +57,62 @@ struct Reader<'a> {
     stated: Vec<usize>,
     stop: Option<usize>,
     may_lack_zeros: bool,
-    /// Why the column that is taken for the load may be the wrong one.
+    roles: Vec<Role>,
+    /// Why no row can be booked as it is read.
     doubt: Option<Doubt>,
+    /// The same, where a row can still cancel its stop.
+    doubt_of_booking: Option<Doubt>,
+}
+
+/// What a sheet is read from.
+#[derive(Clone, Copy)]
+pub enum Cells<'a> {
+    Text(&'a str),
+    Typed(&'a Grid),
 }
 
 /// Under the [former](Reading::Former) reading, every named column that is not a field goes into the details. Such rows serve only
 /// to find what was saved.
-pub fn read_sheet(text: &str, reading: Reading, choices: Choices) -> Result<Sheet, Error> {
+pub fn read_sheet(cells: Cells, reading: Reading, choices: Choices) -> Result<Sheet, Error> {
     let is_present = reading == Reading::Present;
     let Choices { headings, date_order, .. } = choices;
     let choices = if is_present { choices } else { Choices { headings, date_order, ..Choices::default() } };
+    let table = &table_of(cells, reading, choices)?;
+    let mut reader = Reader::new(table, is_present, choices)?;
+    let mut columns = Columns::new(&table.header, reader.others.iter().map(|(_, name)| *name), choices)?;
+    columns
+        .left_out
+        .retain(|name| reader.stated.iter().chain(&reader.stop).all(|at| table.header[*at] != **name));
+    Arc::make_mut(&mut columns.all).extend(reader.fields[6].map(|_| COLUMNS[6].to_owned()));
+    reader.assign_roles(&columns);
+    reader.check_dates(cells, date_order)?;
+    let row = |(number, record): &(usize, StringRecord)| {
+        let (record, fault) = match cells {
+            Cells::Text(_) => (Cow::Borrowed(record), None),
+            Cells::Typed(grid) => {
+                let (record, fault) = grid.read(*number, &reader.roles);
+                (Cow::Owned(record), fault)
+            }
+        };
+        let cell = |at: Option<usize>| at.and_then(|at| record.get(at)).unwrap_or_default();
+        let is_cancelled = choices.has_stops && fault.is_none() && reader.is_cancelled(&record);
+        let dated = fault.map_or_else(|| reader.dated(&record, date_order), |why| Err(Error::Invalid(why)));
+        let typed = dated.and_then(|record| {
+            let first = reader.request(&record, false).and_then(|request| Typed::new(request, reading));
+            if is_present { reader.meant(&record, first, &columns) } else { first }
+        });
+        Row {
+            stop: cell(reader.stop).into(),
+            is_cancelled,
+            ..Row::new(*number, cell(reader.fields[2]), typed)
+        }
+    };
+    Ok(Sheet { rows: table.rows.iter().map(row).collect(), columns })
+}
+
+fn table_of(cells: Cells, reading: Reading, choices: Choices) -> Result<Table, Error> {
     let fields = Vec::from_iter(COLUMNS.into_iter().chain(["stop"]).chain(BEARING.map(|(field, _)| field)));
-    for (field, heading) in headings.into_iter().flatten() {
+    for (field, heading) in choices.headings.into_iter().flatten() {
         require!(
             fields.contains(&&**field),
             "{} is no field of a row. Those are {}",
@@ -66,38 +123,20 @@ pub fn read_sheet(text: &str, reading: Reading, choices: Choices) -> Result<Shee
     }
     let is_booking = |cells: &[&str], line: &[&str]| {
         !cells.contains(&"")
-            && if is_present { looks_like_a_time(cells[1], line) } else { cells[1].contains(':') }
+            && if reading == Reading::Present {
+                looks_like_a_time(cells[1], line)
+            } else {
+                cells[1].contains(':')
+            }
     };
     let required = Vec::from_iter(COLUMNS[..3].iter().map(|field| choices.heading(field).unwrap_or(field)));
-    let table =
-        &Table::read(text.trim_start_matches('\u{feff}'), &required, &is_booking, BOOKINGS_MAX, reading)
-            .map_err(Error::Invalid)?;
-    let reader = Reader::new(table, is_present, choices)?;
-    let mut columns = Columns::new(&table.header, reader.others.iter().map(|(_, name)| *name), choices)?;
-    columns
-        .left_out
-        .retain(|name| reader.stated.iter().chain(&reader.stop).all(|at| table.header[*at] != **name));
-    Arc::make_mut(&mut columns.all).extend(reader.fields[6].map(|_| COLUMNS[6].to_owned()));
-    for (number, record) in &table.rows {
-        let fits = |order| reader.dated(record, order).is_ok();
-        require!(
-            fits(date_order)
-                || ![DateOrder::Mdy, DateOrder::Dmy, DateOrder::Ymd].map(Some).into_iter().any(fits),
-            "row {number} has a date that is no day in the stated order, and is one in another, so the other rows' dates may be \
-             misread. Correct that date, or state the sheet's order (`date_order`, `--date-order`)"
-        );
+    match cells {
+        Cells::Text(text) => {
+            Table::read(text.trim_start_matches('\u{feff}'), &required, &is_booking, BOOKINGS_MAX, reading)
+        }
+        Cells::Typed(grid) => Table::of_cells(grid.shown(), &required, &is_booking, BOOKINGS_MAX),
     }
-    let row = |(number, record): &(usize, StringRecord)| {
-        let cell = |at: Option<usize>| at.and_then(|at| record.get(at)).unwrap_or_default();
-        let typed = reader.dated(record, date_order).and_then(|record| {
-            let first = reader.request(&record, false).and_then(|request| Typed::new(request, reading));
-            if is_present { reader.meant(&record, first, &columns) } else { first }
-        });
-        let load = cell(reader.fields[2]);
-        let is_cancelled = choices.has_stops && !is_destroyed(load) && reader.is_cancelled(record);
-        Row { stop: cell(reader.stop).into(), is_cancelled, ..Row::new(*number, load, typed) }
-    };
-    Ok(Sheet { rows: table.rows.iter().map(row).collect(), columns })
+    .map_err(Error::Invalid)
 }
 
 /// Where `field` is: under the heading that the sender has given, or else under its own name.
@@ -157,7 +196,7 @@ impl<'a> Reader<'a> {
         let ignored = columns::folded(choices.ignore);
         let heeded = || others.iter().filter(|(_, name)| !ignored.contains(&folded_column(name)));
         let unstated = heeded().filter(|(at, _)| !stated.contains(at) && Some(*at) != stop);
-        bearing.extend(unstated.filter_map(|(at, name)| Bearing::of(*at, name)));
+        bearing.extend(unstated.map(|(at, name)| Bearing::of(*at, name)));
         let is_sure = named.contains_key("load") || choices.heading("load").is_some();
         let rival = heeded().find(|(_, name)| !is_sure && may_head_loads(name));
         let doubt = rival.map(|(_, name)| {
@@ -165,7 +204,101 @@ impl<'a> Reader<'a> {
                 "its load may be in the column `{name:.60}`. Call the right column just `load`"
             ))
         });
-        Ok(Self { table, is_present, fields, others, bearing, stated, stop, may_lack_zeros, doubt })
+        let kept = columns::folded(choices.private);
+        let mut shown =
+            COLUMNS.iter().zip(fields).filter_map(|(field, at)| Some((field, &table.header[at?])));
+        let doubt_of_booking = shown.find(|(_, name)| kept.contains(&folded_column(name))).map(|(field, name)| {
+            Doubt::Wrong(format!(
+                "the column `{name:.60}` cannot be private, since it has the row's `{field}`, which the facility's owner reads. \
+                 Take it out of `private` (`--private`)"
+            ))
+        });
+        let roles = vec![Role::Unused; table.header.len()];
+        Ok(Self {
+            table,
+            is_present,
+            fields,
+            others,
+            bearing,
+            stated,
+            stop,
+            may_lack_zeros,
+            roles,
+            doubt,
+            doubt_of_booking,
+        })
+    }
+
+    fn assign_roles(&mut self, columns: &Columns) {
+        let saved =
+            HashSet::<_>::from_iter(columns.shared.iter().chain(&columns.private).map(String::as_str));
+        let saved =
+            self.others.iter().filter(|(_, name)| saved.contains(name)).map(|(at, _)| (*at, Role::Words));
+        let bearing = self.bearing.iter().filter_map(|it| {
+            let role = match it.kind {
+                Kind::Unknown => return None,
+                Kind::Day => Role::Day,
+                Kind::Time | Kind::End => Role::Time,
+                Kind::Length => Role::Count,
+                Kind::Door => Role::Name,
+                _ => Role::Words,
+            };
+            Some((it.at, role))
+        });
+        let fields = self.fields.into_iter().zip(ROLES).chain([(self.stop, Role::Name)]);
+        for (at, role) in saved.chain(bearing).chain(fields.filter_map(|(at, role)| Some((at?, role)))) {
+            self.roles[at] = role;
+        }
+    }
+
+    fn has_dates(&self, at: usize) -> bool {
+        matches!(self.roles.get(at), Some(Role::Day | Role::Start | Role::Time))
+    }
+
+    /// Looks for signs that days and months are swapped, which no one row shows.
+    fn check_dates(&mut self, cells: Cells, order: Option<DateOrder>) -> Result<(), Error> {
+        let Table { header, rows, .. } = self.table;
+        for (number, record) in rows {
+            let fits = |order| self.dated(record, order).is_ok();
+            require!(
+                fits(order)
+                    || ![DateOrder::Mdy, DateOrder::Dmy, DateOrder::Ymd].map(Some).into_iter().any(fits),
+                "row {number} has a date that is no day in the stated order, and is one in another, so the other rows' dates may be \
+                 misread. Correct that date, or state the sheet's order (`date_order`, `--date-order`)"
+            );
+        }
+        let column = |at| rows.iter().filter_map(move |(number, record)| Some((*number, record.get(at)?)));
+        let dated = Vec::from_iter((0..header.len()).filter(|at| self.has_dates(*at)));
+        if let Cells::Typed(grid) = cells {
+            for &at in &dated {
+                let [moments, texts] = [true, false].map(|wanted| {
+                    Vec::from_iter(
+                        column(at).filter(|(number, _)| grid.is_moment(*number, at) == wanted).map(|it| it.1),
+                    )
+                });
+                require!(
+                    !is_half_converted(&moments, &texts),
+                    "the column {} has dates up to the 12th, and text for later days. A spreadsheet does that when it swaps days \
+                     and months. Import the file that it opened, or type those dates again",
+                    quoted(&header[at])
+                );
+            }
+        }
+        if order.is_some_and(|order| order.scatters(dated.iter().flat_map(|at| column(*at)).map(|it| it.1))) {
+            let why = "the stated order puts the sheet's dates on one day of several months, and another order puts them all in one \
+                month. Check that order (`date_order`, `--date-order`). If it is right, write the dates as in 2027-01-12";
+            self.doubt_of_booking.get_or_insert(Doubt::Unsure(why.into()));
+        }
+        Ok(())
+    }
+
+    /// The field whose name a spreadsheet has destroyed in `record`, if any.
+    fn destroyed(&self, record: &StringRecord) -> Option<&'static str> {
+        let names = [("load", self.fields[2]), ("stop", self.stop)];
+        names
+            .into_iter()
+            .find(|(_, at)| at.and_then(|at| record.get(at)).is_some_and(is_destroyed))
+            .map(|it| it.0)
     }
 
     /// `record`, with its dates read in any stated `order`.
@@ -175,17 +308,10 @@ impl<'a> Reader<'a> {
         order: Option<DateOrder>,
     ) -> Result<Cow<'r, StringRecord>, Error> {
         let Some(order) = order else { return Ok(Cow::Borrowed(record)) };
-        let has_dates = |at: usize| {
-            [1, 3, 7].iter().any(|field| self.fields[*field] == Some(at))
-                || self
-                    .bearing
-                    .iter()
-                    .any(|it| it.at == at && [Kind::Day, Kind::Time, Kind::End].contains(&it.kind))
-        };
         let cells = record
             .iter()
             .enumerate()
-            .map(|(at, cell)| if has_dates(at) { order.rewrite(cell) } else { Ok(cell.into()) });
+            .map(|(at, cell)| if self.has_dates(at) { order.rewrite(cell) } else { Ok(cell.into()) });
         cells.collect::<Result<_, _>>().map(Cow::Owned)
     }
 
@@ -197,6 +323,7 @@ impl<'a> Reader<'a> {
         let heeded = || self.bearing.iter().filter(|it| !any_is_stated || is_stated(it));
         self.table.check_width(record).is_ok()
             && self.doubt.is_none()
+            && self.destroyed(record).is_none()
             && heeded().any(|it| it.cancels(record))
             && !heeded().any(|it| it.has_other_status(record))
     }
@@ -210,7 +337,13 @@ impl<'a> Reader<'a> {
     ) -> Result<Typed, Error> {
         let mut request = self.request(record, true)?;
         let mut meaning = Meaning::read(&self.bearing, record, &mut request);
-        self.doubt.iter().for_each(|doubt| meaning.note(doubt.clone()));
+        if let Some(field) = self.destroyed(record) {
+            meaning.doubt = Some(Doubt::Wrong(format!(
+                "a spreadsheet has turned its {field} into a rounded number, a date or an error, so the real one is lost. Format the \
+                 column `{field}` as text, and fill it again"
+            )));
+        }
+        self.doubt.iter().chain(&self.doubt_of_booking).for_each(|doubt| meaning.note(doubt.clone()));
         Typed::of_sheet(request, (meaning, columns), first.ok())
     }
 
@@ -228,6 +361,8 @@ impl<'a> Reader<'a> {
         let cell = |at: usize| Some(record[at].to_owned()).filter(|cell| !cell.is_empty());
         let [facility, start, load, mut day, minutes, door, load_type, latest_start, hold_seconds] =
             self.fields.map(|at| cell(at?));
+        let [start, latest_start] = [start, latest_start]
+            .map(|time| time.map(|it| if is_lenient { time_in(&it).into() } else { it }));
         for time in start.iter().chain(&latest_start) {
             require!(
                 !(self.may_lack_zeros && ["5", "10", "15", "20"].contains(&&**time)),

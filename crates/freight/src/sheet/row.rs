@@ -1,6 +1,6 @@
 //! One row of a batch, whether it is booked alone or with others: what it asks for, and its request key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jiff::ToSpan;
@@ -12,6 +12,7 @@ use crate::json::json;
 use crate::model::ask::{Ask, Parsing};
 use crate::model::load::{LOAD_BYTES_MAX, Load};
 use crate::model::name::Name;
+use crate::model::same::in_one_spelling;
 use crate::model::time::Minute;
 use crate::rules::order::{Doubt, Order, ask_of_row};
 use crate::sheet::columns::Columns;
@@ -44,6 +45,8 @@ pub struct Typed {
     load: Load,
     /// The same for rows with the very same load and details.
     load_digest: Hash,
+    /// The same for rows that also have the same private fields, and the same cells that are left out.
+    whole_load: Hash,
     meaning: Meaning,
     withheld: Arc<BTreeSet<String>>,
     /// What release 0.2.0 makes of a sheet's row, with every other column in its details. Only digests of this are stored. They name
@@ -53,6 +56,9 @@ pub struct Typed {
     pub is_newly_read: bool,
     /// What release 9647447a makes of the row, if that differs. It then takes the place of `first`.
     pub misread: Option<Box<Typed>>,
+    /// The row with the columns that were shared and private when its request key was first used, if those differ. This names its
+    /// marker where neither of those releases makes a booking of it.
+    pub as_first_sent: Option<Box<Typed>>,
 }
 
 /// `typed`, so many `weeks` later by the clocks of `zone`.
@@ -94,8 +100,10 @@ impl Typed {
             check_ends(&request.start, end)?;
         }
         request.latest_start = request.latest_start.map(|end| on_day_of(&request.start, &end));
+        let fields = [Some(&load.details), load.private.as_ref()].map(|it| it.map(in_one_spelling));
         Ok(Self {
             facility,
+            whole_load: Hash::of("whole load of a row", &json(&(&load.load, &load.load_type, fields))),
             request,
             load_digest: Hash::of("load of a row", &Ask::of(None, &load)?.parsed),
             load,
@@ -104,6 +112,7 @@ impl Typed {
             first: None,
             is_newly_read: false,
             misread: None,
+            as_first_sent: None,
         })
     }
 
@@ -113,11 +122,15 @@ impl Typed {
         (meaning, columns): (Meaning, &Columns),
         first: Option<Self>,
     ) -> Result<Self, Error> {
-        let [details, private] = columns.split(request.details.take().unwrap_or_default());
+        let cells = request.details.take().unwrap_or_default();
+        let all = json(&BTreeMap::from_iter(&cells));
+        let [details, private] = columns.split(cells);
         (request.details, request.private) = (Some(details), Some(private));
         let (withheld, is_newly_read, first) =
             (columns.withheld.clone(), first.is_none(), first.map(Box::new));
-        Ok(Self { meaning, withheld, is_newly_read, first, ..Self::new(request, Reading::Present)? })
+        let row = Self::new(request, Reading::Present)?;
+        let whole_load = Hash::of("whole load of a sheet's row", &(&row.load.load, &row.load.load_type, all));
+        Ok(Self { meaning, withheld, is_newly_read, first, whole_load, ..row })
     }
 
     /// The same, where only its request key's first answer may be given.
@@ -127,7 +140,7 @@ impl Typed {
     }
 
     fn as_first_read(&self) -> &Self {
-        self.first.as_deref().unwrap_or(self)
+        self.first.as_deref().or(self.as_first_sent.as_deref()).unwrap_or(self)
     }
 
     /// Markers keep a digest of their offsets, so they must not change.
@@ -149,22 +162,26 @@ impl Typed {
             *time = weeks_later(time, weeks, clocks.as_ref().unwrap_or(zone))?;
         }
         let mut order = Order::carrying(self.load.clone(), &request, &mut Parsing::under(None))?;
-        let mut earlier = self.misread.iter().chain(&self.first).flat_map(|it| it.order(weeks, zone));
+        let earlier = self.misread.iter().chain(&self.first).chain(&self.as_first_sent);
+        let mut earlier = earlier.flat_map(|it| it.order(weeks, zone));
         order.misread = earlier.next().map(|it| json(&it.canonical()).into());
         order.doubt = clocks.err().or_else(|| self.meaning.doubt.clone());
         order.withheld = self.withheld.clone();
         Ok(order)
     }
 
-    /// Two rows have the same marker and id if their `order`s have the same place, and they have this too.
-    pub fn marked_load(&self, order: &Order) -> Hash {
-        if order.misread.is_some() { self.as_first_read().load_digest } else { self.load_digest }
-    }
-
     /// The same for every spelling of its names and times. Markers keep a digest of this, so it must not change.
     pub fn digest(&self) -> Hash {
-        let Self { request: AppointmentRequest { minutes, door, hold_seconds, .. }, load_digest, .. } =
-            self.as_first_read();
+        self.as_first_read().digest_with(self.as_first_read().load_digest)
+    }
+
+    /// Covers all that can name its marker, whatever is shared. Markers keep a digest of this too.
+    pub fn whole_digest(&self) -> Hash {
+        Hash::of("whole row", &(self.digest_with(self.whole_load), self.meaning.gist()))
+    }
+
+    fn digest_with(&self, load_digest: Hash) -> Hash {
+        let AppointmentRequest { start, latest_start, minutes, door, hold_seconds, .. } = &self.request;
         let time = |text: &String| {
             let read = TypedTime::parse(text)
                 .and_then(|time| Ok((time.needs_zone(), time.in_zone(&TimeZone::UTC)?)));
@@ -172,7 +189,7 @@ impl Typed {
         };
         let door =
             door.as_ref().map(|door| Name::new("door", door).map_or(door.clone(), |it| it.folded().into()));
-        let times = Vec::from_iter(self.times().map(time));
+        let times = Vec::from_iter([start].into_iter().chain(latest_start).map(time));
         Hash::of("row as typed", &(self.facility.folded(), times, minutes, door, hold_seconds, load_digest))
     }
 }
@@ -181,4 +198,9 @@ impl Typed {
 pub fn key_of_row(order: &Order, batch_key: Option<&str>) -> Result<Option<String>, Error> {
     let (ask, batch_key) = (ask_of_row(order, None)?, batch_key.map(client::RequestKey::parse).transpose()?);
     Ok(batch_key.map(|key| Hash::of("row of a batch", &(key.as_str(), ask.as_marked())).to_string()))
+}
+
+/// The same for rows that have the same marker and id.
+pub fn marker_of(order: &Order) -> Hash {
+    Hash::of("marked row", &order.misread.as_deref().map_or_else(|| json(&order.canonical()), Into::into))
 }

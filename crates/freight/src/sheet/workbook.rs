@@ -1,9 +1,8 @@
-//! From one sheet of an Excel workbook to CSV text, so that both kinds of file are then read by the same rules.
-//!
-//! Cells are taken for their values, and not as they are displayed. So a date needs no stated order.
+//! From one sheet of an Excel workbook to a [`Grid`] of typed cells.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Cursor, Read};
+use std::io::Cursor;
+use std::sync::Arc;
 
 use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Xlsx};
 use jiff::Unit;
@@ -11,38 +10,32 @@ use jiff::civil::DateTime;
 
 use crate::Error;
 use crate::error::{quoted, require};
+use crate::sheet::format::Format;
+use crate::sheet::grid::{Cell, Grid, Place, Type, address};
+use crate::sheet::meaning::day_in;
+use crate::sheet::package::{Layout, Package, unreadable};
 use crate::sheet::row::BOOKINGS_MAX;
 
-/// A small file can unpack to gigabytes, can name its last cell, and can repeat one long text in every cell.
-const UNPACKED_BYTES_MAX: u64 = 128 << 20;
+/// A small file can name its last cell, and can repeat one long text in every cell.
 const TEXT_BYTES_MAX: usize = 32 << 20;
 const ROWS_MAX: u32 = 2 * BOOKINGS_MAX as u32;
 const COLUMNS_MAX: u32 = 512;
 const CELLS_MAX: usize = 2_000_000;
+/// A spreadsheet takes no longer format.
+const FORMAT_BYTES_MAX: usize = 255;
 /// The day after 9999-12-31.
 const SERIAL_END: f64 = 2_958_466.0;
+const DAY_SECONDS: u64 = 86_400;
 
 type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
 
-/// Each cell that is not blank, by row and column.
-type Cells = BTreeMap<(u32, u32), String>;
-
-fn unreadable(why: impl std::fmt::Display) -> Error {
-    let why = why.to_string();
-    Error::Invalid(format!(
-        "the workbook cannot be read ({why:.200}). Save it as .xlsx with no password, or as CSV"
-    ))
-}
-
-fn check_size(file: &[u8]) -> Result<(), Error> {
-    let (mut parts, mut left) =
-        (zip::ZipArchive::new(Cursor::new(file)).map_err(unreadable)?, UNPACKED_BYTES_MAX);
-    for nth in 0..parts.len() {
-        let mut part = parts.by_index(nth).map_err(unreadable)?.take(left);
-        left -= io::copy(&mut part, &mut io::sink()).map_err(unreadable)?;
-        require!(left > 0, "the workbook unpacks to over {} MiB: split it", UNPACKED_BYTES_MAX >> 20);
-    }
-    Ok(())
+/// One sheet of a workbook.
+#[derive(Default)]
+pub struct Opened {
+    pub grid: Grid,
+    /// Its cells' bare values. Release 0.3.0 read only those, and they name what it stored under request keys.
+    values: BTreeMap<Place, String>,
+    text_bytes: usize,
 }
 
 /// A spreadsheet keeps 15 digits, so a longer number is written as one that has been rounded.
@@ -51,15 +44,22 @@ fn number(value: f64) -> String {
     if value.abs() < 1e15 { value.to_string() } else { format!("{value:E}").replace('E', "E+") }
 }
 
+fn seconds_in(days: f64) -> u64 {
+    (days * DAY_SECONDS as f64).round() as u64
+}
+
+fn clock(seconds: u64) -> String {
+    let clock = format!("{:02}:{:02}", seconds / 3600, seconds / 60 % 60);
+    if seconds.is_multiple_of(60) { clock } else { format!("{clock}:{:02}", seconds % 60) }
+}
+
 /// A time of day, a day with a time, or a day alone if it has no fraction.
 fn instant(value: &ExcelDateTime) -> String {
     let serial = value.as_f64();
     if (0.0..2.0).contains(&serial) {
         // A formula that has passed midnight gives more than a day.
-        let seconds = (serial * 86_400.0).round() as u32;
-        let seconds = if seconds > 86_400 { seconds - 86_400 } else { seconds };
-        let clock = format!("{:02}:{:02}", seconds / 3600, seconds / 60 % 60);
-        return if seconds.is_multiple_of(60) { clock } else { format!("{clock}:{:02}", seconds % 60) };
+        let seconds = seconds_in(serial);
+        return clock(if seconds > DAY_SECONDS { seconds - DAY_SECONDS } else { seconds });
     }
     let dated =
         (value.is_datetime() && (2.0..SERIAL_END).contains(&serial)).then(|| value.to_ymd_hms_milli());
@@ -77,45 +77,62 @@ fn instant(value: &ExcelDateTime) -> String {
     }
 }
 
-/// Reading stops after `most` cells.
-fn cells(workbook: &mut Workbook, sheet: &str, most: usize) -> Result<Cells, Error> {
-    let (mut reader, mut cells) = (workbook.worksheet_cells_reader(sheet).map_err(unreadable)?, Cells::new());
-    let (mut bytes, mut days, mut with_times) = (0, Vec::new(), BTreeSet::new());
-    while cells.len() < most
-        && let Some(cell) = reader.next_cell().map_err(unreadable)?
-    {
-        let place @ (_, column) = cell.get_position();
-        let text = match cell.get_value() {
-            DataRef::Empty => continue,
-            DataRef::Int(whole) => whole.to_string(),
-            DataRef::Float(value) => number(*value),
-            DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
-            DataRef::SharedString(text) => (*text).into(),
-            DataRef::Bool(value) => value.to_string().to_uppercase(),
-            DataRef::Error(error) => error.to_string(),
-            DataRef::DateTime(value) => {
-                let text = instant(value);
-                match (text.contains('-'), text.contains(':')) {
-                    (true, true) => _ = with_times.insert(column),
-                    (true, false) => days.push(place),
-                    (false, _) => {}
-                }
-                text
+fn bare_value(data: &DataRef) -> String {
+    match data {
+        DataRef::Empty => String::new(),
+        DataRef::Int(whole) => whole.to_string(),
+        DataRef::Float(value) => number(*value),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
+        DataRef::SharedString(text) => (*text).into(),
+        DataRef::Bool(value) => value.to_string().to_uppercase(),
+        DataRef::Error(error) => error.to_string(),
+        DataRef::DateTime(value) => instant(value),
+    }
+}
+
+/// The cell that has `data`, whose bare value is `value`.
+fn typed(data: &DataRef, mut value: String, format: &Format) -> Cell {
+    let (kind, shown) = match data {
+        DataRef::Float(_) if format.is_general() => (Type::Number, None),
+        DataRef::Float(number) => {
+            format.show(*number).map_or((Type::OddNumber, None), |it| (Type::Number, Some(it)))
+        }
+        DataRef::DateTime(moment) => {
+            let seconds = seconds_in(moment.as_f64());
+            let has_day = value.contains('-');
+            if has_day && !value.contains(':') && format.shows_time() {
+                value += " 00:00:00";
             }
-        };
-        bytes += text.len() + 1;
-        require!(
-            bytes <= TEXT_BYTES_MAX,
-            "the sheet has over {} MiB of text: split it",
-            TEXT_BYTES_MAX >> 20
-        );
-        cells.extend((!text.trim().is_empty()).then_some((place, text)));
+            let is_past = !has_day && seconds >= DAY_SECONDS + u64::from(format.is_elapsed());
+            let kind = if is_past { Type::PastMidnight } else { Type::Moment };
+            match (format.shows_day(), format.shows_time()) {
+                _ if format.is_elapsed() => (kind, Some(clock(seconds))),
+                (false, true) => (kind, Some(clock(seconds % DAY_SECONDS))),
+                (true, false) => (kind, value.split(' ').next().map(Into::into)),
+                _ => (kind, None),
+            }
+        }
+        DataRef::DateTimeIso(text) => {
+            value = if format.shows_time() { text } else { day_in(text) }.into();
+            (Type::Moment, None)
+        }
+        DataRef::Error(_) => (Type::Error, None),
+        _ => (Type::Text, None),
+    };
+    match shown.filter(|shown| *shown != value) {
+        Some(shown) => Cell { kind, shown, value: Some(value) },
+        None => Cell { kind, shown: value, value: None },
     }
-    // Among days with times, one that has none is at midnight.
-    for place in days.into_iter().filter(|(_, column)| with_times.contains(column)) {
-        cells.entry(place).and_modify(|day| day.push_str(" 00:00:00"));
+}
+
+fn has_cells(workbook: &mut Workbook, sheet: &str) -> Result<bool, Error> {
+    let mut reader = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
+    while let Some(cell) = reader.next_cell().map_err(unreadable)? {
+        if !bare_value(cell.get_value()).trim().is_empty() {
+            return Ok(true);
+        }
     }
-    Ok(cells)
+    Ok(false)
 }
 
 /// The sheet that is `named`, or else the only one that shows anything.
@@ -126,10 +143,7 @@ fn choose(workbook: &mut Workbook, named: Option<&str>) -> Result<String, Error>
         if named.is_some_and(|name| name.trim().to_lowercase() == sheet.name.trim().to_lowercase()) {
             return Ok(sheet.name);
         }
-        if filled.len() < 10
-            && sheet.visible == SheetVisible::Visible
-            && !cells(workbook, &sheet.name, 1)?.is_empty()
-        {
+        if filled.len() < 10 && sheet.visible == SheetVisible::Visible && has_cells(workbook, &sheet.name)? {
             filled.push(sheet.name);
         }
     }
@@ -142,22 +156,106 @@ fn choose(workbook: &mut Workbook, named: Option<&str>) -> Result<String, Error>
     Ok(filled.remove(0))
 }
 
-/// The rows keep their numbers.
-pub fn to_csv(file: &[u8], sheet: Option<&str>) -> Result<String, Error> {
-    check_size(file)?;
-    let mut workbook = Xlsx::new(Cursor::new(file)).map_err(unreadable)?;
-    let sheet = choose(&mut workbook, sheet)?;
-    let cells = cells(&mut workbook, &sheet, CELLS_MAX)?;
-    let last = |of: fn(&(u32, u32)) -> u32| cells.keys().map(of).max().unwrap_or_default();
-    let (last_row, last_column) = (last(|it| it.0), last(|it| it.1));
-    require!(
-        last_row < ROWS_MAX && last_column < COLUMNS_MAX && cells.len() < CELLS_MAX,
-        "a sheet has at most {ROWS_MAX} rows, {COLUMNS_MAX} columns and {CELLS_MAX} cells: split it"
-    );
-    let mut text = csv::Writer::from_writer(Vec::new());
-    for row in 0..=last_row {
-        let record = (0..=last_column).map(|column| cells.get(&(row, column)).map_or("", String::as_str));
-        text.write_record(record).map_err(unreadable)?;
+impl Opened {
+    pub fn new(file: &[u8], sheet: Option<&str>) -> Result<Self, Error> {
+        let mut package = Package::open(file)?;
+        let mut workbook = Xlsx::new(Cursor::new(file)).map_err(unreadable)?;
+        let (sheet, mut opened) = (choose(&mut workbook, sheet)?, Self::default());
+        let layout = package.layout(&sheet)?;
+        opened.read_cells(&mut workbook, &sheet, &layout)?;
+        opened.spread(&layout.merged)?;
+        opened.grid.hidden_rows = layout.hidden_rows;
+        Ok(opened)
     }
-    String::from_utf8(text.into_inner().map_err(unreadable)?).map_err(unreadable)
+
+    fn read_cells(&mut self, workbook: &mut Workbook, sheet: &str, layout: &Layout) -> Result<(), Error> {
+        let mut reader = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
+        let (mut formats, mut has_formula) = (BTreeMap::new(), layout.has_formula.iter());
+        let (mut days, mut with_times) = (Vec::new(), BTreeSet::new());
+        while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(unreadable)? {
+            let (place, data) = (cell.get_position(), cell.get_value());
+            let (value, style) = (bare_value(data), style.min(reader.styles().len()));
+            // Programs save a formula with no result, or with 0 and the wish that it be calculated.
+            let is_made_up = layout.is_uncalculated && ["", "0", "00:00"].contains(&&*value);
+            if has_formula.next() == Some(&true) && (*data == DataRef::Empty || is_made_up) {
+                self.put(place, Cell { kind: Type::Uncalculated, shown: "=?".into(), value: None }.into())?;
+            } else if !value.trim().is_empty() {
+                let format = formats.entry(style).or_insert_with(|| {
+                    let code = reader
+                        .styles()
+                        .get(style)
+                        .and_then(|it| Some(&*it.number_format.as_ref()?.format_code));
+                    Format::parse(code.filter(|code| code.len() <= FORMAT_BYTES_MAX).unwrap_or("General"))
+                });
+                self.put(place, typed(data, value.clone(), format).into())?;
+            } else {
+                continue;
+            }
+            match (data, value.contains('-'), value.contains(':')) {
+                (DataRef::DateTime(_), true, true) => _ = with_times.insert(place.1),
+                (DataRef::DateTime(_), true, false) => days.push(place),
+                _ => {}
+            }
+            self.values.extend((!value.trim().is_empty()).then_some((place, value)));
+        }
+        for place in days.into_iter().filter(|(_, column)| with_times.contains(column)) {
+            self.values.entry(place).and_modify(|day| day.push_str(" 00:00:00"));
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, place: Place, cell: Arc<Cell>) -> Result<(), Error> {
+        require!(
+            place.0 < ROWS_MAX && place.1 < COLUMNS_MAX,
+            "a sheet has at most {ROWS_MAX} rows and {COLUMNS_MAX} columns, and this one has something in cell {}. Clear that \
+             cell, or split the sheet",
+            address(place)
+        );
+        self.count(cell.shown.len().max(cell.value().len()))?;
+        self.grid.width = self.grid.width.max(place.1 + 1);
+        self.grid.cells.insert(place, cell);
+        Ok(())
+    }
+
+    /// Counts one more cell, or one more step of work.
+    fn count(&mut self, bytes: usize) -> Result<(), Error> {
+        self.text_bytes += bytes + 1;
+        require!(
+            self.text_bytes <= TEXT_BYTES_MAX,
+            "the sheet has over {} MiB of text: split it",
+            TEXT_BYTES_MAX >> 20
+        );
+        let cells = self.grid.cells.len() + self.grid.covered.len();
+        require!(cells < CELLS_MAX, "a sheet has at most {CELLS_MAX} cells: split it");
+        Ok(())
+    }
+
+    /// Puts each `merged` cell in all of its rows. A row that has no cell of its own is only the lower part of a tall one.
+    fn spread(&mut self, merged: &[[Place; 2]]) -> Result<(), Error> {
+        let rows = BTreeSet::from_iter(self.grid.cells.keys().map(|(row, _)| *row));
+        for &[first, last] in merged.iter().filter(|[first, last]| first.0 <= last.0) {
+            let Some(cell) = self.grid.cells.get(&first).cloned() else { continue };
+            for &row in rows.range(first.0..=last.0) {
+                self.put((row, first.1), cell.clone())?;
+                for column in first.1 + 1..self.grid.width.min(last.1 + 1) {
+                    self.count(0)?;
+                    self.grid.cells.remove(&(row, column));
+                    self.grid.covered.insert((row, column));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The text that release 0.3.0 made of the sheet. The rows keep their numbers.
+    pub fn to_csv(&self) -> Result<String, Error> {
+        let last = |of: fn(&Place) -> u32| self.values.keys().map(of).max().unwrap_or_default();
+        let (mut text, last_column) = (csv::Writer::from_writer(Vec::new()), last(|it| it.1));
+        for row in 0..=last(|it| it.0) {
+            let record =
+                (0..=last_column).map(|column| self.values.get(&(row, column)).map_or("", String::as_str));
+            text.write_record(record).map_err(unreadable)?;
+        }
+        String::from_utf8(text.into_inner().map_err(unreadable)?).map_err(unreadable)
+    }
 }

@@ -66,97 +66,85 @@ fn in_words(names: &[&str]) -> String {
     format!("`{}` and `{last}`", others.join("`, `"))
 }
 
-impl Table {
-    /// The header is the first line that names all of the `required` columns. Reading stops with a refusal past `rows_max`.
-    pub fn read(
-        text: &str,
-        required: &[&str],
-        is_row: RowTest,
-        rows_max: usize,
+/// How a row is told from a title or a header.
+struct Shape<'a> {
+    header: &'a StringRecord,
+    required: &'a [&'a str],
+    /// Where each of those is.
+    columns: Vec<usize>,
+    is_row: RowTest<'a>,
+    reading: Reading,
+}
+
+impl<'a> Shape<'a> {
+    fn new(
+        header: &'a StringRecord,
+        required: &'a [&str],
+        is_row: RowTest<'a>,
         reading: Reading,
     ) -> Result<Self, String> {
-        let found @ Header { separator, .. } = Header::find(text, required, reading)?;
-        let (title, table) = (&text[..found.offset], tidy_quotes(text, &found)?);
-        let mut records = records(&table, separator).map(|record| record.map_err(|why| why.to_string()));
-        let mut header = records.next().ok_or("the header cannot be read")??;
         let joined = || {
             format!(
                 "the names of the columns are quoted as one cell: give {} a column each",
                 in_words(required)
             )
         };
-        let columns = required
-            .iter()
-            .map(|name| column(&header, name, reading)?.ok_or_else(joined))
-            .collect::<Result<Vec<_>, _>>()?;
-        let row_of = |all: &[&str]| {
-            let cells: Vec<_> = columns.iter().map(|at| all.get(*at).copied()).collect::<Option<_>>()?;
-            is_row(&cells, all).then(|| cells[0].to_owned())
-        };
-        let row_in = |line: &str| row_of(&Vec::from_iter(bare_cells(line, separator)));
-        // A stray quote that a later row happens to close, as `53"` does, makes sound CSV with one record for several rows.
-        let is_one_row = |record: &StringRecord, width: Option<usize>| {
-            let text = Vec::from_iter(record).join(&separator.to_string());
-            // The lines of a row that has a line break in a cell are all short, whatever their cells look like.
-            if reading == Reading::Present
-                && width == Some(record.len())
-                && lines(&text).all(|(_, line)| line.split(separator).count() < record.len())
-            {
-                return true;
-            }
-            let rows = Vec::from_iter(lines(&text).filter_map(|(_, line)| row_in(line)));
-            let is_own = |first: &String| record.get(columns[0]).map(str::trim) == Some(first);
-            !text.contains(['\r', '\n']) || rows.len() <= 1 && rows.iter().all(is_own)
-        };
-        if !is_one_row(&header, None) {
-            return Err("a quoted name of a column goes on into a row. Remove the stray quote".into());
-        }
-        let quoted_row_in = |line| {
-            row_of(&Vec::from_iter(self::records(line, separator).next()?.ok()?.iter().map(str::trim)))
-        };
-        if let Some(above) =
-            lines(title).position(|(_, line)| row_in(line).or_else(|| quoted_row_in(line)).is_some())
-        {
-            let row = above + 1;
-            return Err(format!(
-                "row {row} looks like a booking, but is above the row that names the columns. Move it down"
-            ));
-        }
+        let columns = required.iter().map(|name| column(header, name, reading)?.ok_or_else(joined));
+        Ok(Self { header, required, columns: columns.collect::<Result<_, _>>()?, is_row, reading })
+    }
 
+    /// The first required cell, if `all` could be a row by itself.
+    fn row_of(&self, all: &[&str]) -> Option<String> {
+        let cells: Vec<_> = self.columns.iter().map(|at| all.get(*at).copied()).collect::<Option<_>>()?;
+        (self.is_row)(&cells, all).then(|| cells[0].to_owned())
+    }
+
+    /// Refuses a `record` that is above the header, and could be a row. A line such as `Printed`, a time and `Page 1` could not be,
+    /// where rows give their minutes.
+    fn check_title(&self, number: usize, record: &StringRecord) -> Result<(), String> {
+        let all = Vec::from_iter(record.iter().map(str::trim));
+        let is_bare = all.iter().filter(|cell| !cell.is_empty()).count() == self.required.len()
+            && self.header.iter().any(|name| is_named(name, "minutes"));
+        match self.row_of(&all) {
+            Some(_) if !is_bare || self.reading == Reading::Former => Err(format!(
+                "row {number} looks like a booking, but is above the row that names the columns. Move it down"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// The table whose header is the row `first`.
+    fn table(
+        &self,
+        first: usize,
+        records: impl Iterator<Item = Result<(usize, StringRecord), String>>,
+        rows_max: usize,
+    ) -> Result<Table, String> {
         // Two exports in one file need not have their columns in one order.
         let names_in = |record: &StringRecord| {
             Vec::from_iter(record.iter().map(|cell| String::from_iter(letters(cell))))
         };
-        let names = names_in(&header);
+        let names = names_in(self.header);
         let known = HashSet::<_>::from_iter(names.iter().filter(|name| !name.is_empty()));
         let is_other_header = |record: &StringRecord| {
-            record.iter().any(|cell| required.iter().any(|name| is_named_loosely(cell, name))) && {
+            record.iter().any(|cell| self.required.iter().any(|name| is_named_loosely(cell, name))) && {
                 let its = names_in(record);
                 // A booking's details may be such words as Load and Day.
                 let is_booking = || {
-                    row_of(&Vec::from_iter(record.iter().map(str::trim))).is_some()
-                        && !columns.iter().any(|at| known.contains(&its[*at]))
+                    self.row_of(&Vec::from_iter(record.iter().map(str::trim))).is_some()
+                        && !self.columns.iter().any(|at| known.contains(&its[*at]))
                 };
                 its != names
                     && HashSet::<_>::from_iter(&its).intersection(&known).count() > 1
                     && !is_booking()
             }
         };
-
-        // Excel takes a first line of `sep=;` as an instruction, and shows no row for it.
-        let (first, mut rows) = (found.line + usize::from(!title.starts_with("sep=")), Vec::new());
-        for (number, record) in (first..).zip(records) {
-            let mut record = record?;
-            if !is_one_row(&record, Some(header.len())) {
+        let (mut header, mut rows) = (self.header.clone(), Vec::new());
+        for record in records {
+            let (number, mut record) = record?;
+            if self.reading == Reading::Present && is_other_header(&record) {
                 return Err(format!(
-                    "a quoted field in row {number} goes on into what may be another row. Remove the stray quote or, if it is \
-                     one field, its line break"
-                ));
-            }
-            if reading == Reading::Present && is_other_header(&record) {
-                return Err(format!(
-                    "row {number} names the columns again, and not as row {} does. Put the rows from there on in a sheet of their own",
-                    first - 1
+                    "row {number} names the columns again, and not as row {first} does. Put the rows from there on in a sheet of their own"
                 ));
             }
             // Spaces around a cell cannot be seen in a spreadsheet, so they do not count.
@@ -169,7 +157,79 @@ impl Table {
             }
         }
         header.trim();
-        Ok(Self { header, rows, reading })
+        Ok(Table { header, rows, reading: self.reading })
+    }
+}
+
+impl Table {
+    /// The header is the first line that names all of the `required` columns. Reading stops with a refusal past `rows_max`.
+    pub fn read(
+        text: &str,
+        required: &[&str],
+        is_row: RowTest,
+        rows_max: usize,
+        reading: Reading,
+    ) -> Result<Self, String> {
+        let found @ Header { separator, .. } = Header::find(text, required, reading)?;
+        let (title, table) = (&text[..found.offset], tidy_quotes(text, &found)?);
+        let mut records = records(&table, separator).map(|record| record.map_err(|why| why.to_string()));
+        let header = records.next().ok_or("the header cannot be read")??;
+        let shape = &Shape::new(&header, required, is_row, reading)?;
+        let row_in = |line: &str| shape.row_of(&Vec::from_iter(bare_cells(line, separator)));
+        // A stray quote that a later row happens to close, as `53"` does, makes sound CSV with one record for several rows.
+        let is_one_row = |record: &StringRecord, width: Option<usize>| {
+            let text = Vec::from_iter(record).join(&separator.to_string());
+            // The lines of a row that has a line break in a cell are all short, whatever their cells look like.
+            if reading == Reading::Present
+                && width == Some(record.len())
+                && lines(&text).all(|(_, line)| line.split(separator).count() < record.len())
+            {
+                return true;
+            }
+            let rows = Vec::from_iter(lines(&text).filter_map(|(_, line)| row_in(line)));
+            let is_own = |first: &String| record.get(shape.columns[0]).map(str::trim) == Some(first);
+            !text.contains(['\r', '\n']) || rows.len() <= 1 && rows.iter().all(is_own)
+        };
+        if !is_one_row(&header, None) {
+            return Err("a quoted name of a column goes on into a row. Remove the stray quote".into());
+        }
+        for (number, (_, line)) in (1..).zip(lines(title)) {
+            let quoted = self::records(line, separator).flatten().take(1);
+            for record in [StringRecord::from_iter(bare_cells(line, separator))].into_iter().chain(quoted) {
+                shape.check_title(number, &record)?;
+            }
+        }
+        // Excel takes a first line of `sep=;` as an instruction, and shows no row for it.
+        let number = found.line - usize::from(title.starts_with("sep="));
+        let records = (number + 1..).zip(records).map(|(number, record)| match record? {
+            record if is_one_row(&record, Some(header.len())) => Ok((number, record)),
+            _ => Err(format!(
+                "a quoted field in row {number} goes on into what may be another row. Remove the stray quote or, if it is one \
+                 field, its line break"
+            )),
+        });
+        shape.table(number, records, rows_max)
+    }
+
+    /// The same for numbered `rows` whose cells are certain, as a workbook's are.
+    pub fn of_cells(
+        mut rows: impl Iterator<Item = (usize, StringRecord)>,
+        required: &[&str],
+        is_row: RowTest,
+        rows_max: usize,
+    ) -> Result<Self, String> {
+        let mut title = Vec::new();
+        let (number, header) = loop {
+            let (number, record) =
+                rows.next().ok_or_else(|| format!("a row must name the columns {}", in_words(required)))?;
+            if required.iter().all(|name| record.iter().any(|cell| is_named_loosely(cell, name))) {
+                break (number, record);
+            }
+            title.push((number, record));
+        };
+        let shape = Shape::new(&header, required, is_row, Reading::Present)?;
+        title.iter().try_for_each(|(number, record)| shape.check_title(*number, record))?;
+        shape.table(number, rows.map(Ok), rows_max)
     }
 
     /// The index of the column `name`, of which there may not be two.

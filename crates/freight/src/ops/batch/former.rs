@@ -1,6 +1,7 @@
-//! Rows that release 9647447a read otherwise. What it booked for such a row is named by that reading, so the present reading
-//! would not find it, and would book the row again or say that it was not booked.
+//! Rows that an earlier release or an earlier call read otherwise. What was booked for such a row is named by that reading, so the
+//! present reading would not find it, and would book the row again or say that it was not booked.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
@@ -9,32 +10,118 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::tz::TimeZone;
 use proofs::Hash;
 
+use crate::json::json;
 use crate::model::name::Name;
 use crate::model::zone;
 use crate::ops::batch::Spelling;
+use crate::ops::batch::binding::{Binding, Earlier};
 use crate::ops::batch::key::{BatchKey, digest_of};
 use crate::ops::limited::AT_ONCE;
 use crate::rules::booking::Booking;
 use crate::rules::order::{Order, Source};
 use crate::sheet::reader::Sheet;
-use crate::sheet::row::{Row, Typed};
+use crate::sheet::row::{Row, Typed, marker_of};
 use crate::typed::{Reading, TypedTime};
 use crate::{BatchRequest, Error, Freight};
 
 const STANDS: &str = "an earlier release misread a column's name, and its appointment for this row stands. Cancel that one, and \
     run this again";
 const MISREAD: &str = "an earlier release read this row otherwise, and it is now refused. Send it with no request key to see why";
+/// How many rows are looked up to learn which columns a key's first call shared.
+const PROBES_MAX: usize = 64;
+
+impl BatchRequest {
+    /// The rows of this batch's `sheet` if its columns had those `fates`.
+    fn rows_with(&self, sheet: &Sheet, fates: &str, weeks: u32) -> Result<Vec<Row>, Error> {
+        let [share, private] = sheet.columns.chosen_by(fates);
+        Ok(Self { share, private, ..self.clone() }.rows(weeks, Reading::Present)?.rows)
+    }
+
+    /// Its workbook as release 0.3.0 read that. A row that the `typed` cells do not bear out can only get its first answer.
+    fn by_bare_values(&self, typed: Option<Sheet>, weeks: u32) -> Result<Sheet, Error> {
+        let gist = |row: &Row| {
+            let Order { facility, wanted, load, .. } =
+                row.typed.as_ref().ok()?.order(0, &TimeZone::UTC).ok().filter(|it| it.doubt.is_none())?;
+            Some((row.number, json(&(facility.folded(), wanted.canonical(), &load.load))))
+        };
+        let meant = BTreeSet::from_iter(typed.iter().flat_map(|it| &it.rows).filter_map(gist));
+        let mut sheet = self.rows(weeks, Reading::Present)?;
+        for row in sheet.rows.iter_mut().filter(|row| gist(row).is_some_and(|it| !meant.contains(&it))) {
+            row.typed = row.typed.clone().map(|it| it.only_as_repeat(MISREAD));
+        }
+        Ok(sheet)
+    }
+}
 
 impl Freight {
-    /// The rows of `batch`, and their digest, which follows from its text alone. A row that is now refused, and has ended under
-    /// `key` by its former reading, keeps that reading, and so its first result.
+    /// The rows of `batch`, each of which names the marker that the first call under `key` gave it. Their digest follows.
     pub(super) async fn rows_of(
         &self,
         batch: &BatchRequest,
         weeks: u32,
         (key, spelling): (Option<&str>, Spelling),
+    ) -> Result<(Sheet, Hash, Binding), Error> {
+        let (mut batch, mut binding) = (Cow::Borrowed(batch), Binding::default());
+        let mut sheet = batch.rows(weeks, Reading::Present);
+        if let Some(key) = key {
+            let key = BatchKey { freight: self, key, weeks, gives_up_at: &OnceLock::new() };
+            binding = key.binding(sheet.as_ref().ok()).boxed().await?;
+            if binding.earlier == Earlier::Unbound && batch.grid.is_some() {
+                batch.to_mut().grid = None;
+                sheet = batch.by_bare_values(sheet.ok(), weeks);
+            }
+            if let Ok(sheet) = &mut sheet {
+                let sent = self.as_first_sent(&batch, sheet, &binding.earlier, key).boxed().await?;
+                for (row, sent) in sheet.rows.iter_mut().zip(sent) {
+                    row.typed
+                        .iter_mut()
+                        .for_each(|it| it.as_first_sent = sent.typed.clone().ok().map(Box::new));
+                }
+            }
+        }
+        let (sheet, digest) = self.with_former(&batch, sheet, weeks, (key, spelling)).boxed().await?;
+        Ok((sheet, digest, binding))
+    }
+
+    /// The rows of `sheet` with the columns that the first call under `key` chose. There are none if those are the present ones.
+    async fn as_first_sent(
+        &self,
+        batch: &BatchRequest,
+        sheet: &Sheet,
+        earlier: &Earlier,
+        BatchKey { key, weeks, .. }: BatchKey<'_>,
+    ) -> Result<Vec<Row>, Error> {
+        let fates = sheet.columns.fates();
+        match earlier {
+            Earlier::SameRows(first) if *first != fates => batch.rows_with(sheet, first, weeks),
+            // The first call's warning tells its sender to choose columns, so that call is likely to have chosen none.
+            Earlier::Unbound if fates.contains(['1', '2']) => {
+                let bare = batch.rows_with(sheet, "", weeks)?;
+                let marker =
+                    |row: &Row| Some(marker_of(&row.typed.as_ref().ok()?.order(0, &TimeZone::UTC).ok()?));
+                let differing =
+                    typed(&bare).into_iter().filter(|(at, _)| marker(&bare[*at]) != marker(&sheet.rows[*at]));
+                let probes = Vec::from_iter(differing.take(PROBES_MAX));
+                let saved = self
+                    .saved_among(&probes, &[], 1, Some(key))
+                    .await
+                    .map_err(|it| it.under_key(Some(key)))?;
+                Ok(if saved.is_empty() { Vec::new() } else { bare })
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// The `present` rows of `batch`, and their digest. A row that is now refused, and has ended under `key` by release 9647447a's
+    /// reading, keeps that reading, and so its first result.
+    async fn with_former(
+        &self,
+        batch: &BatchRequest,
+        present: Result<Sheet, Error>,
+        weeks: u32,
+        (key, spelling): (Option<&str>, Spelling),
     ) -> Result<(Sheet, Hash), Error> {
-        let (mut present, columns) = match batch.rows(weeks, Reading::Present) {
+        let (mut present, columns) = match present {
             Err(why) if key.is_none() => return Err(why),
             Err(why) => (Err(why), Default::default()),
             Ok(Sheet { rows, columns }) => (Ok(rows), columns),
@@ -46,7 +133,9 @@ impl Freight {
                 ));
             }
         }
-        let former = batch.rows(weeks, Reading::Former).unwrap_or_default().rows;
+        // That release read no workbook.
+        let former = batch.grid.is_none().then(|| batch.rows(weeks, Reading::Former).ok()).flatten();
+        let former = former.unwrap_or_default().rows;
         let digest = digest_of_both(present.as_deref().unwrap_or(&former), &former);
         let differs = |(at, old): &(usize, &Typed)| {
             let new = present.as_ref().ok().and_then(|rows| rows.get(*at)?.typed.as_ref().ok());
@@ -148,7 +237,7 @@ fn digest_of_both(present: &[Row], former: &[Row]) -> Hash {
     let has_times = |(_, row): &(usize, &Typed)| row.times().all(|time| TypedTime::parse(time).is_ok());
     let mut rows = BTreeMap::from_iter(typed(present));
     rows.extend(typed(former).into_iter().filter(has_times).filter(|_| present.len() == former.len()));
-    digest_of(rows.into_values())
+    digest_of(rows.into_values().map(Typed::digest))
 }
 
 /// Each of `rows` that makes a request, with its index.

@@ -1,8 +1,8 @@
 //! What makes a batch one request under its key.
 //!
-//! A row's marker is named by the instant that the row asks for. So that a repeat finds those markers, two more are stored before
-//! any row is booked. One holds the key to the batch's rows as they were typed. The other, for each facility, keeps the time zone
-//! by which those rows were first read.
+//! A row's marker is named by what the row asks for. So that a repeat finds those markers, more are stored before any row is
+//! booked. The [binding](super::binding) holds the key to all that names them. The key's own marker holds it to the rows as older
+//! releases read them. One for each facility keeps the time zone by which those rows were first read.
 
 use std::sync::OnceLock;
 
@@ -18,6 +18,7 @@ use crate::model::ask::{Ask, Decision};
 use crate::model::name::Name;
 use crate::model::zone;
 use crate::ops::batch::Facilities;
+use crate::ops::batch::binding::{Binding, Earlier};
 use crate::ops::limited::{AT_ONCE, outwait_overload};
 use crate::ops::write::BY_CLAIMS;
 use crate::rules::order::{Order, ask_of_row};
@@ -39,8 +40,8 @@ pub struct BatchKey<'a> {
 }
 
 /// The same for the same rows in any order.
-pub fn digest_of<'a>(rows: impl IntoIterator<Item = &'a Typed>) -> Hash {
-    let mut digests = Vec::from_iter(rows.into_iter().map(Typed::digest));
+pub fn digest_of(rows: impl IntoIterator<Item = Hash>) -> Hash {
+    let mut digests = Vec::from_iter(rows);
     digests.sort_unstable_by_key(|digest| digest.0);
     Hash::of("rows", &digests)
 }
@@ -49,18 +50,33 @@ impl BatchKey<'_> {
     /// Fails if the key has been used for other rows, or for a request of another kind. Gives what its first call had for [`usable`](super::Steps::usable).
     pub async fn bind(
         self,
-        (rows, digest): (&[Row], Hash),
+        (rows, digest, binding): (&[Row], Hash, &Binding),
         facilities: &Facilities,
         usable: String,
     ) -> Result<String, Error> {
         let ask = &Ask::of(Some(self.key), &("batch", self.weeks, digest.to_string()))?;
         let in_doubt = |trouble: Error| trouble.under_key(Some(self.key));
         match self.kept(ask).await {
-            Ok(Some(stored)) => return serde_json::from_slice(&stored).map_err(|_| self.reused()),
-            Ok(None) if !self.has_booked_others(rows, facilities).boxed().await.map_err(in_doubt)? => {
-                return self.keep(ask, &Ok(usable)).await;
+            _ if binding.earlier == Earlier::OtherRows => {}
+            Ok(stored) => {
+                // Where no binding was stored first, only the rows' own markers can show that the key was for other rows.
+                let is_unbound = binding.earlier == Earlier::Unbound;
+                let may_differ = async {
+                    Ok(is_unbound
+                        && !binding.fates.is_empty()
+                        && self.has_lost_markers(rows, facilities).await?
+                        || (is_unbound || stored.is_none())
+                            && self.has_booked_others(rows, facilities).await?)
+                };
+                if !may_differ.boxed().await.map_err(in_doubt)? {
+                    self.keep_binding(binding).await?;
+                    return match stored {
+                        Some(stored) => serde_json::from_slice(&stored).map_err(|_| self.reused()),
+                        None => self.keep(ask, &Ok(usable)).await,
+                    };
+                }
             }
-            Ok(None) | Err(Error::Client(client::Error::KeyReused { .. })) => {}
+            Err(Error::Client(client::Error::KeyReused { .. })) => {}
             Err(trouble) => return Err(trouble),
         }
         // Release 9647447a took several requests under one key, and each is owed its first answer.
@@ -127,7 +143,7 @@ impl BatchKey<'_> {
         Hash::of("offsets", &offsets).to_string()
     }
 
-    fn of_part(self, part: &str) -> Result<String, Error> {
+    pub fn of_part(self, part: &str) -> Result<String, Error> {
         Ok(Hash::of("part of a batch", &(RequestKey::parse(self.key)?.as_str(), part)).to_string())
     }
 
@@ -137,13 +153,13 @@ impl BatchKey<'_> {
     }
 
     /// The result or the refusal that the marker of `ask` holds, if there is one.
-    async fn kept(self, ask: &Ask<'_>) -> Result<Option<Vec<u8>>, Error> {
+    pub async fn kept(self, ask: &Ask<'_>) -> Result<Option<Vec<u8>>, Error> {
         let recalled = outwait_overload(self.gives_up_at, || self.freight.recall(ask).boxed()).await?;
         Ok(recalled.map(|(stored, _)| stored))
     }
 
     /// Stores `ending` in the marker of `ask`, unless that has one, and gives what the marker then holds.
-    async fn keep<T>(self, ask: &Ask<'_>, ending: &Result<T, Error>) -> Result<T, Error>
+    pub async fn keep<T>(self, ask: &Ask<'_>, ending: &Result<T, Error>) -> Result<T, Error>
     where
         T: Clone + Serialize + DeserializeOwned + Send + Sync,
     {

@@ -2,7 +2,7 @@
 
 use jiff::tz::TimeZone;
 
-use super::read_sheet;
+use super::{Cells, read_sheet};
 use crate::rules::order::{Order, ask_of_row};
 use crate::sheet::columns::Choices;
 use crate::sheet::row::Row;
@@ -17,7 +17,7 @@ fn sheet_in(zone: &str, text: &str, share: &[&str], ignore: &[&str]) -> String {
     };
     let [share, ignore] = &[share, ignore].map(|names| Vec::from_iter(names.iter().map(ToString::to_string)));
     match read_sheet(
-        &text.replace('@', "F,2027-02-01"),
+        Cells::Text(&text.replace('@', "F,2027-02-01")),
         Reading::Present,
         Choices { share, ignore, ..Choices::default() },
     ) {
@@ -124,7 +124,7 @@ fn the_former_reading_refuses_what_release_9647447a_did() {
     for cells in ["8:00,,60.0", "2027-02-01 8:00,,60", "8:00,2027-02-01 9:00,60"] {
         let text = format!("facility,day,load,start,latest_start,minutes\nF,2027-02-01,L1,{cells}");
         let is_taken = |reading| {
-            let row = read_sheet(&text, reading, Choices::default()).unwrap().rows.remove(0);
+            let row = read_sheet(Cells::Text(&text), reading, Choices::default()).unwrap().rows.remove(0);
             row.typed.and_then(|it| it.order(0, &TimeZone::UTC)).is_ok()
         };
         assert_eq!([Reading::Present, Reading::Former].map(is_taken), [true, false], "{cells}");
@@ -239,7 +239,7 @@ fn an_export_with_one_meaning_is_read_as_the_clean_sheet() {
 #[test]
 fn a_row_is_marked_as_release_0_2_0_read_it() {
     let text = "facility,start,minutes,load,Rate,TZ,Door No\nF,1970-01-02 8:00,60,L1,2300,+01:00,3";
-    let row = read_sheet(text, Reading::Present, Choices::default()).unwrap().rows.remove(0);
+    let row = read_sheet(Cells::Text(text), Reading::Present, Choices::default()).unwrap().rows.remove(0);
     let order = row.typed.unwrap().order(0, &TimeZone::UTC).unwrap();
     assert_eq!(
         ask_of_row(&order, None).unwrap().as_marked(),

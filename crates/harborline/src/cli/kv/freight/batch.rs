@@ -50,10 +50,10 @@ impl Import {
     pub fn run(self) -> ExitCode {
         let Self { file, weeks, sync, give_up_approval, rebook, mapping, second_door, how } = self;
         how.run(|gateway| {
-            let (csv, xlsx) = match file.is_workbook() {
-                true => (None, Some(file.read(|bytes, _| Ok(BASE64_STANDARD.encode(bytes)))?)),
-                false => (Some(file.read(table::decode)?), None),
-            };
+            let (csv, xlsx) = file.read(|bytes, encoding| match table::is_workbook(bytes) {
+                true => Ok((None, Some(BASE64_STANDARD.encode(bytes)))),
+                false => Ok((Some(table::decode(bytes, encoding)?), None)),
+            })?;
             let (dry_run, layout) = (file.dry_run, mapping.request()?);
             let request = BatchRequest {
                 csv,

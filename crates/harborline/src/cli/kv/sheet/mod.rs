@@ -36,11 +36,6 @@ pub struct File {
 }
 
 impl File {
-    pub fn is_workbook(&self) -> bool {
-        let is = |kind: &&str| self.file.extension().is_some_and(|it| it.eq_ignore_ascii_case(kind));
-        ["xlsx", "xlsm"].iter().any(is)
-    }
-
     pub fn read<T>(&self, parse: fn(&[u8], &'static Encoding) -> Result<T>) -> Result<T> {
         let unread = || format!("nothing changed: cannot read {}", self.file.display());
         parse(&std::fs::read(&self.file).with_context(unread)?, self.encoding).with_context(unread)

@@ -17,8 +17,14 @@ pub struct SheetRow {
     pub booking: Result<(Key, Value)>,
 }
 
+/// Whether a file starts as .xlsx or as .xls does. Its name does not tell, since programs export text as .xls too.
+pub fn is_workbook(bytes: &[u8]) -> bool {
+    bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0")
+}
+
 /// A byte order mark, which Excel writes for UTF-8 and UTF-16, overrules `encoding`.
 pub fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
+    ensure!(!is_workbook(bytes), "it is a workbook. Save its sheet as \"CSV UTF-8\"");
     let (text, encoding, is_malformed) = encoding.decode(bytes);
     if let Some(at) = text.find(|each| each == '\0' || is_malformed && each == char::REPLACEMENT_CHARACTER) {
         bail!(

@@ -1,0 +1,19 @@
+# A batch's request key did not cover what named its rows
+
+**Found by** two separate tests, of freight's rules and of the clients. A sheet whose days were headed `Appt Date` was sent again under its key with `--share`, as the first run's warning advised. A cancelled row came back, a final `taken` was booked, and with `--second-door` one row got two doors. Two lists that differed only in `private` also passed as one request.
+
+**Cause.** The key was held to a digest of the rows as 0.2.0 read them. Where that reading made no booking, a row's marker was named by its present reading, with the shared and private columns, any end and any time zone. The digest had none of those.
+
+**Fix.** `ops/batch/binding.rs` stores one more marker before any other. Its digest is of every row in full, so whatever can name a marker is covered. Its value says which columns were shared and private, and a repeat names its rows' markers by that first choice.
+
+| option | why not |
+| --- | --- |
+| name such rows by all of their cells | a gateway of 0.3.0 beside a new one would not find those markers, and would book them again |
+| change the key's own digest | the same gateway would refuse the next step of a batch |
+| refuse another `share` | the reference promises that a batch is one request whatever its `share` |
+
+A key of 0.3.0 has no binding. Its repeat looks under the present choice and under none. It is refused if the key has booked other rows nearby, or if no marker that the choice names can be found.
+
+**Cost.** A new keyed batch waits for one more block, and makes two more reads. A repeat makes one more read. A single booking is not touched. A sheet of 0.3.0's that was cut off before its first row, and has such columns, needs a new key.
+
+**Tests.** `tests/test_one_key.py`, whose seeded repeats draw the choice of columns, and the two tests of oddly marked batches in `tests/test_version_4.py`.
