@@ -42,6 +42,20 @@ def hold(page, pattern, method=None):
     return wait
 
 
+def retype(control, text):
+    """Replaces a field's text by real keys."""
+    control.click()
+    control.page.keyboard.press("Control+A")
+    control.page.keyboard.press("Backspace")
+    control.page.keyboard.type(text)
+
+
+def agree(page, words):
+    """Answers yes to the question that has this button, by the keyboard."""
+    page.locator(".question", has=button(page, words)).get_by_label("Yes, I am sure").press("Space")
+    button(page, words).press("Space")
+
+
 def settled(page):
     """Waits until the write has been answered, or the form has objected to it."""
     expect(page.locator("#result :is(.good, .wary, .bad), #panel .bad").first).to_be_visible()

@@ -32,6 +32,14 @@ def open_gate(federation, visit, facility, load):
     return page
 
 
+def eventually(page, read, name):
+    deadline = time.monotonic() + test_console.PATIENCE_MS / 1000
+    while name not in (found := read()):
+        assert time.monotonic() < deadline, found
+        page.wait_for_timeout(200)
+    return found
+
+
 def mark(page, words):
     button(page, words).press("Space")
     expect(page.locator("#view .tag")).to_have_text(words)
@@ -115,7 +123,15 @@ def test_a_holder_is_told_of_a_no_show_until_the_gate_corrects_it(federation, vi
     mark(gate, "No-show")
     notice = holder.locator("#notices .note", has_text="DUE was marked as a no-show")
     expect(notice).to_be_visible()
+    holder.reload()
+    expect(notice).to_be_visible()
+    ruling = hold(gate, "**/state")
     button(gate, "Arrived").press("Space")
     confirm(gate, "Mark it as arrived")
+    held, pressed = ruling(), time.time()
+    # The mark is saved late, and must still be dated at its press.
+    gate.wait_for_timeout(8000)
+    held.continue_()
     expect(notice).to_have_count(0)
-    assert federation.ask("b1", f"GET /v1/appointments/{id}")["state"] == "arrived"
+    now = eventually(gate, lambda: federation.ask("b1", f"GET /v1/appointments/{id}"), "arrival_marked_at")
+    assert now["state"] == "arrived" and datetime.fromisoformat(now["arrived_at"]).timestamp() <= pressed

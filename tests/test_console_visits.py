@@ -6,7 +6,7 @@ from datetime import time
 import openpyxl
 import pytest
 import test_console
-from console import edit, go
+from console import agree, edit, go
 from playwright.sync_api import expect
 from test_console import DAY, at, button, cell, field, look_over, result
 
@@ -18,11 +18,6 @@ desk = test_console.desk
 def facility(federation):
     federation.add_facility("b3", "JOL-1")
     return "JOL-1"
-
-
-def agree(page, words):
-    page.get_by_label("Yes, I am sure").check()
-    button(page, words).press("Space")
 
 
 def test_an_owner_moves_and_marks_a_visit_whose_holder_is_told_and_extends_it(federation, desk, facility):

@@ -1,7 +1,7 @@
 // One of the firm's appointments as it stands now, and what may be done with it.
 
 import { openBooking, openMove } from "./booking.js";
-import { button, facts, field, fill, h, input } from "./dom.js";
+import { button, dueAt, facts, field, fill, h, input } from "./dom.js";
 import { openEdit } from "./edit.js";
 import { get, url } from "./gateway.js";
 import { follow, onChange } from "./live.js";
@@ -55,7 +55,7 @@ function describe(appointment, version, signal) {
   return [
     heading([load ?? "(sealed)", " ", stateTag(appointment)]),
     facts([
-      [isLive(appointment) ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}, by the facility's clocks`],
+      [isLive(appointment) || appointment.state === "arrived" ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}, by the facility's clocks`],
       ["Where", [doors, `, door ${door}`]],
       ...detailsIn(appointment),
       ["Id", h("code", id)],
@@ -64,16 +64,17 @@ function describe(appointment, version, signal) {
     condition(appointment) && h("p.note.wary", condition(appointment)),
     !holdsDoor(appointment) && palletsBox(appointment),
     isLive(appointment) && session.mayWrite && actions(appointment, version),
-    session.mayWrite && isRunning(appointment) && extending(appointment, version),
+    session.mayWrite && ["booked", "arrived"].includes(appointment.state) && extending(appointment, version),
     !holdsDoor(appointment) && !isLive(appointment) && load && session.mayWrite && h("div.row", button("Rebook…", () => rebook(appointment))),
   ];
 }
 
 /** Opens the booking form with all that the appointment carried. The gateway still refuses a second door. */
-function rebook({ facility, start, minutes, load, load_type, details, private: own }) {
+function rebook({ facility, start, minutes, load, load_type, details, private: own, stop }) {
   const isPast = Date.parse(start) < Date.now();
   const { notes, ...others } = typeof details?.notes === "string" ? details : { notes: "" };
-  const carried = { load, facility, details: notes === "" ? details : others, private: own };
+  const fields = (group, all) => Object.entries(all ?? {}).map(([name, value]) => ({ group, name, value, isKept: true }));
+  const carried = [...fields("stop", stop && { stop }), ...fields("details", notes === "" ? details : others), ...fields("private", own)];
   openBooking({ facility, day: isPast ? today() : dayOf(start), start: isPast ? undefined : start, minutes, load, load_type, notes, carried });
 }
 
@@ -94,12 +95,11 @@ const detailsIn = (appointment) => [
 
 export const detailsOf = (holding) => facts(detailsIn(holding));
 
-const isRunning = ({ state, start }) => state === "arrived" || (state === "booked" && Date.parse(start) <= Date.now());
-
-function extending({ id, load, start, minutes }, version) {
-  const send = (fields, asking) => request("POST", url`/v1/appointments/${id}/move`, { start, minutes: Number(fields.minutes.value), replaces: version() ?? 0 }, { doing: `Extending ${load}`, done: `Extended ${load}` }, asking);
+function extending({ id, load, start, minutes, state }, version) {
+  const send = (fields, asking) => request("POST", url`/v1/appointments/${id}/move`, { start, minutes: Number(fields.minutes.value), replaces: version() ?? 0 }, { doing: `Extending ${load}`, done: `Extended ${load}`, isExtension: true }, asking);
   const fields = () => field("Minutes in all", input("minutes", minutes, { type: "number", min: minutes + 1, max: 1440, required: "" }));
-  return askingBox((ask) => h("div.row", button("Extend…", () => ask("It keeps its door for longer, if that is free.", { yes: ["Extend it", send], no: "Go back", fields: fields() }))));
+  const offer = (ask) => button("Extend…", () => ask("It keeps its door for longer, if that is free.", { yes: ["Extend it", send], no: "Go back", fields: fields() }));
+  return askingBox((ask) => dueAt(state === "booked" && start, h("div.row", offer(ask))));
 }
 
 function actions(appointment, version) {

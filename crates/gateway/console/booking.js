@@ -2,7 +2,7 @@
 
 import { openAppointment } from "./appointment.js";
 import { openSeries } from "./batch.js";
-import { $, button, field, fill, form, h, input, isValid } from "./dom.js";
+import { $, button, checkbox, field, fill, form, h, input, isValid } from "./dom.js";
 import { doorFinder } from "./finder.js";
 import { explain, get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
@@ -11,8 +11,8 @@ import { heading, openPanel } from "./panel.js";
 import { objections } from "./question.js";
 import { inTurn, request } from "./request.js";
 import { writeButton } from "./session.js";
-import { isSame } from "./states.js";
-import { addDays, dayOf, length, overlap, where } from "./time.js";
+import { holdsDoor, isSame } from "./states.js";
+import { addDays, dayOf, ends, length, overlap, where } from "./time.js";
 
 const HOLD_MINUTES = [5, 15, 30, 60, 240, 1440];
 /** A warning holds a booking up no longer than this. */
@@ -29,7 +29,7 @@ export function chooseSlot(wish) {
   openBooking({ ...wish, ...draft }, { isDone: Boolean(draft) });
 }
 
-export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, weeks: firstWeeks = 1, carried, ...wish }, how) {
+export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, weeks: firstWeeks = 1, carried = [], ...wish }, how) {
   const finder = doorFinder({ minutes: usualMinutes, ...wish });
   const load = h("input", { autocomplete: "off", required: "", autofocus: "" });
   const notes = h("input", { autocomplete: "off" });
@@ -41,7 +41,7 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
 
   /** Selects a load that was typed earlier. To type over it starts another load, which has none of its notes. */
   function offerAgain() {
-    areNotesOld = Boolean(load.value);
+    areNotesOld = Boolean(load.value) && !carried.length;
     load.focus();
     load.select();
   }
@@ -52,16 +52,17 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
   });
   notes.addEventListener("input", () => (areNotesOld = false));
 
-  /** The fields of an earlier appointment go only with its own load, and to the owner that has had them. */
-  const fields = () => (carried?.load === load.value && isSame(carried.facility, finder.facility()) ? carried : {});
-  const details = () => ({ ...fields().details, ...(notes.value && { notes: notes.value }) });
+  const kept = (wanted) => Object.fromEntries(carried.filter(({ group, isKept }) => isKept && group === wanted).map(({ name, value }) => [name, value]));
+  const details = () => ({ ...kept("details"), ...(notes.value && { notes: notes.value }) });
+  // A stop is one visit.
+  const weeksField = Object.assign(field("Weeks in a row", weeks), { hidden: carried.some(({ group }) => group === "stop") });
 
   const entered = () => ({
     facility: finder.facility(),
     ...finder.chosen(),
     load: load.value,
     ...(Object.keys(details()).length > 0 && { details: details() }),
-    ...(fields().private && { private: fields().private }),
+    ...(Object.keys(kept("private")).length > 0 && { private: kept("private") }),
     ...(hold.value && { hold_seconds: Number(hold.value) }),
   });
 
@@ -83,6 +84,7 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
       usualMinutes = body.minutes;
       const warning = await findElsewhere(body);
       const words = { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning, load: body.load, hasNotice: true };
+      if (kept("stop").stop) return bookStop(send, kept("stop").stop, body, words, isWanted);
       const answer = await send("POST", "/v1/appointments", body, { ...words, mustBeFirst: !isWanted });
       return { answer, doubt: answer?.twin };
     }
@@ -110,7 +112,8 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     field("Load", load),
     finder.fields,
     field("Notes", notes),
-    h("div.pair", field("Hold until confirmed", hold), field("Weeks in a row", weeks)),
+    carried.length > 0 && h("div.stack", { role: "group", "aria-label": "Fields to carry over" }, h("p.quiet", "The new appointment has the ticked fields. The facility's owner can read all but the stop and the private ones."), carried.map(carriedField)),
+    h("div.pair", field("Hold until confirmed", hold), weeksField),
     h("div.row", writeButton("Book")),
     h("p.quiet", "Only your firm and the facility's owner can read the load and the notes."),
   );
@@ -119,6 +122,29 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
   drafts.set(content, () => (isSent ? null : draft()));
   openPanel([content, asked], finder.run, how);
   offerAgain();
+}
+
+/** A field of the appointment that is booked again. */
+function carriedField(each) {
+  const { group, name, value, isKept } = each;
+  const title = { stop: "Stop", details: name, private: `${name} (private)` }[group];
+  return checkbox(`${title}: ${typeof value === "string" ? value : JSON.stringify(value)}`, { checked: isKept && "", onchange: ({ target }) => (each.isKept = target.checked) });
+}
+
+/** Books a stop that has lost its door. The gateway would move any door that the stop or its load has there, so this looks first. */
+async function bookStop(send, stop, { load, ...body }, words, isSecondWanted) {
+  const path = url`/v1/loads/${load}/stops/${stop}`;
+  try {
+    const { appointment: own } = await get(path).catch((error) => (error.status === 404 ? {} : Promise.reject(error)));
+    if (own && holdsDoor(own)) return { doubt: `Stop ${stop} of ${load} already has an appointment at ${where(own)}. Move that one instead.` };
+    const { appointments } = await get(url`/v1/appointments?load=${load}&partial=true`);
+    const other = appointments.find((each) => isSame(each.facility, body.facility) && !each.stop && holdsDoor(each) && ends(each)[1] > Date.now());
+    const twin = other && !isSecondWanted && `${other.load} already has an appointment at ${where(other)}.`;
+    if (twin) return { answer: { twin }, doubt: twin };
+  } catch (error) {
+    return { doubt: explain(error) };
+  }
+  return { answer: await send("PUT", path, { ...body, rebook: true, ...(isSecondWanted && { second_door: true }) }, words) };
 }
 
 /** Warns if the load has a door at another facility at that time. That is no refusal, since two sites may use one number. */

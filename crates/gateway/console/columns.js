@@ -2,19 +2,57 @@
 
 import { checkbox, fill, h } from "./dom.js";
 
-/** Nothing is ticked at first, and nothing is remembered for the next file. */
-export function columnChoices(onchange) {
+const WORDS = {
+  share: "Tick the columns that the facility's owner may read. The rest are not saved.",
+  private: "Tick the columns that are kept for our firm alone.",
+  ignore: "Tick the columns to ignore, which have no bearing on when or where a load is booked.",
+};
+
+/** As the gateway compares the names of columns. */
+const folded = (name) => name.trim().replaceAll(" ", "_").toLowerCase();
+
+/** The columns that a dry run left out, and whose fields it would therefore erase. Each has the `list` that keeps it, and its `rows`. */
+export function erasedBy({ left_out: others = [], rows }) {
+  const gone = rows.flatMap(({ differences = [] }) => differences.filter(({ to }) => to == null).map(({ field }) => folded(field)));
+  const each = others.flatMap((name) => Object.entries({ share: "details", private: "private" }).map(([list, group]) => ({ list, name, rows: gone.filter((field) => field === `${group}.${folded(name)}`).length })));
+  return each.filter(({ rows }) => rows > 0);
+}
+
+/** Nothing is ticked at first but for the `earlier` choices, where the sheet has those columns. */
+export function columnChoices(onchange, earlier = {}) {
   const box = h("fieldset.columns", { onchange });
-  const ticked = (name) => [...box.querySelectorAll(`[name=${name}]:checked`)].map(({ value }) => value);
-  const choices = (name, words, all) => h("div.stack", { role: "group", "aria-label": words }, h("p", words), h("div.row", all.map((value) => checkbox(value, { name, value }))));
+  const controls = (list) => [...box.querySelectorAll(`[name=${list}]`)];
+  const ticked = (list) => controls(list).filter(({ checked }) => checked).map(({ value }) => value);
+  let [others, restored] = [null, earlier];
+  function offer(list) {
+    if (controls(list).length || !others.length) return;
+    box.append(h("div.stack", { role: "group", "aria-label": WORDS[list] }, h("p", WORDS[list]), h("div.row", others.map((value) => checkbox(value, { name: list, value })))));
+  }
+  function tick(list, name) {
+    offer(list);
+    controls(list).find(({ value }) => value === name).checked = true;
+  }
+  const chosen = () => Object.fromEntries(Object.keys(WORDS).map((list) => [list, ticked(list)]).filter(([, some]) => some.length));
   return {
     box,
-    chosen: () => Object.fromEntries(["share", "ignore"].map((name) => [name, ticked(name)]).filter(([, some]) => some.length)),
-    /** Offers the columns that a dry run has named. */
-    show({ left_out: others = [], rows }) {
-      if (!box.hasChildNodes() && others.length) fill(box, choices("share", "Tick the columns that the facility's owner may read. The rest are not saved.", others));
-      const isNeeded = rows.some(({ message }) => message?.includes("name it in `ignore`"));
-      if (isNeeded && box.children.length === 1) box.append(choices("ignore", "Tick the columns to ignore, which have no bearing on when or where a load is booked.", [...box.elements].map(({ value }) => value)));
+    chosen,
+    tick,
+    /** What the next file starts from. A file that could not be read has shown no columns. */
+    remembered: () => (others ? chosen() : restored),
+    /** Offers the columns that a dry run has named. Says whether it has ticked any, so that the run is out of date. */
+    show({ left_out: named = [], rows }) {
+      const isFirst = !others;
+      others ??= named;
+      offer("share");
+      if (rows.some(({ message }) => message?.includes("name it in `ignore`"))) offer("ignore");
+      const again = isFirst ? Object.entries(restored).flatMap(([list, names]) => names.filter((name) => others.includes(name)).map((name) => [list, name])) : [];
+      again.forEach((each) => tick(...each));
+      return again.length > 0;
+    },
+    /** Forgets the columns of a sheet that has changed, and keeps the choices. */
+    reset() {
+      [restored, others] = [this.remembered(), null];
+      fill(box);
     },
     lock: (isLocked) => (box.disabled = isLocked),
   };

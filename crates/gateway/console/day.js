@@ -9,7 +9,7 @@ import { notify } from "./notices.js";
 import { palletsInWords, palletsOf } from "./pallets.js";
 import { address, dayTools, drawTools, go, loadSearch, newButton, place } from "./place.js";
 import { session } from "./session.js";
-import { MARKS, isSame, stateTag } from "./states.js";
+import { MARKS, isSame, stateTag, upset } from "./states.js";
 import { addDays, dayInWords, dayOf, exactClock, length } from "./time.js";
 import { openTrip } from "./trip.js";
 
@@ -71,17 +71,22 @@ export function showDay(signal) {
   }
   function draw({ appointments, unread, pallets, next }) {
     const space = pallets && palletsInWords(pallets).flat().filter(Boolean);
-    const lead = searchLead(appointments, `by each facility's own clocks${next ? ", and more after these" : ""}`, [filters(appointments), more, !load && button("Save each visit", saveVisits, "link")], null, "No appointment has that in its load or its details.");
-    const later = next && h("p.empty", h("a", { href: address({ load, after: next }) }, "Later appointments"));
+    const { at, state, after } = place();
+    const only = [at && `at ${at}`, state in STATES && `in the state “${STATES[state]}”`].filter(Boolean).join(" and ");
+    const showAll = only && h("a", { href: address({ load, at: null, state: null }) }, "Clear the filters");
+    const none = load ? `No appointment ${only && `${only} `}has that in its load or its details.` : `No appointments ${only}`.trim();
+    const clocks = `${only && `${only}, `}by each facility's own clocks${after ? ", after those of earlier pages" : ""}${next ? ", and more after these" : ""}`;
+    const lead = searchLead(appointments, clocks, [filters(appointments), showAll, more, !load && button("Save each visit", saveVisits, "link")], null, none, lastDay());
+    const later = (next || after) && h("p.empty.links", after && h("a", { href: address({ load }) }, "Back to the first"), next && h("a", { href: address({ load, after: next }) }, "Later appointments"));
     drawView(unreadNote(unread), lead, lines(appointments, openAppointment, Boolean(load || days)), later, space?.length > 0 && h("div.lead.stack", space));
   }
   follow(signal, { read, draw, refused: drawRefusal });
 }
 
 export function showStranded(signal) {
-  drawTools(h("h2.title", "Appointments that cannot be kept"));
+  drawTools(h("h2.title", "Appointments that cannot be kept, or have changed unasked"));
   const draw = ({ appointments, unread }) => drawView(unreadNote(unread), appointments.length ? lines(appointments, openAppointment, true) : h("p.empty", "There are none."));
-  follow(signal, { read: (signal) => get("/v1/stranded-appointments?partial=true", signal), draw, everyMs: 60_000 });
+  follow(signal, { read: (signal) => get("/v1/stranded-appointments?partial=true&unasked=true", signal), draw, everyMs: 60_000 });
 }
 
 /** Asks for the address's load on any day and in any state, or else for its day. */
@@ -91,12 +96,13 @@ export function searchQuery() {
 }
 
 /** Says what `searchQuery` found. `reach` tells where a search for a load does not look. */
-export function searchLead(appointments, clocks, more, reach, noMatch = "No appointment has that load. Give the whole of its number.") {
+export function searchLead(appointments, clocks, more, reach, none, last) {
   const { day, load, cancelled } = place();
-  const summary = appointments.length ? `${count(appointments.length, "appointment")}, ${clocks}` : load ? noMatch : "No appointments";
+  none ??= load ? "No appointment has that load. Give the whole of its number." : "No appointments";
+  const summary = appointments.length ? `${count(appointments.length, "appointment")}, ${clocks}` : none;
   const onchange = ({ target }) => go({ cancelled: target.checked && "true" });
   const other = load ? h("a", { href: address({}) }, "Back to the day") : checkbox("Show cancelled", { "data-key": "cancelled", checked: cancelled && "", onchange });
-  return h("div.lead.spread", h("div", h("h2.title", load ? `Load ${load}` : dayInWords(day)), h("p.quiet", summary, load && reach)), h("div.links", other, more));
+  return h("div.lead.spread", h("div", h("h2.title", load ? `Load ${load}` : [day, last].filter(Boolean).map(dayInWords).join(" to ")), h("p.quiet", summary, load && reach)), h("div.links", other, more));
 }
 
 /** Door 2 comes before door 10. */
@@ -110,10 +116,10 @@ export function lines(appointments, open, hasDays) {
       h(
         "button.line",
         { "data-key": each.id, onclick: () => open(each) },
-        h("span.when", h("b", exactClock(each.start)), " ", h("span.quiet", hasDays ? dayOf(each.start) : length(each.minutes))),
+        h("span.when", h("b", exactClock(each.start)), " ", h("span.quiet", hasDays || dayOf(each.start) !== place().day ? dayOf(each.start) : length(each.minutes))),
         " ",
         h("span.what", h("b", each.load ?? "(sealed)"), " ", h("span.quiet", `${each.holder ?? each.facility}, door ${each.door}`)),
-        (each.stranded || each.state !== "booked") && stateTag(each),
+        (upset(each) || each.state !== "booked") && stateTag(each),
       ),
     );
   const rest = appointments.length - LINES_MAX;

@@ -6,7 +6,7 @@ import { $, button, count, h } from "./dom.js";
 import { openBlock } from "./facilities.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, announce, drawRefusal, drawView, follow } from "./live.js";
-import { atOwnFacility } from "./owner.js";
+import { atOwnFacility, showWaiting } from "./owner.js";
 import { awaitLoad, dayTools, loadSearch, place } from "./place.js";
 import { session } from "./session.js";
 import { dateWarning, describeVisit, hoursOff, marks, openVisit } from "./visit.js";
@@ -26,6 +26,7 @@ export function showVisitors(signal) {
 
 export function showRequests(signal) {
   function draw({ appointments }) {
+    showWaiting({ waiting: appointments.length });
     const summary = appointments.length ? `${count(appointments.length, "request")}, on any day` : "No request is waiting.";
     drawView(h("div.lead", h("h2.title", "Waiting for approval"), h("p.quiet", summary)), lines(appointments, openVisit, true));
   }
@@ -49,15 +50,17 @@ const isAtGate = () => !$("work").hidden && $("work").dataset.view === "gate";
 /** Whether the field still has the load that was last looked for, with no key pressed there since. */
 let isScanOver = true;
 
-// At the gate a scan replaces the last one, whatever was clicked or has the keyboard.
+const takesTyping = (element) => element.closest("#panel, .question :is(input:not([type=checkbox]), select)");
+
+// At the gate a scan replaces the last one, whatever was clicked or has the keyboard, unless that is a field of its own.
 addEventListener("keydown", ({ key, target, ctrlKey, metaKey }) => {
-  if (!isAtGate() || ctrlKey || metaKey || target.closest("#panel")) return;
+  if (!isAtGate() || ctrlKey || metaKey || takesTyping(target)) return;
   const [isLetter, isInField] = [/^\S$/u.test(key), loadSearch.contains(target)];
   if (isLetter && (isScanOver || !isInField)) awaitLoad();
   else if (isInField && /^(Arrow|Home|End)/.test(key)) isScanOver = false;
 });
 // A scanner's Enter must search, and not press the last button again. A question keeps the keyboard until a scan begins.
-addEventListener("click", ({ target }) => isAtGate() && !target.closest("select, #panel, .question label") && !document.activeElement.matches(".question") && awaitLoad());
+addEventListener("click", ({ target }) => isAtGate() && !target.closest("select, #panel, .question label") && !document.activeElement.matches(".question, .question :is(input, select)") && awaitLoad());
 loadSearch.addEventListener("input", () => (isScanOver = false));
 loadSearch.addEventListener("submit", () => {
   isScanOver = true;

@@ -82,11 +82,23 @@ export function isValid(form) {
 }
 
 /** Tells a form that a row of `part` has come or gone, which changes what it would send as much as typing does. */
-export const edited = (part) => part.dispatchEvent(new Event("input", { bubbles: true }));
+export function edited(part) {
+  part.closest("form")?.classList.add("edited");
+  part.dispatchEvent(new Event("input", { bubbles: true }));
+}
 
 export function removeRow(row) {
   edited(row);
   row.remove();
+}
+
+const showIfDue = (control) => Object.assign(control, { hidden: Date.now() < Date.parse(control.dataset.due) });
+setInterval(() => document.querySelectorAll("[data-due]").forEach(showIfDue), 1000);
+
+/** Hides `control` until `time`, if there is one. It appears then, with no new drawing that would withdraw a question. */
+export function dueAt(time, control) {
+  if (time) control.dataset.due = time;
+  return showIfDue(control);
 }
 
 /** Two presses are one double press if they are this near. Not every touch screen counts its taps. */

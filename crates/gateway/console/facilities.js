@@ -1,6 +1,6 @@
 // Every facility, and the editor for those that the firm owns.
 
-import { arrowKeys, button, facts, field, fill, form, h, removeRow } from "./dom.js";
+import { arrowKeys, button, edited, facts, field, fill, form, h, removeRow } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, drawView, follow } from "./live.js";
 import { heading, leavePanel, openPanel } from "./panel.js";
@@ -92,9 +92,29 @@ export function openBlock(id) {
   openPanel([content, asked], (signal) => follow(signal, { read: (signal) => get(url`/v1/facilities/${id}`, signal), draw }));
 }
 
-function openEditor(old) {
+const isAlike = (one, other) => JSON.stringify(one) === JSON.stringify(other);
+const without = (some, others) => some.filter((one) => !others.some((other) => isAlike(one, other)));
+
+/** What turns the plan `before` into the one `after`, as a function that makes the same changes to another plan. */
+function changesIn(before, after) {
+  const changed = (one, other) => Object.fromEntries(Object.entries(other).filter(([name, value]) => !isAlike(one[name], value)));
+  const types = (name, plan) => Object.fromEntries(Object.entries({ ...plan[name], ...changed(before[name], after[name]) }).filter(([type]) => type in after[name] || !(type in before[name])));
+  const list = (name, plan) => [...without(plan[name], without(before[name], after[name])), ...without(without(after[name], before[name]), plan[name])];
+  return (plan) => ({
+    ...plan,
+    ...changed(before, after),
+    hours: { ...plan.hours, ...changed(before.hours, after.hours) },
+    doors: list("doors", plan),
+    closures: list("closures", { closures: plan.closures.map(({ start, end, door }) => ({ start, end, ...(door && { door }) })) }),
+    door_types: types("door_types", plan),
+    load_types: types("load_types", plan),
+  });
+}
+
+/** `edit` makes the changes that an earlier form could not save. */
+function openEditor(old, edit) {
   const weekdays = Object.fromEntries(Object.keys(DAYS).slice(0, 5).map((day) => [day, ["06:00", "18:00"]]));
-  const plan = old ?? { name: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, slot_minutes: 30, doors: [], hours: weekdays, closures: [] };
+  const plan = edit?.(old) ?? old ?? { name: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, slot_minutes: 30, doors: [], hours: weekdays, closures: [] };
   const input = (name, value, more) => h("input", { name, value, autocomplete: "off", required: "", ...more });
   const closures = h("div.stack", plan.closures.map(closureRow));
   const rules = ruleFields(plan);
@@ -102,30 +122,44 @@ function openEditor(old) {
 
   const shifted = h("p.note.wary", { role: "alert" });
   function warnOfZone({ target }) {
-    const words = `Appointments that are booked keep their instants, so by another zone's clocks they show other times than were agreed by ${plan.time_zone} time. Other firms' appointments are then stranded.`;
+    const words = `Appointments that are booked keep their instants, so by another zone's clocks they show other times than were agreed by ${old?.time_zone} time. Other firms' appointments are then stranded.`;
     shifted.textContent = old && target.value.trim() !== old.time_zone ? words : "";
   }
 
-  async function save(fields, strands = false) {
-    if (!content.reportValidity()) return;
-    const isSameZone = fields.zone.value.trim() === plan.time_zone;
-    const id = old?.id ?? fields.code.value;
-    fill(asked);
+  /** All that the form shows, since a `PUT` keeps some of what it leaves out. */
+  function entered(fields) {
+    const isSameZone = fields.zone.value.trim() === old?.time_zone;
     const closure = (row) => Object.fromEntries([...row.querySelectorAll("input")].filter(({ value }) => value).map((each) => [each.name, (isSameZone && each.value === each.defaultValue && each.dataset.stored) || each.value]));
-    const body = {
+    return {
       name: fields.title.value,
       time_zone: fields.zone.value,
       slot_minutes: Number(fields.slot.value),
       doors: namesIn(fields.doors, plan.doors),
       hours: Object.fromEntries(Object.keys(DAYS).map((day) => [day, [fields[day].value]])),
       closures: [...closures.children].map(closure),
-      ...Object.fromEntries(Object.keys(DIRECTIONS).filter((name) => fields[name].value.trim()).map((name) => [name, fields[name].value === fields[name].defaultValue.replace(/[\r\n]/g, "") ? plan[name] : fields[name].value])),
+      // A field cannot show the line breaks that its text may have.
+      ...Object.fromEntries(Object.keys(DIRECTIONS).map((name) => [name, fields[name].value === fields[name].defaultValue.replace(/[\r\n]/g, "") ? (plan[name] ?? "") : fields[name].value.trim()])),
       ...rules.entered(),
     };
+  }
+
+  /** Opens the plan as a colleague has left it, with what was changed here laid over it. */
+  async function carryOver(body) {
+    const now = await get(url`/v1/facilities/${old.id}`).catch(() => null);
+    if (!now || now.version === old.version || !content.isConnected) return;
+    const reopen = () => openEditor(now, (plan) => changesIn(first, body)(edit?.(plan) ?? plan));
+    asked.say("A colleague has saved this plan since you opened it. Your changes can be laid over theirs, for you to check and save.", ["Carry my changes over", reopen]);
+  }
+
+  async function save(fields, strands = false) {
+    if (!content.reportValidity()) return;
+    const [id, body] = [old?.id ?? fields.code.value, entered(fields)];
+    fill(asked);
     const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` }, content);
     if (answer?.isSaved && content.isConnected) openFacility(answer.id, { keepsResult: true });
     if (answer?.message?.includes(" has no door ")) asked.say("A type of door or a closure still names a door that is not among the doors. Remove it there too.");
     offerToStrand(answer, asked, () => save(fields, true));
+    if (old && answer?.isSaved === false) carryOver(body);
   }
 
   const content = form(
@@ -147,6 +181,9 @@ function openEditor(old) {
     h("div.row", writeButton("Save"), button("Discard", () => (old ? openFacility(old.id) : leavePanel()))),
   );
   // Those who were named are stranded by the plan as it was sent, and another may strand others.
-  const asked = objections(content);
-  openPanel([content, asked]);
+  const [asked, first] = [objections(content), entered(content.elements)];
+  openPanel([content, asked], null, { isDone: Boolean(edit) });
+  if (!edit) return;
+  edited(content);
+  warnOfZone({ target: content.elements.zone });
 }

@@ -26,10 +26,17 @@ export class Refusal extends Error {
   }
 }
 
+/** What the peer's clock showed when this page was loaded. */
+let peersOrigin = performance.timeOrigin;
+
+/** The time by the peer's clock, since a kiosk's own may be wrong. */
+export const peersNow = () => peersOrigin + performance.now();
+
 export async function send(path, { headers, bearer = token.get(), signal = AbortSignal.timeout(ANSWER_MS_MAX), ...options } = {}) {
   headers = { ...headers, authorization: `Bearer ${bearer}` };
   // Any program on the gateway's machine can set its cookies, and enough of them would have every request refused unread.
   const response = await fetch(path, { ...options, headers, signal, cache: "no-store", credentials: "omit" });
+  if (path === "/v1/status" && response.headers.has("date")) peersOrigin = Date.parse(response.headers.get("date")) - performance.now();
   // A proxy or another program may answer, and knows nothing of a write. The gateway repeats the name that it has read.
   const name = headers["idempotency-key"];
   if (name && response.headers.get("idempotency-key") !== name) {

@@ -1,7 +1,8 @@
 // How a firm's own export is laid out. It is the file that `appointment import --save-mapping` makes, and the browser keeps it.
 
 import { button, field, fill, form, h, input, saveFile } from "./dom.js";
-import { session } from "./session.js";
+import { askingBox } from "./question.js";
+import { guardWork, session } from "./session.js";
 
 const FIELDS = { load: "Load", stop: "Stop", facility: "Facility", day: "Day", start: "Start", end: "End", minutes: "Minutes", door: "Door", status: "Status" };
 const ORDERS = { "": "Not stated", mdy: "Month, day, year", dmy: "Day, month, year", ymd: "Year, month, day" };
@@ -19,6 +20,9 @@ export const savedMapping = () => tidy(JSON.parse(localStorage.getItem(slot())) 
 /** A box in which the mapping is edited. It calls `onchange` once another has been saved. */
 export function mappingBox(onchange) {
   const [summary, box] = [h("summary"), h("div.stack")];
+  let isEdited = false;
+  box.addEventListener("input", ({ target }) => (isEdited ||= target.matches("form:not(.question) *")));
+  guardWork(() => isEdited);
   const title = () => fill(summary, isSaid(savedMapping()) ? "Mapping of columns: a saved one is in use" : "Mapping of columns: none");
   function save(mapping) {
     localStorage.setItem(slot(), JSON.stringify(tidy(mapping)));
@@ -51,10 +55,13 @@ export function mappingBox(onchange) {
       h("div.pair", Object.entries(FIELDS).map(([name, words]) => field(words, input(name, saved.columns?.[name], { placeholder: name })))),
       h("div.pair", field("Order of dates", order), field("Sheet of a workbook", input("sheet", saved.sheet))),
       Object.entries(LISTS).map(([name, words]) => field(words, h("textarea", { name, rows: 3 }, (saved[name] ?? []).join("\n")))),
-      h("div.row", h("button", "Save this mapping"), button("Forget it", () => save({})), button("Download it", download)),
+      h("div.row", h("button", "Save this mapping"), button("Download it", download)),
     ];
-    fill(box, form(submit, fields), field("Or open a mapping's file", h("input", { type: "file", accept: ".json", onchange: open })));
+    const forget = (ask) => h("div.row", button("Forget it…", () => ask("This browser then has no mapping. Download it first to keep a copy.", { yes: ["Forget it", () => save({})], no: "Keep it", isLocal: true })));
+    isEdited = false;
+    fill(box, form(submit, fields), isSaid(saved) && askingBox(forget), field("Or open a mapping's file", h("input", { type: "file", accept: ".json", onchange: open })));
   }
   title();
-  return h("details", { ontoggle: ({ target }) => (target.open ? draw() : fill(box)) }, summary, box);
+  addEventListener("storage", title);
+  return h("details", { ontoggle: ({ target }) => isEdited || (target.open ? draw() : fill(box)) }, summary, box);
 }

@@ -1,6 +1,5 @@
 // Follows every change to the firm's appointments, and tells the rest of the page.
 
-import { openAppointment } from "./appointment.js";
 import { $, h } from "./dom.js";
 import { announce, listen } from "./live.js";
 import { notify } from "./notices.js";
@@ -29,30 +28,11 @@ function heard({ height, changes, stranded_spaces: spaces = [], unread = [] }) {
   told = height;
   tellUnread(unread.join(", "));
   for (const { height, appointment } of changes) announce(height, appointment);
-  for (const { appointment } of changes) tellNoShow(appointment);
-  for (const { kind, appointment } of changes.slice(-LINES_MAX)) if (kind === "moved" && appointment.moved_by_owner) tellMove(appointment);
   for (const [appointment, what] of changes.map(inWords).slice(-LINES_MAX)) tell(appointment, what, where(appointment));
   for (const { trailer, day, space, evicted } of spaces.slice(-LINES_MAX)) tell(space, evicted ? `had pallets taken back by the trailer's owner, and has ${space.pallets} left` : `is stranded, since ${space.stranded}`, `Trailer ${trailer}, ${dayInWords(day)}`);
 }
 
 const inWords = ({ kind, appointment }) => [appointment, kind === "lapsed" ? "has lapsed, and has no door" : `was ${changeInWords({ ...appointment, change: kind })}`];
-
-function tellMove(appointment) {
-  const { id, load, reason } = appointment;
-  notify("wary", [h("b", `${load ?? id} was moved by the facility`), ` to ${where(appointment)}${reason ? `, saying “${reason}”` : ""}.`], { open: () => openAppointment(appointment) });
-}
-
-/** What ends the notice of each no-show, by its appointment's id. */
-const noShows = new Map();
-
-function tellNoShow(appointment) {
-  const { id, load, state } = appointment;
-  noShows.get(id)?.abort();
-  noShows.delete(id);
-  if (state !== "no_show") return;
-  const { signal } = noShows.set(id, new AbortController()).get(id);
-  notify("bad", [h("b", `${load ?? id} was marked as a no-show`), ` at ${where(appointment)}. If that is wrong, ask the facility to take the mark back.`], { open: () => openAppointment(appointment), until: signal });
-}
 
 /** The facilities and trailers that the feed last could not read, and what ends their notice. */
 let [unreadNames, unreadNotice] = ["", new AbortController()];

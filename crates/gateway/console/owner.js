@@ -12,7 +12,7 @@ const tabs = h("div.tabs", Object.entries(TABS).map(([view, words]) => h("a", { 
 const chooser = h("select", { "aria-label": "Facility", onchange: () => go({ facility: chooser.value }) });
 const choices = h("div.choices", tabs, chooser);
 
-function showWaiting({ waiting }) {
+export function showWaiting({ waiting }) {
   const tab = tabs.querySelector("[data-view=requests]");
   fill(tab, TABS.requests, waiting > 0 && h("span", { "aria-hidden": "true" }, ` (${waiting})`));
   tab.ariaDescription = waiting ? `${waiting} waiting` : null;
@@ -40,7 +40,8 @@ export function atOwnFacility(signal, tools, show) {
     fill(chooser, own.map((each) => h("option", { value: each.id, selected: each.id === id && "" }, `${each.id}: ${each.name}`)));
     const shown = AbortSignal.any([signal, showing.signal]);
     showWaiting({ waiting: 0 });
-    if (session.scope !== "gate") follow(shown, { read: (signal) => get(url`/v1/facilities/${id}/waiting`, signal), draw: showWaiting, refused() {}, everyMs: 30_000 });
+    // The list of requests counts them itself, so that the two agree.
+    if (session.scope !== "gate" && place().view !== "requests") follow(shown, { read: (signal) => get(url`/v1/facilities/${id}/waiting`, signal), draw: showWaiting, refused() {}, everyMs: 30_000 });
     show(id, shown, own.length > 1);
   }
   const read = async (signal) => ({ own: (await get("/v1/facilities", signal)).facilities.filter(({ owner }) => owner === session.broker) });

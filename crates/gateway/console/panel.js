@@ -4,6 +4,7 @@ import { $, fill, h } from "./dom.js";
 import { keyed } from "./live.js";
 import { pose, question } from "./question.js";
 import { clearResult } from "./request.js";
+import { guardWork } from "./session.js";
 
 /** What keeps the open panel up to date, and the control that opened it. */
 let [run, opener] = [null, null];
@@ -44,7 +45,9 @@ export function closePanel() {
 const isChanged = (input) => (input.type === "checkbox" ? input.checked !== input.defaultChecked : input.value !== input.defaultValue);
 
 /** A form that is being sent is locked. A question's tick is no work. */
-const hasTypedWork = () => [...$("panel").querySelectorAll("form input:enabled:not(.question [type=checkbox])")].some(isChanged);
+const hasTypedWork = () => [...$("panel").querySelectorAll("form input:enabled:not(.question [type=checkbox])")].some(isChanged) || Boolean($("panel").querySelector("form.edited > fieldset:enabled"));
+
+guardWork(hasTypedWork);
 
 const discarding = h("div.discard", { role: "alert" });
 $("panel").addEventListener("input", ({ target }) => discarding.contains(target) || discarding.remove());

@@ -54,7 +54,8 @@ export function awaitLoad() {
 }
 
 export const loadSearch = form(() => {
-  go({ load: loadField.value.trim() });
+  // A filter that was set for another list must not hide the load.
+  go({ load: loadField.value.trim(), at: null, state: null });
   awaitLoad();
 }, loadField);
 loadSearch.role = "search";

@@ -32,7 +32,7 @@ export function pose(box, asking) {
 export function askingBox(offer) {
   const box = h("div.stack");
   const ask = (words, { no, ...more }) => pose(box, question(words, { no: [no, () => box.restore().querySelector("button").focus()], ...more }));
-  box.restore = () => fill(box, offer(ask));
+  Object.assign(box, { ask, restore: () => fill(box, offer(ask)) });
   return box.restore();
 }
 

@@ -11,7 +11,7 @@ import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { notify } from "./notices.js";
 import { actButton, session } from "./session.js";
 import { changeInWords, condition, holdsDoor, isSame, remedy } from "./states.js";
-import { dayOf, exactClock, where } from "./time.js";
+import { dayOf, exactClock, length, where } from "./time.js";
 import { firstAnswer, inFormsWords } from "./words.js";
 
 const RETRY_MS = 2000;
@@ -88,7 +88,8 @@ export function request(method, path, body, words, form) {
  * failure. A booking names its `load`. Returns the answer, with `isSaved`, or nothing if the result is not known.
  * With `readBack`, the result names the appointment as its `path` gives it once the write is saved, after that `verb`.
  * One that `mustBeFirst` is not saved if the gateway finds that its load has a door or pallets there. The answer's `twin` then says what it has.
- * One that `isRepeatable` makes something match, and so needs no stored answer.
+ * One that `isRepeatable` makes something match, and so needs no stored answer. Its answer `wasRetried` if an earlier try may have done the work.
+ * A write to another firm's appointment names the path of that `subject`.
  */
 async function send(method, path, body, words) {
   const sent = { method, path, body, words, scope: session.scope, name: (words.mustBeFirst ? "harborline-first:" : words.isRepeatable ? "harborline-generated:" : "") + crypto.randomUUID() };
@@ -157,6 +158,7 @@ async function settle(sent, isFirst) {
   else sayUnconfirmed(sent);
   // The next token may be another firm's.
   const bearer = token.get();
+  let wasRetried = !isFirst;
   while (isWanted(sent)) {
     if (isLeft(sent)) {
       sayLeft(sent);
@@ -176,8 +178,9 @@ async function settle(sent, isFirst) {
         localStorage.removeItem(slot());
       }
       sending = null;
-      return conclude(answer, sent);
+      return conclude({ ...answer, wasRetried }, sent);
     }
+    wasRetried = true;
     doubt(sent);
     fill($("result").querySelector(".why"), ` ${causeIn(answer.message)}`);
     // The write itself may be the next change, and must not be shown beside "not confirmed".
@@ -253,11 +256,11 @@ function conclude(answer, { path, words }) {
     const proviso = appointment ? condition(appointment) : (left ?? waiting?.join(" "));
     const named = words.readBack && appointment ? `${words.readBack.verb} ${appointment.load}` : words.done;
     const done = answer.evicted === undefined ? named : `${words.done}: ${count(answer.evicted, "appointment")}`;
-    say(proviso ? "wary" : "good", [h("b", words[appointment?.state] ?? done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", proviso && ` ${proviso}`, height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}. The plan does not allow those, because of this edit or an earlier one.`, words.warning && h("b", ` ${words.warning}`)]);
+    say(proviso ? "wary" : "good", [h("b", words[appointment?.state] ?? done), appointment && ` ${words.isExtension ? `to ${length(appointment.minutes)}, from` : appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", proviso && ` ${proviso}`, height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}. The plan does not allow those, because of this edit or an earlier one.`, words.warning && h("b", ` ${words.warning}`)]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
     const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;
     const { space, appointments: stops } = answer;
-    if (appointment) speakOf({ outdated, path: url`/v1/appointments/${appointment.id}`, isPast: (now) => now.id === appointment.id && (now.sequence > appointment.sequence || now.state === "lapsed") });
+    if (appointment) speakOf({ outdated, path: words.subject ?? url`/v1/appointments/${appointment.id}`, isPast: (now) => now.id === appointment.id && (now.sequence > appointment.sequence || now.state === "lapsed") });
     const isPast = (now) => stops.some(({ id, sequence }) => now.id === id && now.sequence > sequence);
     if (stops) speakOf({ outdated, path: url`/v1/appointments/${stops[0].id}`, isPast });
     else if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });

@@ -5,9 +5,9 @@ import { length } from "./time.js";
 
 export const limitsInWords = ({ limit_per_day: limit, min_notice_minutes: notice, max_days_ahead: days }) =>
   [
-    limit !== undefined && `Each broker may have ${count(limit, "appointment")} a day.`,
+    limit != null && `Each broker may have ${count(limit, "appointment")} a day.`,
     notice && `Book at least ${length(notice)} ahead.`,
-    days !== undefined && `Book at most ${count(days, "day")} ahead.`,
+    days != null && `Book at most ${count(days, "day")} ahead.`,
   ].filter(Boolean);
 
 export const typeFacts = ({ door_types: doors = {}, load_types: loads = {} }) => [

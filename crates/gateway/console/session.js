@@ -3,7 +3,7 @@
 import { $, fill, h, number } from "./dom.js";
 import { explain, get, token } from "./gateway.js";
 
-export const session = { federation: null, broker: null, scope: null, mayWrite: false, mayManage: false, mayMark: false, isHalted: false, height: 0 };
+export const session = { federation: null, broker: null, scope: null, mayWrite: false, mayManage: false, mayMark: false, isHalted: false, height: 0, protocol: 0 };
 
 let flowing = new AbortController();
 /** Aborts when the log stalls. Reads and streams would then only wait, on the connections that the status needs. */
@@ -13,6 +13,11 @@ export const untilStalled = () => flowing.signal;
 const doubts = new Map();
 /** The tone, the state and the trouble that the last status gave. */
 let standing = [];
+
+/** Has the browser ask before its user leaves a page that `hasWork`. The page's own reload asks nothing. */
+export function guardWork(hasWork) {
+  addEventListener("beforeunload", (event) => $("loading").hidden && hasWork() && event.preventDefault());
+}
 
 /** Loads the page afresh. Until that is done, a note says so in place of the sign-in form. */
 export function reload() {
@@ -29,7 +34,7 @@ export async function pulse(signal) {
     const [status, me] = await Promise.all([get("/v1/status", soon), get("/v1/me", soon)]);
     // The heights that the page has reached mean nothing in a federation that was recovered or restored.
     if (session.broker && (session.mayWrite !== me.may_write || session.federation !== status.federation)) reload();
-    Object.assign(session, { federation: status.federation, broker: me.broker, scope: me.scope, mayWrite: me.may_write, mayManage: me.may_manage, mayMark: me.may_mark, height: status.height });
+    Object.assign(session, { federation: status.federation, broker: me.broker, scope: me.scope, mayWrite: me.may_write, mayManage: me.may_manage, mayMark: me.may_mark, height: status.height, protocol: status.protocol });
     if (status.stuck) flowing.abort();
     else if (flowing.signal.aborted) flowing = new AbortController();
     const whose = me.name === "owner" ? ` on ${status.name}` : `, as ${me.name}`;

@@ -19,9 +19,17 @@ export const holdsDoor = ({ state }) => ["booked", "held", "requested"].includes
 /** Whether it can be moved and cancelled. A queued claim has no door, and is still in the log. */
 export const isLive = (appointment) => (holdsDoor(appointment) && !(appointment.state in MARKS)) || appointment.state === "queued";
 
-/** Green only for an appointment that can be kept as it is. */
+/** What has befallen an appointment that its holder did not ask for and must hear of, if anything. */
+export function upset({ state, stranded, moved_by_owner: isMoved }) {
+  if (stranded) return "stranded";
+  if (state === "lapsed" || state === "no_show") return state;
+  return isMoved && (state === "booked" || state === "held") ? "moved" : null;
+}
+
+/** Green only for an appointment that can be kept as it was asked for. */
 export function stateTag(appointment) {
   const { state, stranded } = appointment;
+  if (state === "booked" && upset(appointment) === "moved") return h("span.tag.wary", "Moved by the facility");
   if (stranded) return h("span.tag.bad", holdsDoor(appointment) ? "Must be moved" : `${isDeclined(appointment) ? "Declined" : capital(state)}: has no door`);
   const tone = { booked: "good", arrived: "good", completed: "good", held: "wary", requested: "wary", no_show: "bad" }[state] ?? "";
   return h(`span.tag.${tone}`, MARKS[state] ?? capital(state));

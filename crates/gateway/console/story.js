@@ -4,9 +4,30 @@ import { fill, h, number, saveFile } from "./dom.js";
 import { explain, get, read, url } from "./gateway.js";
 import { QUORUM, seatDots } from "./seats.js";
 import { capital, changeInWords } from "./states.js";
-import { atZone, where, withPlainTimes } from "./time.js";
+import { atZone, length, where, withPlainTimes } from "./time.js";
 
 const RULINGS = ["evicted", "approved", "arrived", "completed", "no_show", "unmarked"];
+
+/** The verb for a move that changed only the length. */
+const resizing = (now, before) => before?.start === now.start && before.door === now.door && before.minutes !== now.minutes && (now.minutes > before.minutes ? "Extended" : "Shortened");
+
+function moveInWords(now, before) {
+  const lengths = before && before.minutes !== now.minutes && ` from ${length(before.minutes)} to ${length(now.minutes)}`;
+  return resizing(now, before) ? lengths : ` to ${where(now)}${lengths ? `, and${lengths}` : ""}`;
+}
+
+/** Each of an appointment's fields as text, by the name that the page gives it. */
+function fieldsOf({ stop, load_type: type, details, private: own }) {
+  const all = [["Stop", stop], ["Type", type], ...Object.entries(details ?? {}), ...Object.entries(own ?? {}).map(([name, value]) => [`${name} (private)`, value])];
+  return new Map(all.filter(([, value]) => value !== undefined).map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value)]));
+}
+
+function editInWords(now, before = now) {
+  const [old, fields] = [before, now].map(fieldsOf);
+  const changed = [...new Set([...old.keys(), ...fields.keys()])].filter((name) => old.get(name) !== fields.get(name));
+  const load = `${now.load}${before.load === now.load ? "" : `, which was ${before.load ?? "(sealed)"}`}`;
+  return [load, ...changed.map((name) => `${name}: ${old.get(name) ?? "none"} → ${fields.get(name) ?? "none"}`)].join("; ");
+}
 
 /** A history may need old blocks, so the peer is asked only when someone wants one. */
 export function story({ id }) {
@@ -28,11 +49,11 @@ async function tell(id) {
   // No transaction makes a lapse, so no one signed that.
   const block = revisions.at(-1).appointment.change !== "lapsed" && (await signing(revisions.at(-1)));
   const line = ({ appointment, time, height, by }, at) => {
-    const { change, stranded, reason, load } = appointment;
+    const { change, stranded, reason, moved_by_owner: isOwners } = appointment;
     const before = revisions[at - 1]?.appointment;
     const lapsed = `: it was not ${before?.state === "requested" ? "approved" : "confirmed"} in time`;
-    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}${appointment.moved_by_owner ? " by the facility's owner" : ""}`, edited: `: ${load}${before && before.load !== load ? `, which was ${before.load ?? "(sealed)"}` : ""}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
-    const deed = [h("b", capital(changeInWords(appointment))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
+    const how = { booked: ` for ${where(appointment)}`, moved: `${moveInWords(appointment, before)}${isOwners ? " by the facility's owner" : ""}`, edited: `: ${editInWords(appointment, before)}`, confirmed: "", cancelled: "", lapsed }[change] ?? " by the facility's owner";
+    const deed = [h("b", (change === "moved" && resizing(appointment, before)) || capital(changeInWords(appointment))), how, stranded && !["evicted", "lapsed"].includes(change) && `: ${withPlainTimes(stranded)}`, reason && (RULINGS.includes(change) || (change === "moved" && isOwners)) && `: “${reason}”`];
     return h("li", h("div", deed), h("div.quiet", `${atZone(time, zone)}, block ${number(height)}`, by && `, by ${by.token ? `${by.token} at ` : ""}${by.peer}`));
   };
   return [

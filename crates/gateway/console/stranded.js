@@ -1,4 +1,4 @@
-// Keeps a notice on screen for each of the firm's appointments that cannot be kept, whatever its day.
+// Keeps a notice on screen for each of the firm's appointments that cannot be kept, or has changed unasked, whatever its day.
 
 import { openAppointment } from "./appointment.js";
 import { count, h } from "./dom.js";
@@ -8,8 +8,8 @@ import { notify } from "./notices.js";
 import { go } from "./place.js";
 import { rebooking } from "./rebooking.js";
 import { doubt, session } from "./session.js";
-import { isDeclined, remedy } from "./states.js";
-import { when, where } from "./time.js";
+import { isDeclined, remedy, upset } from "./states.js";
+import { length, when, where } from "./time.js";
 
 /** The feed tells of every stranding. The list covers every day to come, so it is read seldom, and sooner
  * once the feed has missed something. */
@@ -18,7 +18,7 @@ const MISSED_MS = 10_000;
 /** Up to this many appointments at one facility have a notice each. */
 const APART_MAX = 3;
 
-/** The appointments that cannot be kept, by id. */
+/** The appointments that have an `upset`, by id. */
 const known = new Map();
 /** What ends each notice, by the names of what it says. */
 const shown = new Map();
@@ -26,12 +26,13 @@ const shown = new Map();
 let recent = new Map();
 let [listedAt, listedHeight, hasMissed, isDrawDue] = [-Infinity, 0, false, false];
 
-const nameOf = ({ id, sequence, stranded }) => `${id} ${sequence} ${stranded}`;
+/** An edit of its load does not bring back the notice of a move that has been hidden. */
+const nameOf = (each) => `${each.id} ${upset(each) === "moved" ? [each.start, each.minutes, each.door] : each.sequence} ${each.stranded}`;
 const hidden = () => JSON.parse(localStorage.getItem(`hidden ${session.broker}`)) ?? [];
 const keepHidden = (names) => localStorage.setItem(`hidden ${session.broker}`, JSON.stringify(names));
 
 function tell(appointment) {
-  if (appointment.stranded) known.set(appointment.id, appointment);
+  if (upset(appointment)) known.set(appointment.id, appointment);
   else known.delete(appointment.id);
 }
 
@@ -39,24 +40,36 @@ function tell(appointment) {
 function wantedNotices() {
   const quiet = new Set(hidden());
   const told = [...known.values()].filter((each) => !quiet.has(nameOf(each)));
-  const groups = Map.groupBy(told, (each) => `${each.state === "evicted"} ${isDeclined(each)} ${each.facility}`);
+  const groups = Map.groupBy(told, (each) => `${upset(each)} ${each.state === "evicted"} ${isDeclined(each)} ${each.facility}`);
   return [...groups.values()].flatMap((group) => (group.length > APART_MAX ? [group] : group.map((each) => [each])));
 }
 
+/** For each upset, what is said of one appointment and of several, and what follows for one. */
+const WORDS = {
+  stranded: ["no longer stands", "no longer stand", (one) => ` at ${where(one)}: ${remedy(one)}`],
+  moved: ["was moved by the facility", "were moved by the facility", (one, reasons) => [` to ${where(one)}, for ${length(one.minutes)}`, reasons, "."]],
+  lapsed: ["has lapsed", "have lapsed", (one) => ` at ${where(one)}: its hold was not confirmed in time, so it has no door.`],
+  no_show: ["was marked as a no-show", "were marked as no-shows", (one) => ` at ${where(one)}. If that is wrong, ask the facility to take the mark back.`],
+};
+
 function show(group) {
   const [[first], ends] = [group, new AbortController()];
+  const [kind, [ofOne, ofSeveral, rest]] = [upset(first), WORDS[upset(first)]];
   const reasons = [...new Set(group.map((each) => each.reason).filter(Boolean))].slice(0, APART_MAX).map((reason) => `, saying “${reason}”`);
   const words =
     group.length === 1
-      ? [h("b", `${first.load ?? first.id} no longer stands`), ` at ${where(first)}: ${remedy(first)}`, rebooking(first, ends.signal)]
-      : [h("b", `${count(group.length, "appointment")} no longer stand`), ` at ${first.facility}, from ${when(first.start)} on`, first.state === "evicted" && [`: its owner has ${isDeclined(first) ? "declined" : "evicted"} them`, reasons], "."];
+      ? [h("b", `${first.load ?? first.id} ${ofOne}`), rest(first, reasons), rebooking(first, ends.signal)]
+      : [h("b", `${count(group.length, "appointment")} ${ofSeveral}`), ` at ${first.facility}, from ${when(first.start)} on`, first.state === "evicted" && [`: its owner has ${isDeclined(first) ? "declined" : "evicted"} them`, reasons], kind === "moved" && reasons, "."];
   const open = () => (group.length === 1 ? openAppointment(first) : go({ view: "stranded" }));
-  notify("bad", words, { open, until: ends.signal, onHide: () => keepHidden([...hidden(), ...group.map(nameOf)]) });
+  notify(kind === "moved" ? "wary" : "bad", words, { open, until: ends.signal, onHide: () => keepHidden([...hidden(), ...group.map(nameOf)]) });
   return ends;
 }
 
 function draw() {
   isDrawDue = false;
+  // A visit may be moved back to a place whose notice was hidden.
+  const current = hidden().filter((name) => !known.has(name.split(" ")[0]) || name === nameOf(known.get(name.split(" ")[0])));
+  if (current.length < hidden().length) keepHidden(current);
   const wanted = new Map(wantedNotices().map((group) => [group.map(nameOf).sort().join(), group]));
   for (const [name, ends] of shown) if (!wanted.has(name) && shown.delete(name)) ends.abort();
   for (const [name, group] of wanted) if (!shown.has(name)) shown.set(name, show(group.sort((one, other) => Date.parse(one.start) - Date.parse(other.start))));
@@ -69,7 +82,7 @@ async function list(signal) {
   [listedAt, hasMissed] = [Date.now(), false];
   try {
     // A change of view does not end this read, since the notices are the same in every view.
-    const { height, appointments } = await get("/v1/stranded-appointments");
+    const { height, appointments } = await get("/v1/stranded-appointments?unasked=true");
     if (height < listedHeight) return;
     [listedHeight, recent] = [height, new Map([...recent].filter(([, change]) => change.height > height))];
     known.clear();

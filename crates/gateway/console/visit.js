@@ -1,12 +1,13 @@
 // An appointment as its facility's owner sees it, and the owner's rulings on it.
 
 import { detailsOf, looksAlike } from "./appointment.js";
-import { button, field, fill, h, input } from "./dom.js";
-import { get, send as ask, url, withoutLead } from "./gateway.js";
+import { button, dueAt, field, fill, h, input, whileLocked } from "./dom.js";
+import { explain, get, peersNow, send as ask, url, withoutLead } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { askingBox } from "./question.js";
 import { inTurn, request } from "./request.js";
+import { suits } from "./rules.js";
 import { actButton, session } from "./session.js";
 import { MARKS, condition, holdsDoor, stateTag } from "./states.js";
 import { dayOf, ends, inZone, length, when, where, withPlainTimes } from "./time.js";
@@ -15,6 +16,9 @@ const pathOf = ({ facility, id }) => url`/v1/facilities/${facility}/appointments
 const nameOf = ({ load, holder }) => load ?? `${holder}'s appointment`;
 
 const REASON_BYTES_MAX = 200;
+const STATED_TIMES_PROTOCOL = 4;
+/** A mark that the log has dated later than this after its press is corrected. */
+const LATE_MS = 5000;
 
 export function reasonField() {
   const oninput = ({ target }) => target.setCustomValidity(new Blob([target.value.trim()]).size > REASON_BYTES_MAX ? `Shorten this to ${REASON_BYTES_MAX} letters. One with an accent, or of another alphabet, counts as two or more.` : "");
@@ -29,17 +33,27 @@ const lastOn = ({ id, version }) => (last?.visit.id === id && last.visit.version
 
 /**
  * Rules on `visit` as it was on screen, and is refused if anyone else has changed it since. `doing` and `done` are the verbs that go
- * before the appointment's name, and `rest` goes after it.
+ * before the appointment's name, and `rest` goes after it. A mark is dated `at`, or else when it was pressed, however late it is saved.
  */
 function rule(visit, state, [doing, done, rest = ""], reason, form, at) {
   const words = { doing: `${doing} ${nameOf(visit)}${rest}`, done: `${done} ${nameOf(visit)}${rest}` };
-  const before = lastOn(visit);
+  const [before, pressed] = [lastOn(visit), peersNow()];
   async function attempt(send) {
     const earlier = await before?.outcome;
     if (earlier?.isSaved && before.state === state && !at) return earlier;
     const seen = (earlier?.isSaved && (await leftBy(earlier, before.state))) || visit;
-    const body = { state, holder: visit.holder, day: dayOf(visit.start), replaces: seen.version, ...(reason && { reason }), ...(at && { at }) };
-    return { ...(await send("POST", `${pathOf(visit)}/state`, body, words)), seen };
+    async function post(seen, time) {
+      const body = { state, holder: visit.holder, day: dayOf(visit.start), replaces: seen.version, ...(reason && { reason }), ...(time && { at: new Date(time).toISOString() }) };
+      return { ...(await send("POST", `${pathOf(visit)}/state`, body, words)), seen };
+    }
+    const timeField = session.protocol >= STATED_TIMES_PROTOCOL && { arrived: "arrived_at", completed: "completed_at" }[state];
+    if (at || !timeField || seen[timeField]) return post(seen, at);
+    const since = ({ arrived_at: arrived }) => Math.max(pressed, (state === "completed" && Date.parse(arrived)) || 0);
+    if (seen.state !== "no_show") return post(seen, since(seen));
+    // A no-show may hide an earlier time, which only a mark with none brings back.
+    const answer = await post(seen);
+    const now = answer.isSaved && (await leftBy(answer, state));
+    return now && Date.parse(now[timeField]) > since(now) + LATE_MS ? post(now, since(now)) : answer;
   }
   const ruling = (last = { visit, state, outcome: inTurn(words.doing, attempt, form) });
   ruling.outcome.then((answer) => (ruling.isRefused = !answer?.isSaved));
@@ -78,10 +92,6 @@ function loss({ arrived_at: arrived, completed_at: completed }, state) {
   return state === "booked" ? "This erases any times that it had." : "This replaces that mark.";
 }
 
-/** No one has failed to come before the start. The button appears then, with no new drawing that would withdraw a question. */
-const showIfDue = (control) => Object.assign(control, { hidden: Date.now() < Date.parse(control.dataset.due) });
-setInterval(() => document.querySelectorAll("button[data-due]").forEach(showIfDue), 1000);
-
 function markButtons(shown, ask) {
   const visit = shown();
   function mark(state, verbs, yes) {
@@ -93,14 +103,22 @@ function markButtons(shown, ask) {
   }
   function offer([state, words]) {
     const how = ` as ${words.toLowerCase()}`;
-    const control = actButton(words, () => mark(state, ["Marking", "Marked", how], `Mark it${how}`), { "aria-pressed": String(state === visit.state), "data-due": state === "no_show" && visit.start });
-    return showIfDue(control);
+    const control = actButton(words, () => mark(state, ["Marking", "Marked", how], `Mark it${how}`), { "aria-pressed": String(state === visit.state) });
+    // No one has failed to come before the start.
+    return dueAt(state === "no_show" && visit.start, control);
   }
   function stateTime() {
     const state = h("select", { name: "state" }, ["arrived", "completed"].map((value) => h("option", { value, selected: value === shown().state && "" }, MARKS[value])));
     const ago = input("ago", "", { type: "number", min: 0, max: 10_080, required: "" });
-    const send = (_, asking) => rule(shown(), state.value, ["Marking", "Marked", ` as ${state.value}`], undefined, asking, new Date(Date.now() - ago.value * 60_000).toISOString());
-    ask("The record shows this time, and also when you entered it.", { yes: ["Save the time", send], no: "Go back", fields: h("div.pair", field("Mark", state), field("Minutes ago", ago)) });
+    function save(_, asking) {
+      const [now, at] = [shown(), peersNow() - ago.value * 60_000];
+      const send = (_, asking) => rule(now, state.value, ["Marking", "Marked", ` as ${state.value}`], undefined, asking, at);
+      if (state.value === "completed" || !(at > Date.parse(now.completed_at))) return send(_, asking);
+      const times = [now.arrived_at && `its arrival at ${when(now.arrived_at)}`, `its completion at ${when(now.completed_at)}`].filter(Boolean).join(" and ");
+      ask(`That is after ${nameOf(now)} was completed. To mark it as arrived then erases ${times}.`, { yes: ["Erase, and mark it as arrived", send], no: "Keep the mark" });
+    }
+    const replaced = { no_show: " It replaces the no-show.", arrived: " It replaces any time that the mark has.", completed: " It replaces any time that the mark has." }[shown().state] ?? "";
+    ask(`The record shows this time, and also when you entered it.${replaced}`, { yes: ["Save the time", save], no: "Go back", fields: h("div.pair", field("Mark", state), field("Minutes ago", ago)) });
   }
   return [Object.entries(MARKS).map(offer), button("Earlier…", stateTime), visit.state in MARKS && session.mayManage && button("Take the mark back…", () => mark("booked", ["Unmarking", "Unmarked"], "Take the mark back"))];
 }
@@ -108,37 +126,68 @@ function markButtons(shown, ask) {
 /** What the gate may do with a visit. */
 export const marks = (visit) => mayMark(visit) && askingBox((ask) => h("div.row", markButtons(() => visit, ask)));
 
-function askToMove(ask, shown) {
-  const { start, minutes, door, holder, facility } = shown();
+/** What an owner's move does to a visit besides moving it. */
+function sideEffect({ state, arrived_at: arrived }) {
+  if (state === "arrived") return ` A later start that is over 12 hours from now erases its arrival at ${when(arrived)}.`;
+  return { requested: " This also approves the request.", no_show: " This also takes back the no-show, and erases any times that it had." }[state] ?? "";
+}
+
+/** The form sends what it shows. `typed` has what was typed in an earlier one, before someone else changed the visit. */
+function askToMove(ask, shown, typed) {
+  const { start, minutes, door, holder, facility, state, load_type: type } = shown();
+  const objection = h("p.note.bad", { role: "alert", hidden: "" });
+  const object = (words) => Object.assign(objection, { textContent: words, hidden: !words });
+  let unfitDoor = null;
   async function move(fields, asking) {
-    const [visit, isNew] = [shown(), (name) => fields[name].value !== fields[name].defaultValue];
-    const zone = isNew("start") && (await get(url`/v1/facilities/${facility}`)).time_zone;
-    const to = { ...(zone && { start: inZone(fields.start.value, zone) }), minutes: Number(fields.minutes.value), ...(isNew("door") && fields.door.value && { door: fields.door.value }) };
-    const reason = fields.reason.value.trim();
-    request("POST", `${pathOf(visit)}/move`, { ...to, holder, day: dayOf(visit.start), replaces: visit.version, ...(reason && { reason }) }, { doing: `Moving ${nameOf(visit)}`, done: `Moved ${nameOf(visit)}` }, asking);
+    const [visit, reason] = [shown(), fields.reason.value.trim()];
+    const to = { start: fields.start.value, minutes: Number(fields.minutes.value), door: fields.door.value.trim() || undefined };
+    const keepsStart = to.start === start.slice(0, 16);
+    if (keepsStart && to.minutes === minutes && to.door === door && state !== "requested") return object("Nothing is changed, so nothing was sent.");
+    let plan;
+    try {
+      plan = await whileLocked(asking, get(url`/v1/facilities/${facility}`));
+    } catch (error) {
+      return object(`Nothing was sent. ${withoutLead(explain(error))} Try again.`);
+    }
+    if (to.door && to.door !== door && to.door !== unfitDoor && plan.load_types?.[type] && !suits(plan, to.door, type)) {
+      unfitDoor = to.door;
+      return object(`Door ${to.door} takes no load of type ${type}. Choose another door, or save again to use this one all the same.`);
+    }
+    object("");
+    const body = { ...to, start: keepsStart ? start : inZone(to.start, plan.time_zone), holder, day: dayOf(visit.start), replaces: visit.version, ...(reason && { reason }) };
+    const words = { doing: `Moving ${nameOf(visit)}`, done: `Moved ${nameOf(visit)}`, subject: pathOf(visit) + url`?holder=${holder}` };
+    const isExtension = keepsStart && to.door === door && to.minutes > minutes;
+    const answer = await request("POST", `${pathOf(visit)}/move`, body, { ...words, ...(isExtension && { isExtension, done: `Extended ${nameOf(visit)}` }) }, asking);
+    if (answer?.isSaved) controls.classList.remove("moving");
   }
-  const fields = h(
-    "div.stack",
+  const controls = h(
+    "div.stack.moving",
     field("Start, by the facility's clocks", input("start", start.slice(0, 16), { type: "datetime-local", required: "" })),
-    h("div.pair", field("Minutes", input("minutes", minutes, { type: "number", min: 1, max: 1440, required: "" })), field("Door", input("door", door))),
+    h("div.pair", field("Minutes", input("minutes", minutes, { type: "number", min: 1, max: 1440, required: "" })), field("Door", input("door", door, { placeholder: "First free" }))),
     reasonField(),
+    objection,
   );
-  ask(`${holder} keeps the appointment, and is told of the change.`, { yes: ["Save the change", move], no: "Leave it", fields });
+  for (const { name, value } of typed ?? []) controls.querySelector(`[name=${name}]`).value = value;
+  if (typed) object("Someone else has just changed this appointment. What you typed is kept: check it against the above.");
+  ask(`${holder} keeps the appointment, and is told of the change.${sideEffect(shown())}`, { yes: ["Save the change", move], no: "Leave it", fields: controls });
 }
 
 /** `shown` gives the visit that is on screen, whose load may be edited while a reason is typed. */
-function actions(shown) {
+function actions(shown, typed) {
   const visit = shown();
   const { state, holder } = visit;
   const [verb, ...verbs] = state === "requested" ? ["Decline", "Declining", "Declined"] : ["Evict", "Evicting", "Evicted"];
   const mayEvict = (holdsDoor(visit) || state === "queued") && state !== "completed" && ends(visit)[1] > Date.now();
   const evict = ({ reason }, asking) => rule(shown(), "evicted", verbs, reason.value.trim(), asking);
+  const mayMove = holdsDoor(visit) && state !== "completed";
   const rulings = (ask) => [
     state === "requested" && actButton("Approve", () => rule(shown(), "booked", ["Approving", "Approved"])),
-    holdsDoor(visit) && state !== "completed" && button("Reschedule…", () => askToMove(ask, shown)),
+    mayMove && button("Reschedule…", () => askToMove(ask, shown)),
     mayEvict && button(`${verb}…`, () => ask(`${holder} loses the door for good, and is told so.`, { yes: [`${verb} it`, evict], no: "Keep it", fields: reasonField() })),
   ];
-  return askingBox((ask) => [mayMark(visit) && [dateWarning(visit), h("div.row", markButtons(shown, ask))], session.mayManage && h("div.row", rulings(ask))]);
+  const box = askingBox((ask) => [mayMark(visit) && [dateWarning(visit), h("div.row", markButtons(shown, ask))], session.mayManage && h("div.row", rulings(ask))]);
+  if (mayMove && typed.length) queueMicrotask(() => askToMove(box.ask, shown, typed));
+  return box;
 }
 
 export function openVisit(first) {
@@ -150,7 +199,8 @@ export function openVisit(first) {
     if (!before || !looksAlike(before, visit)) fill(about, describeVisit(visit), detailsOf(visit), first.breaks && h("p.note.bad", `It was booked against the rules: ${withPlainTimes(first.breaks)}.`));
     if (before?.version !== undefined && ["state", "start", "minutes", "door"].every((name) => before[name] === visit[name])) return;
     // The board gives no version, so a visit that is opened from it has no rulings until it is read.
-    fill(box, about, visit.version !== undefined && actions(() => shown));
+    const typed = [...box.querySelectorAll(".moving input:enabled")].filter(({ value, defaultValue }) => value !== defaultValue);
+    fill(box, about, visit.version !== undefined && actions(() => shown, typed));
     if (hadFocus) box.parentElement.focus();
   }
   function refused(why) {

@@ -16,12 +16,17 @@ const REWORDED = [
   [/\blimit_per_day is\b/, "“Appointments a day for each broker” is"],
   [/\bmax_days_ahead is\b/, "“Most days ahead” is"],
   [/\bmin_notice_minutes leaves\b/, "“Least notice” leaves"],
+  ["`at` is before the truck's arrival: correct that first, by marking it as arrived with its own time", "that time is before the truck's arrival. Correct the arrival first, under “Earlier…”"],
+  [/`at` is\b/, "that time is"],
+  [/\bappointment [0-9a-f]{20}\b(?= (is|has|stays|starts|was|may|also) )/, "this appointment"],
+  [/\b(stays|is|as) no_show\b/, "$1 a no-show"],
+  ["To take its mark back, set it to booked", "To undo the no-show, choose “Take the mark back…”"],
   ["Give each door separately, as in --doors 1,2,3", "Put commas between the doors, as in 1, 2, 3"],
 ];
 
 /** A peer's trouble is the same to a dispatcher, whether it stopped a read or a write. */
 export const troubleInWords = (message) =>
-  message.replace(/the peers that answered may be stale, at height \d+\. Check your connection, and whether the log has stopped\.[^.]*\./i, "your peer cannot tell whether it has the latest bookings. Check the office's connection.");
+  message.replace(/the peers that answered may be stale, at height \d+\. Check your connection, and whether the log has stopped\.[^.]*\./i, "your peer cannot tell whether it has the latest bookings. Check the office's connection.").replace(/ A read that names a height[^.]*\./, "");
 
 const REPLAY = / That is the answer that this request key first got.*/s;
 
