@@ -37,6 +37,8 @@ groups:
         expr: >
           histogram_quantile(0.99,
           sum without (result) (rate(harborline_request_seconds_bucket{route="POST /v1/appointments"}[5m]))) > 2
+          or histogram_quantile(0.99,
+          sum without (result) (rate(harborline_request_seconds_bucket{route="PUT /v1/loads/{load}/stops/{stop}"}[5m]))) > 2
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -23,10 +23,10 @@ def writes(**each_minute):
     return {f'harborline_writes_total{{result="{result}"}}': f"0+{count}x70" for result, count in each_minute.items()}
 
 
-def latency(slow_percent):
+def latency(slow_percent, route="POST /v1/appointments"):
     counts = {"2.0": 100 - slow_percent, "5.0": 100, "+Inf": 100}
-    name = 'harborline_request_seconds_bucket{{route="POST /v1/appointments",result="booked",le="{}"}}'
-    return {name.format(bound): f"0+{count}x70" for bound, count in counts.items()}
+    name = 'harborline_request_seconds_bucket{{route="{}",result="booked",le="{}"}}'
+    return {name.format(route, bound): f"0+{count}x70" for bound, count in counts.items()}
 
 
 def one(metric, firing, quiet):
@@ -88,13 +88,15 @@ def samples(federation):
         federation.run("webhook", "add", "tms", f"http://127.0.0.1:{deaf.getsockname()[1]}/")
         federation.add_facility("b0", "F")
         federation.book("b0", "F", f"{datetime.now(UTC).date() + timedelta(days=3)}T15:00:00Z", "L1")
+        stop = {"facility": "F", "start": f"{datetime.now(UTC).date() + timedelta(days=3)}T16:00:00Z", "minutes": 60}
+        federation.ask("b0", "PUT /v1/loads/L2/stops/1", stop)
         while "harborline_webhook_attempts_total{" not in (text := fetch(scrape).read().decode()):
             time.sleep(0.1)
     return [sample for family in text_string_to_metric_families(text) for sample in family.samples]
 
 
 def test_a_peer_has_every_metric_and_label_that_the_alerts_name(samples):
-    selectors = re.findall(r"(harborline_\w+)(?:\{(.*?)\})?", RULES.read_text())
+    selectors = re.findall(r"(harborline_\w+)(?:\{(.*?\")\})?", RULES.read_text())
     assert len(selectors) >= len(CASES)
     for name, matchers in selectors:
         labels = [sample.labels for sample in samples if sample.name == name]
@@ -113,6 +115,11 @@ def test_an_alert_fires_when_it_should_and_not_on_a_near_miss(alert, tmp_path):
     minute, firing, quiet = CASES[alert]
     assert_firing(tmp_path, firing, [minute], [alert])
     assert_firing(tmp_path, quiet, range(70), [])
+
+
+@needs_promtool
+def test_slow_stops_fire_the_alert_for_slow_bookings(tmp_path):
+    assert_firing(tmp_path, latency(2, "PUT /v1/loads/{load}/stops/{stop}"), [12], ["BookingsSlow"])
 
 
 @needs_promtool

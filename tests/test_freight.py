@@ -210,6 +210,10 @@ def test_a_stop_is_kept_in_step(brokers: list[harborline.Broker]) -> None:
     owner.dock("Stops").set_state(moved.appointment.id, "evicted")
     with pytest.raises(harborline.Taken, match="rebook"):
         acme.put_stop("S1", "pickup", "Stops", at(7), 60)
+    for is_repeat in (False, True):
+        with pytest.raises(harborline.Taken) as taken:
+            acme.put_stop("S1", "pickup", "Stops", at(7), 60, request_key="evicted stop")
+        assert taken.value.repeat is is_repeat
     assert acme.put_stop("S1", "pickup", "Stops", at(7), 60, rebook=True).change == "booked"
     assert acme.cancel_stop("S1", "pickup").appointment.state == "cancelled"
     with pytest.raises(harborline.NotFound):

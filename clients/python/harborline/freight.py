@@ -279,6 +279,8 @@ class BatchRow:
     """After a sync, what was done, or would be."""
     differences: Sequence[Difference] = ()
     adopted: bool = False
+    out_of_step: bool = False
+    """After a sync, whether its appointment is stranded, or the facility's owner has moved that from where the row asks."""
 
 
 class Batch(list[BatchRow]):
@@ -522,7 +524,9 @@ class Freight:
         )
         synced = _make(Synced, json.loads(self._core.put_stop(load, stop, request, request_key)))
         if synced.appointment and synced.appointment.state in ("evicted", "lapsed", "queued"):
-            raise Taken(f"Not booked. {synced.notice}", ())
+            taken = Taken(f"Not booked. {synced.notice}", ())
+            taken.repeat = synced.repeat
+            raise taken
         return synced
 
     def cancel_stop(self, load: str, stop: str, *, request_key: str | None = None) -> Synced:

@@ -1492,6 +1492,11 @@ export interface components {
             message: string;
             /** @description The id of another appointment of its load, if it is refused because of that. */
             other?: string;
+            /**
+             * @description With `sync`, whether the stop needs a dispatcher though its row is not refused: its appointment is stranded, or the
+             *     facility's owner has moved that from where the row asks.
+             */
+            out_of_step?: boolean;
             /** @description Whether it is refused since that was its request key's first answer, which may no longer be true. */
             repeat?: boolean;
             result: components["schemas"]["RowResult"];

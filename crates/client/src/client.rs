@@ -142,6 +142,11 @@ impl Client {
         &self.core.config.genesis
     }
 
+    /// How long an operation waits for the federation.
+    pub fn patience(&self) -> Duration {
+        self.core.config.patience
+    }
+
     /// What this client has sent and received so far, and over how many links.
     pub fn traffic(&self) -> links::Counters {
         self.core.transport.counters()

@@ -40,6 +40,10 @@ pub enum Error {
     Conflict(String),
     #[error("Nothing changed: {}.", would_strand(.0))]
     Strands(Vec<Holding>),
+    /// A sheet that is synced leaves a stop to a request that has come after it.
+    #[error("Nothing changed: a later request for this stop has taken this one's place.")]
+    #[serde(skip)]
+    Overtaken,
     /// A row of a batch gets the refusal that its request key has stored.
     #[error("{0} {words}", words = client::REPLAY_WORDS)]
     #[serde(skip)]
@@ -57,6 +61,7 @@ impl Error {
             Self::NotOwner { .. } => Kind::Forbidden,
             Self::Conflict(_) => Kind::Refused,
             Self::Strands(_) => Kind::WouldStrand,
+            Self::Overtaken => Kind::Contended,
             Self::Replayed(first) => first.kind(),
         }
     }

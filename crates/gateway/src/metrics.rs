@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use client::Kind;
-use freight::RowResult;
+use freight::{RowResult, StopChange};
 use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -43,11 +43,15 @@ pub struct Metrics {
 struct Ended {
     result: Option<Ending>,
     rows: Option<Vec<Row>>,
+    change: Option<StopChange>,
+    adopted: bool,
 }
 
 #[derive(Clone, Deserialize)]
 struct Row {
     result: RowResult,
+    #[serde(default)]
+    adopted: bool,
 }
 
 /// Marks the answer to a request that was never meant to write.
@@ -71,20 +75,21 @@ fn label(result: Ending) -> &'static str {
 }
 
 impl Metrics {
-    /// Counts a write by its final `response`, or by the kind of refusal that its caller is told of.
+    /// Counts a write by its final `response`, or by the kind of refusal that its caller is told of. A row or a stop that needed no
+    /// change is no write, and a sync has so many of those that they would hide its failures.
     pub fn count_write(&self, response: &Response, refused: Option<Kind>) {
         let count = |result: Option<Ending>| {
             self.writes.get_or_create(&[("result", result.map_or(INVALID, label).into())]).inc();
         };
-        let of_row = |Row { result }: &Row| match result {
-            RowResult::Booked | RowResult::Done | RowResult::Already | RowResult::Free => {
-                Some(Ending::Booked)
-            }
-            RowResult::Taken => Some(Ending::Taken),
-            RowResult::Denied => Some(Ending::Denied),
-            RowResult::Invalid => None,
-            RowResult::Failed => Some(Ending::Failed),
-            RowResult::Unknown => Some(Ending::Unknown),
+        let count_row = |Row { result, adopted }: &Row| match result {
+            RowResult::Booked => count(Some(Ending::Booked)),
+            RowResult::Already | RowResult::Free if !adopted => {}
+            RowResult::Done | RowResult::Already | RowResult::Free => count(Some(Ending::Done)),
+            RowResult::Taken => count(Some(Ending::Taken)),
+            RowResult::Denied => count(Some(Ending::Denied)),
+            RowResult::Invalid => count(None),
+            RowResult::Failed => count(Some(Ending::Failed)),
+            RowResult::Unknown => count(Some(Ending::Unknown)),
         };
         match (refused.map(Kind::ending), response.extensions().get()) {
             _ if response.extensions().get::<DryRun>().is_some() => {}
@@ -92,7 +97,9 @@ impl Metrics {
             (Some(client::Ending::Failed), _) => count(Some(Ending::Failed)),
             (Some(client::Ending::Denied), _) => count(Some(Ending::Denied)),
             (Some(client::Ending::Invalid), _) | (None, None) => count(None),
-            (None, Some(Ended { rows: Some(rows), .. })) => rows.iter().map(of_row).for_each(count),
+            (None, Some(Ended { rows: Some(rows), .. })) => rows.iter().for_each(count_row),
+            (None, Some(Ended { change: Some(StopChange::None), adopted: false, result, .. }))
+                if *result != Some(Ending::Taken) => {}
             (None, Some(Ended { result, .. })) => count(result.or(Some(Ending::Done))),
         }
     }

@@ -39,6 +39,11 @@ pub fn stop(broker: &str, name: Id) -> Key {
     key(format!("@{broker}{STOPS}{}/{}", &name[..2], &name[2..]))
 }
 
+/// A row that every stop's transaction reads.
+pub fn fence(broker: &str) -> Key {
+    key(format!("@{broker}{STOPS}fence"))
+}
+
 /// The folder of the stops whose hidden names begin with the byte `first`.
 pub fn stops(broker: &str, first: u8) -> Folder {
     folder(format!("@{broker}{STOPS}{first:02x}/"))

@@ -164,6 +164,10 @@ pub struct BatchRow {
     /// With `sync`, whether the stop takes an appointment that its load had already.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub adopted: bool,
+    /// With `sync`, whether the stop needs a dispatcher though its row is not refused: its appointment is stranded, or the
+    /// facility's owner has moved that from where the row asks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub out_of_step: bool,
     /// Why it was not booked. Empty if it was, unless a sync has something to report.
     pub message: String,
     /// As it is now. In a dry run, one that is `free` has an empty id.
@@ -400,6 +404,7 @@ impl BatchRow {
             change,
             differences,
             adopted,
+            out_of_step: false,
             message,
             appointment,
             other,
@@ -416,15 +421,16 @@ impl Freight {
     /// each row keeps its first result, a refusal included, and other rows are refused.
     #[boxed]
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
+        let arrival = batch.sync.then(|| self.known().stop_turns.arrive(true));
         let unpacked = batch.unpacked()?;
         let batch = unpacked.as_ref().unwrap_or(batch);
         require!(
             batch.sync || !batch.rebook && !batch.give_up_approval,
             "only a sync can rebook, or give up an approval"
         );
-        let mut ended = match batch.sync {
-            true => self.sync_sheet(batch, request_key).boxed().await?,
-            false => self.book_either_way(batch, request_key).boxed().await?,
+        let mut ended = match arrival {
+            Some(arrival) => self.sync_sheet(arrival, batch, request_key).boxed().await?,
+            None => self.book_either_way(batch, request_key).boxed().await?,
         };
         let lacks_order = |it: &&mut BatchRow| batch.csv.is_some() && needs_order(&it.message);
         for row in ended.rows.iter_mut().filter(lacks_order) {

@@ -12,6 +12,7 @@ pub mod changes;
 pub mod detention;
 pub mod dock;
 pub mod facility;
+mod fence;
 pub mod follow;
 pub mod handover;
 pub mod index;

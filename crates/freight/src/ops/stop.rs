@@ -9,13 +9,13 @@ use crate::error::quoted;
 use crate::fetch::loader::Loader;
 use crate::model::ask::{Ask, Decision};
 use crate::model::name::Id;
-use crate::model::stop::StopName;
 use crate::ops::synced::Synced;
 use crate::ops::write::{BY_CLAIMS, Written};
 use crate::rules::attempt::Decide;
 use crate::rules::order::unnamed_ids;
 use crate::rules::stop::{Act, After, Intent, StopChange};
 use crate::rules::stop_order::{StopOrder, StopRequest};
+use crate::state::stop_turns::Arrival;
 use crate::{Appointment, Error, Freight, Saved};
 
 /// What a request key's marker keeps: the change, whether that adopted, and the appointment's id and the index of its revision.
@@ -73,7 +73,8 @@ impl Freight {
         request: &StopRequest,
         request_key: Option<&str>,
     ) -> Result<Saved<Synced>, Error> {
-        self.sync_stop(&StopOrder::parse((load, stop), request)?, request_key).await
+        let arrival = self.known().stop_turns.arrive(false);
+        self.sync_stop(&arrival, &StopOrder::parse((load, stop), request)?, request_key).await
     }
 
     /// Cancels the appointment of the `stop` of `load`, and forgets the stop. One that has no appointment needs no write.
@@ -83,14 +84,16 @@ impl Freight {
         (load, stop): (&str, &str),
         request_key: Option<&str>,
     ) -> Result<Saved<Synced>, Error> {
-        self.sync_stop(&StopOrder::cancelling(StopName::new(load, stop)?), request_key).await
+        let arrival = self.known().stop_turns.arrive(false);
+        self.sync_stop(&arrival, &StopOrder::cancelling((load, stop))?, request_key).await
     }
 
     /// The appointment of the `stop` of `load`, even if it has been evicted. The read is always proved fresh.
     #[boxed]
     pub async fn stop(&self, (load, stop): (&str, &str)) -> Result<Appointment, Error> {
-        let wanted = &StopOrder::cancelling(StopName::new(load, stop)?);
-        let found = self.look_at(wanted, &|it| it.appointment_of(wanted, it.stop_row(&wanted.name)?)).await?;
+        let wanted = &StopOrder::cancelling((load, stop))?;
+        let found = self.look_at(wanted, &|it| it.last_of(wanted, it.stop_row(&wanted.name)?)).await?;
+        let found = found.filter(|it| it.placed.is_listed());
         let none =
             || Error::NotFound(format!("stop {} of load {} has no appointment", quoted(stop), quoted(load)));
         found.map(|it| it.placed.check(Some(it.load), self.now())).ok_or_else(none)
@@ -111,18 +114,25 @@ impl Freight {
     #[boxed]
     pub(crate) async fn sync_stop(
         &self,
+        arrival: &Arrival,
         stop: &StopOrder,
         request_key: Option<&str>,
     ) -> Result<Saved<Synced>, Error> {
         let ask = &stop.ask(request_key)?;
+        let turns =
+            &self.turns_at(arrival, vec![&stop.name]).await.map_err(|it| it.under_key(request_key))?;
+        if !turns.has(&stop.name) {
+            return Err(Error::Overtaken);
+        }
         let body = |tx: Tx| async move {
             let mut loader = self.loader(&tx);
             let decided = loader.decide_stop((ask, stop), true, &|it| it.sync(stop, &[])).await?;
             loader.record_stop(ask, &decided).await?;
             let stored = loader.stored(&decided);
+            turns.set_undecided(decided.0.writes());
             Ok(Decision::storing(decided, &stored))
         };
-        match self.write(ask, &BY_CLAIMS, body).await? {
+        match turns.ended(self.write(ask, &BY_CLAIMS, body).await)? {
             Written::Now(decided, receipt) => self.synced(stop, &decided, (receipt.as_deref(), 0)),
             Written::Earlier(stored, marker) => {
                 let stored = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;

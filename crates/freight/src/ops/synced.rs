@@ -7,8 +7,11 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::Appointment;
+use crate::error::quoted;
+use crate::model::load::Load;
 use crate::model::same::in_one_spelling;
 use crate::model::time::Minute;
+use crate::rules::adoption::Found;
 use crate::rules::stop::{Act, Intent, StopChange};
 use crate::rules::stop_order::StopOrder;
 
@@ -23,6 +26,9 @@ pub struct Synced {
     pub adopted: bool,
     /// What a dispatcher should know of the appointment, such as what the facility's owner has done to it.
     pub notice: Option<String>,
+    /// Whether its appointment is stranded, or is still to be kept at another place that the facility's owner has given it.
+    #[serde(skip)]
+    pub is_out_of_step: bool,
 }
 
 /// One field of a stop's appointment, before and after.
@@ -88,31 +94,48 @@ impl Synced {
             (_, Some(why)) => Some(format!("It is stranded: {why}.")),
             (state, None) => state.is_mark().then(|| format!("The facility has marked it as {state}.")),
         });
-        Self { change, appointment, differences: Vec::new(), adopted, notice }
+        let is_stranded = |it: &Appointment| it.state.holds_door() && it.stranded.is_some();
+        let is_out_of_step = appointment.as_ref().is_some_and(is_stranded);
+        Self { change, appointment, differences: Vec::new(), adopted, notice, is_out_of_step }
     }
 
     /// Of a request for `stop` that has carried out its `intent`, and left the stop with the appointment `after`.
     pub(crate) fn new(stop: &StopOrder, intent: &Intent, after: Option<Appointment>, now: Minute) -> Self {
         let before = intent.before.as_ref().map(|it| it.placed.check(Some(it.load.clone()), now));
         let mut synced = Self::bare(intent.change(), after, intent.is_adopting);
-        match (&intent.act, &before) {
-            (Act::Drop, Some(Appointment { id, state, .. })) if intent.ending.is_none() => {
+        let mut notices = Vec::from_iter(synced.notice.take());
+        match (&intent.act, &before, &stop.order) {
+            (Act::Drop, Some(Appointment { id, state, .. }), _) if intent.ending.is_none() => {
                 let why = if state.holds_door() { "is over" } else { "had lost its door" };
-                synced.notice = Some(format!("Nothing was cancelled, since appointment {id} {why}."));
+                notices.push(format!("Nothing was cancelled, since appointment {id} {why}."));
             }
-            (Act::Keep(it), _) if !it.moves && synced.notice.is_none() => {
-                let is_elsewhere = stop
-                    .order
-                    .as_ref()
-                    .is_some_and(|order| !order.describes(&it.found.placed, &it.found.load));
-                let why = match it.found.placed.remarks.is_moved_by_owner {
-                    true => "The facility's owner has moved it, and it stays there.",
-                    false => "It has been extended, and stays so.",
-                };
-                synced.notice = is_elsewhere.then(|| why.into());
+            (Act::Keep(kept), _, Some(order)) if !kept.moves && notices.is_empty() => {
+                let found @ Found { placed, load, .. } = &kept.found;
+                let is_owners = placed.remarks.is_moved_by_owner || found.is_moved_from(order);
+                if !order.describes(placed, load) {
+                    synced.is_out_of_step = is_owners && placed.is_awaited(now);
+                    notices.push(match is_owners {
+                        true => "The facility's owner has moved it, and it stays there.".into(),
+                        false => "It has been extended, and stays so.".into(),
+                    });
+                }
             }
             _ => {}
         }
+        // Two loads may differ only so, and this is where their firm would learn that they are taken for one.
+        let spelled = intent.before.as_ref().map(|it| &it.load.load);
+        let respelled = spelled.filter(|it| Load::folded(it) != Load::folded(&stop.load));
+        notices.extend(
+            respelled.map(|it| format!("It was booked as load {}, which counts as the same.", quoted(it))),
+        );
+        notices.extend(intent.beside.iter().map(|Found { placed, load, .. }| match &load.stop {
+            Some(other) => format!("The load's stop {} has appointment {} at the same time.", quoted(other), placed.id),
+            None => format!(
+                "The stop was cancelled before. Its load's appointment {} stands: if that is not needed, cancel it by its id.",
+                placed.id
+            ),
+        }));
+        synced.notice = Some(notices.join(" ")).filter(|it| !it.is_empty());
         if let Some((before, after)) = before.as_ref().zip(synced.appointment.as_ref()) {
             synced.differences = differences(before, after);
         }

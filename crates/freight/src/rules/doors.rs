@@ -126,6 +126,11 @@ impl Wanted {
         Ok(Self { latest, load_type: load.type_name(), ..self })
     }
 
+    /// The same for the type of `load`.
+    pub fn carrying(&self, load: &Load) -> Self {
+        Self { load_type: load.type_name(), ..self.clone() }
+    }
+
     /// The same, for a move of `load` from `door`, where it has `minutes`. A type that the plan has dropped binds no move.
     pub fn moving(
         &self,
@@ -223,6 +228,14 @@ impl Wanted {
         (self.start..=self.latest).contains(&span.start)
             && self.minutes.is_none_or(|minutes| minutes == span.minutes())
             && self.door.as_ref().is_none_or(|wanted| wanted == door)
+    }
+
+    /// Whether it asks for a start, or else a door or a length, that a move `from` one place `to` another has given up.
+    pub fn undoes(&self, [(door, from), (new_door, to)]: &[(Name, Span); 2]) -> bool {
+        (self.start..=self.latest).contains(&from.start)
+            && (from.start != to.start
+                || door != new_door && self.door.as_ref() == Some(door)
+                || from.minutes() != to.minutes() && self.minutes == Some(from.minutes()))
     }
 
     /// Its length under `schedule`, and the places in that of the doors that would do, best first.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::model::load::Load;
-use crate::model::name::Id;
+use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
 use crate::model::stop::StopRow;
 use crate::model::time::{Minute, Span};
@@ -21,7 +21,7 @@ use crate::replay::moves::LATE_MINUTES_MAX;
 use crate::replay::story::Placed;
 use crate::rules::adoption::Found;
 use crate::rules::attempt::{Attempt, Stop};
-use crate::rules::doors::{Placing, Spot};
+use crate::rules::doors::{Placing, Spot, Wanted};
 use crate::rules::lock::Lock;
 use crate::rules::moving::Revising;
 use crate::rules::order::{Doubt, DryRunSays, Order};
@@ -56,6 +56,8 @@ pub struct Intent {
     /// An appointment that is over, and must not be moved once its stop has left it.
     replaced: Option<Id>,
     pub is_adopting: bool,
+    /// An appointment that the request describes, and leaves alone since it is not the stop's.
+    pub beside: Option<Found>,
 }
 
 #[derive(Clone)]
@@ -98,6 +100,10 @@ impl Kept {
 }
 
 impl Intent {
+    fn new(act: Act, row: Option<StopRow>, before: Option<Found>, ending: Option<Placed>) -> Self {
+        Self { act, row, before, ending, replaced: None, is_adopting: false, beside: None }
+    }
+
     /// To give an adopted appointment its stop's name is no change to the stop.
     pub fn change(&self) -> StopChange {
         match &self.act {
@@ -140,6 +146,7 @@ impl Intent {
     /// What is asked for in place of `order`. A stop that changes its facility trades no firm booking for a hold.
     fn asking(&self, order: &Order) -> Order {
         let mut order = order.clone();
+        order.wanted = order.wanted.carrying(self.load().unwrap_or(&order.load));
         order.hold_seconds.take_if(|_| self.ending.as_ref().is_some_and(|it| it.state != State::Held));
         order
     }
@@ -154,6 +161,35 @@ impl Intent {
     }
 }
 
+/// The refusal of a request for the time that the facility's owner has taken from `placed`.
+fn refused_by_owner(how: &str, placed: &Placed) -> Stop {
+    Error::Conflict(format!(
+        "the facility's owner has {how} appointment {} from that time. Give the stop another, or ask for this one again \
+         (`rebook`, `--rebook`)",
+        placed.id
+    ))
+    .into()
+}
+
+impl StopOrder {
+    /// The load of a new appointment for `order`. A dispatcher's details, and a type of load, stay at the facility of the `old` one,
+    /// since another may have another owner. A type that the plan has dropped can no longer be booked.
+    fn load_in_place_of(
+        &self,
+        Found { placed, load: mut old, .. }: Found,
+        order: &Order,
+    ) -> Result<Load, Error> {
+        let plan = placed.site.published.as_ref().filter(|_| *placed.site.id() == order.facility);
+        if plan.is_none() {
+            old.details = order.load.details.clone();
+        }
+        if plan.zip(old.type_name()).is_none_or(|(plan, name)| plan.schedule.load_type(&name).is_err()) {
+            old.load_type = None;
+        }
+        self.load_after(&Load { stop: None, ..old }, &order.load)
+    }
+}
+
 impl Attempt<'_> {
     /// What it would take to make `stop` match. This drafts no write.
     pub fn intend(&self, stop: &StopOrder) -> Result<Intent, Stop> {
@@ -163,22 +199,22 @@ impl Attempt<'_> {
             return Err(Error::Invalid(why.clone()).into());
         }
         let row = self.stop_row(&stop.name)?;
-        let had = self.appointment_of(stop, row)?;
-        let left = had.as_ref().map(|it| &it.placed).filter(|it| self.may_come_back(it)).map(|it| it.id);
+        let last = self.last_of(stop, row)?;
+        let left = last.as_ref().map(|it| &it.placed).filter(|it| self.may_come_back(it)).map(|it| it.id);
         let mut intent = match &stop.order {
-            Some(order) if !stop.is_cancelled => self.intend_door(stop, order, row, had)?,
-            order => {
-                let has_none = had.as_ref().is_none_or(|it| it.placed.claims.is_empty());
-                let before = match order.as_ref().filter(|_| has_none) {
-                    Some(order) => self.adoptable(stop, order, None)?.or(had),
-                    None => had,
-                };
-                let ending = before.as_ref().map(|it| it.placed.clone());
-                let ending = ending.filter(|it| !it.claims.is_empty() && !self.is_over(it));
-                Intent { act: Act::Drop, row, before, ending, replaced: None, is_adopting: false }
-            }
+            Some(order) if !stop.is_cancelled => self.intend_door(stop, order, row, last)?,
+            _ => self.intend_none(stop, row, last.filter(|it| it.placed.is_listed()))?,
         };
         intent.replaced = left.filter(|id| intent.subject().is_none_or(|kept| kept.id != *id));
+        if let Some(order) = stop.order.as_ref().filter(|_| intent.takes_time() && !stop.consent.second_door)
+        {
+            intent.beside = self.under_another_name(stop, order)?;
+            if let Some(other) = intent.beside.as_ref().filter(|_| stop.sheet.is_some()) {
+                let why = "which is for a stop that this sheet lacks. If that stop has been renamed, give its old name a row that is \
+                    Cancelled. Otherwise give it a row, or ask for a second door (`second_door`, `--second-door`)";
+                return Err(other.placed.is_in_the_way(why).into());
+            }
+        }
         intent
             .load()
             .filter(|_| intent.writes())
@@ -212,26 +248,47 @@ impl Attempt<'_> {
             && !self.is_past(placed, LATE_MINUTES_MAX)
     }
 
+    /// A stop is cancelled once. Whatever its load has after that is another truck's, so a repeat cancels nothing more.
+    fn intend_none(
+        &self,
+        stop: &StopOrder,
+        row: Option<StopRow>,
+        had: Option<Found>,
+    ) -> Result<Intent, Stop> {
+        let has_none = had.as_ref().is_none_or(|it| it.placed.claims.is_empty() || self.is_over(&it.placed));
+        let was_cancelled = row.is_some_and(|row| row.appointment.is_none());
+        let described = match (&stop.order, stop.sheet.as_ref().and_then(|it| it.slip.as_ref())) {
+            (Some(order), _) if has_none => {
+                match self.adoptable(stop, order, had.as_ref().map(|it| it.placed.id)) {
+                    Err(doubt) if doubt.is_refusal() && was_cancelled => None,
+                    described => described?,
+                }
+            }
+            (None, Some(slip)) if has_none && !was_cancelled => return Err(slip.clone().into()),
+            _ => None,
+        };
+        if was_cancelled {
+            return Ok(Intent { beside: described, ..Intent::new(Act::Drop, row, None, None) });
+        }
+        let before = described.or(had);
+        let ending = before.as_ref().map(|it| it.placed.clone());
+        let ending = ending.filter(|it| !it.claims.is_empty() && !self.is_over(it));
+        Ok(Intent::new(Act::Drop, row, before, ending))
+    }
+
     fn intend_door(
         &self,
         stop: &StopOrder,
         order: &Order,
         row: Option<StopRow>,
-        had: Option<Found>,
+        last: Option<Found>,
     ) -> Result<Intent, Stop> {
-        let mut ending = None;
+        let (had, mut ending) = (last.clone().filter(|it| it.placed.is_listed()), None);
         if let Some(found @ Found { placed, .. }) = &had {
             if let Some(kept) = self.keeping(stop, order, found)?
                 && !self.is_rebooked(stop, order, placed)?
             {
-                return Ok(Intent {
-                    act: Act::Keep(kept.into()),
-                    row,
-                    before: had,
-                    ending,
-                    replaced: None,
-                    is_adopting: false,
-                });
+                return Ok(Intent::new(Act::Keep(kept.into()), row, had, None));
             }
             if !placed.claims.is_empty() && !placed.state.is_mark() && !self.is_over(placed) {
                 self.check_approval(stop, order, placed)?;
@@ -247,26 +304,27 @@ impl Attempt<'_> {
                 (`second_door`, `--second-door`)";
             return Err(other.placed.is_in_the_way(why).into());
         }
-        if other.is_none() && row.is_none() {
-            other = self.evicted_for(stop, order)?;
+        if other.is_none() {
+            other = self.evicted_for(stop, order, last.as_ref())?;
         }
         if let Some(kept) = other.as_ref().map(|it| self.keeping(stop, order, it)).transpose()?.flatten() {
+            if ending.is_some() && !kept.found.placed.state.holds_door() {
+                return Err(refused_by_owner("evicted", &kept.found.placed));
+            }
             return Ok(Intent {
-                act: Act::Keep(kept.into()),
-                row,
-                before: had.or(other),
-                ending,
-                replaced: None,
                 is_adopting: true,
+                ..Intent::new(Act::Keep(kept.into()), row, had.or(other), ending)
             });
         }
-        // A dispatcher's details, and a type of load, were for the old appointment, which may have had another owner.
-        let kept = |it: &Found| {
-            let Load { details, load_type, .. } = order.load.clone();
-            stop.load_after(&Load { details, load_type, ..it.load.clone() }, &order.load)
-        };
-        let load = had.as_ref().map_or_else(|| Ok(order.load.clone()), kept)?;
-        Ok(Intent { act: Act::Book(load), row, before: had, ending, replaced: None, is_adopting: false })
+        if let Some(last) = last.as_ref().filter(|it| it.is_moved_from(order) && !self.insists(stop, order)) {
+            return Err(refused_by_owner("moved", &last.placed));
+        }
+        let load = last.map_or_else(|| Ok(order.load.clone()), |old| stop.load_in_place_of(old, order))?;
+        Ok(Intent::new(Act::Book(load), row, had, ending))
+    }
+
+    fn insists(&self, stop: &StopOrder, order: &Order) -> bool {
+        stop.consent.rebook && self.now < order.wanted.latest
     }
 
     /// Whether `placed` has lost its door, and a dispatcher has booked the load another, just as `order` asks.
@@ -290,13 +348,17 @@ impl Attempt<'_> {
     /// What becomes of `found`, unless the stop needs another appointment in its place.
     fn keeping(&self, stop: &StopOrder, order: &Order, found: &Found) -> Result<Option<Kept>, Stop> {
         let Found { placed: placed @ Placed { id, state, .. }, load: old, .. } = found;
-        let insists = stop.consent.rebook && self.now < order.wanted.latest;
+        let (insists, answers) = (self.insists(stop, order), found.answers(order));
+        let is_overruled = !answers && !insists && found.is_moved_from(order);
+        if is_overruled && !found.has_owners_start() {
+            return Err(refused_by_owner("moved", placed));
+        }
         let is_wanting = || {
             !order.describes(placed, old)
                 || *state == State::NoShow && self.is_over(placed)
                 || placed.check(None, self.now).stranded.is_some()
         };
-        let moves = !found.answers(order) || insists && is_wanting();
+        let moves = !answers && !is_overruled || insists && is_wanting();
         if !state.holds_door() {
             return Ok((!moves).then(|| Kept { found: found.clone(), moves, confirms: false, load: None }));
         }
@@ -361,7 +423,9 @@ impl Attempt<'_> {
             claims.extend(self.draft.borrow_mut().claims.take());
             self.claim(joined(&claims)?);
         }
-        self.point_stop(&stop.name, intent.row, id)?;
+        if id.map(Id::tag) != intent.row.and_then(|row| row.appointment) || intent.ending.is_some() {
+            self.point_stop(&stop.name, intent.row, id)?;
+        }
         Ok((intent, after))
     }
 
@@ -387,13 +451,27 @@ impl Attempt<'_> {
                 }
                 _ => None,
             };
-            return Ok(After::Placing(aimed.unwrap_or_else(|| to(&order.wanted))?.into()));
+            let placing = aimed.unwrap_or_else(|| to(&order.wanted))?;
+            self.check_type(kept, placing.start_and_door().1)?;
+            return Ok(After::Placing(placing.into()));
         }
+        self.check_type(kept, placed.door.clone())?;
         let revised = (load.is_some() || *confirms).then(|| self.revise(story, revising)).transpose()?;
         // Only `placed` has had the owner's reason opened.
         Ok(After::Standing(
             Placed { reason: placed.reason.clone(), ..revised.unwrap_or_else(|| placed.clone()) }.into(),
         ))
+    }
+
+    /// Holds a new type of load to the plan, and to the `door` that its appointment will have.
+    fn check_type(&self, kept: &Kept, door: Name) -> Result<(), Stop> {
+        let (Found { placed, load: old, .. }, new) = (&kept.found, kept.load());
+        if let Some(name) = new.type_name().filter(|_| new.load_type != old.load_type) {
+            self.depend_on_key(placed.site.resource().plan_key(None));
+            let there = Wanted::at_any_time(None, Some(name)).exactly(placed.span.start, Some(door));
+            there.fitted(&self.published(&placed.site)?.schedule)?;
+        }
+        Ok(())
     }
 
     /// Where a stop with this `intent` would go for `order`, after those that are `planned`, once the `freed` claims have ended.

@@ -70,25 +70,33 @@ pub struct Consent {
 #[derive(Clone)]
 pub struct StopOrder {
     pub name: StopName,
+    /// As the request spells it.
+    pub load: String,
     /// Its load names the stop. A cancelled stop needs one only to find an appointment that it has not adopted.
     pub order: Option<Order>,
     pub is_cancelled: bool,
     pub consent: Consent,
     pub adopt: Option<Id>,
-    /// The folded names of its sheet's columns. A row leaves alone any field that its sheet has no column for.
-    pub columns: Option<Arc<BTreeSet<String>>>,
+    pub sheet: Option<InSheet>,
+}
+
+/// What a row has to go on besides its own request.
+#[derive(Clone)]
+pub struct InSheet {
+    /// The folded names of the sheet's columns. A row leaves alone any field that its sheet has no column for.
+    pub columns: Arc<BTreeSet<String>>,
+    /// Every stop that the sheet has a row for.
+    pub stops: Arc<BTreeSet<StopName>>,
+    /// Why the facility and the time that a cancelled row gives cannot be read.
+    pub slip: Option<Error>,
+    /// Whether its load has a row that cannot be read, and that may be for the same facility.
+    pub is_beside_unread: bool,
 }
 
 impl StopOrder {
-    pub fn cancelling(name: StopName) -> Self {
-        Self {
-            name,
-            order: None,
-            is_cancelled: true,
-            consent: Consent::default(),
-            adopt: None,
-            columns: None,
-        }
+    pub fn cancelling((load, stop): (&str, &str)) -> Result<Self, Error> {
+        let (name, (order, consent, adopt, sheet)) = (StopName::new(load, stop)?, Default::default());
+        Ok(Self { name, load: load.into(), order, is_cancelled: true, consent, adopt, sheet })
     }
 
     pub fn parse((load, stop): (&str, &str), request: &StopRequest) -> Result<Self, Error> {
@@ -107,7 +115,7 @@ impl StopOrder {
             second_door,
             adopt,
         } = request.clone();
-        let (name, load) = (StopName::new(load, stop)?, load.into());
+        let (named, load) = (Self::cancelling((load, stop))?, load.into());
         let booking = AppointmentRequest {
             facility,
             start,
@@ -125,7 +133,7 @@ impl StopOrder {
         let id = adopt.as_deref().and_then(Id::parse);
         require!(id.is_some() == adopt.is_some(), "`adopt` is the id of an appointment, which has 20 digits");
         let consent = Consent { give_up_approval, rebook, second_door };
-        Ok(Self { name, order: Some(order), is_cancelled: false, consent, adopt: id, columns: None })
+        Ok(Self { order: Some(order), is_cancelled: false, consent, adopt: id, ..named })
     }
 
     /// A stop may get several appointments in its life, so a request key names none.
@@ -140,11 +148,13 @@ impl StopOrder {
         self.name.has_load(load) && !self.name.is_other_than(load)
     }
 
-    /// What takes the place of `old`, if the stop asks for `new`. The names of the load, the stop and a sheet's fields keep their spelling.
+    /// What takes the place of `old`, if the stop asks for `new`. A sheet's fields keep their spelling, and so do the names of the load and
+    /// the stop, once `old` is the stop's.
     pub fn load_after(&self, old: &Load, new: &Load) -> Result<Load, Error> {
+        let columns = self.sheet.as_ref().map(|it| &it.columns);
         let merged = |old: Option<&DetailsText>, new: Option<&DetailsText>| {
             let [old, new] = [old, new].map(|it| it.map(DetailsText::parse).unwrap_or_default());
-            let Some(columns) = &self.columns else { return new };
+            let Some(columns) = columns else { return new };
             let (its, mut fields): (Details, Details) =
                 old.into_iter().partition(|(name, _)| columns.contains(&folded_column(name)));
             let spelled = |name: String| {
@@ -153,11 +163,12 @@ impl StopOrder {
             fields.extend(new.into_iter().map(|(name, value)| (spelled(name), value)));
             fields
         };
-        let typed = if self.columns.as_ref().is_some_and(|it| !it.contains("load_type")) { old } else { new };
-        Load::new(&old.load, Some(&merged(Some(&old.details), Some(&new.details))))?
+        let typed = if columns.is_some_and(|it| !it.contains("load_type")) { old } else { new };
+        let named = if old.stop.is_some() { old } else { new };
+        Load::new(&named.load, Some(&merged(Some(&old.details), Some(&new.details))))?
             .with_private(Some(&merged(old.private.as_ref(), new.private.as_ref())))?
             .of_type(typed.load_type.as_deref())?
-            .at_stop(old.stop.as_deref().or(new.stop.as_deref()))
+            .at_stop(named.stop.as_deref())
     }
 }
 

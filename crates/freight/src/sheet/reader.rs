@@ -95,7 +95,8 @@ pub fn read_sheet(text: &str, reading: Reading, choices: Choices) -> Result<Shee
         });
         let load = cell(reader.fields[2]);
         let is_cancelled = choices.has_stops && !is_destroyed(load) && reader.is_cancelled(record);
-        Row { stop: cell(reader.stop).into(), is_cancelled, ..Row::new(*number, load, typed) }
+        let has_place = reader.fields[..2].iter().all(|at| !cell(*at).trim().is_empty());
+        Row { stop: cell(reader.stop).into(), is_cancelled, has_place, ..Row::new(*number, load, typed) }
     };
     Ok(Sheet { rows: table.rows.iter().map(row).collect(), columns })
 }

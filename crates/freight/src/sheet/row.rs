@@ -33,6 +33,8 @@ pub struct Row {
     pub stop: String,
     /// Likewise: whether it says, beyond doubt, that its stop is cancelled.
     pub is_cancelled: bool,
+    /// Likewise: whether neither its facility nor its start is blank.
+    pub has_place: bool,
 }
 
 /// What a row asks for, as far as that can be told without reading the log.
@@ -74,6 +76,7 @@ impl Row {
             typed,
             stop: String::new(),
             is_cancelled: false,
+            has_place: false,
         }
     }
 }

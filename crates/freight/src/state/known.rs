@@ -21,6 +21,7 @@ use crate::replay::survey::Expelled;
 use crate::rules::attempt::{LoadAt, OtherDoors};
 use crate::state::loads::LoadIndex;
 use crate::state::pages::Pages;
+use crate::state::stop_turns::StopTurns;
 use crate::state::stops::EarlierStops;
 use crate::{Error, SealingKey};
 
@@ -81,6 +82,7 @@ pub struct Known {
     pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
     pub batches: Batches,
     pub earlier_stops: Mutex<Option<Arc<EarlierStops>>>,
+    pub stop_turns: Arc<StopTurns>,
 }
 
 /// One request's search for its loads' other doors.

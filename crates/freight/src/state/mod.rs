@@ -6,4 +6,5 @@ pub mod loads;
 pub mod markers;
 pub mod pages;
 pub mod plans;
+pub mod stop_turns;
 pub mod stops;

@@ -35,7 +35,7 @@ pub struct Stop {
 fn answer(result: Ending, synced: Result<Saved<Synced>, Error>) -> Reply<FreightAnswer> {
     let tell = |synced: Synced| {
         let result = if synced.has_lost_door() { Ending::Taken } else { result };
-        let Synced { change, appointment, differences, adopted, notice } = synced;
+        let Synced { change, appointment, differences, adopted, notice, .. } = synced;
         let verb = match change {
             StopChange::Booked => "Booked",
             StopChange::Moved => "Moved",
@@ -60,6 +60,9 @@ fn answer(result: Ending, synced: Result<Saved<Synced>, Error>) -> Reply<Freight
     };
     let Json(mut answer) = FreightAnswer::of(synced, tell)?;
     answer.message.extend(answer.warnings.iter().map(|notice| format!(" {notice}")));
+    if answer.repeat && answer.appointment.is_some() && answer.result == Ending::Taken {
+        answer.message = format!("{} {}", answer.message, client::REPLAY_WORDS);
+    }
     Ok(Json(answer))
 }
 

@@ -23,6 +23,7 @@ use crate::rules::doors::{Placing, Spot};
 use crate::rules::order::Order;
 use crate::rules::stop::{Act, Intent};
 use crate::rules::stop_order::StopOrder;
+use crate::state::stop_turns::Arrival;
 use crate::{Error, Freight};
 
 /// So many stops can each wait for the one before it to move.
@@ -43,6 +44,7 @@ pub type Foreseen = (Arc<Change>, Option<Result<Placing, Error>>);
 #[derive(Clone)]
 pub struct Execution {
     pub freight: Freight,
+    pub arrival: Arc<Arrival>,
     pub gives_up_at: Arc<OnceLock<Instant>>,
 }
 

@@ -1,7 +1,7 @@
 //! Making each row of a sheet match its stop. Every row is looked at first, and most need no write. The rest go in [rounds](super::rounds),
 //! and each is decided again in its own transaction, just as a single stop is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{Ending, Tx};
@@ -12,6 +12,7 @@ use crate::error::require;
 use crate::json::json;
 use crate::model::ask::{Ask, Decision};
 use crate::model::name::Name;
+use crate::model::same::strictest_reading;
 use crate::model::stop::StopName;
 use crate::model::time::Minute;
 use crate::ops::batch::foresight::unstored;
@@ -24,11 +25,12 @@ use crate::rules::attempt::Decide;
 use crate::rules::doors::Placing;
 use crate::rules::order::{DryRunSays, Order, introduce};
 use crate::rules::stop::{Act, After, Intent, StopChange};
-use crate::rules::stop_order::{Consent, StopOrder};
+use crate::rules::stop_order::{Consent, InSheet, StopOrder};
 use crate::rules::taking::joined;
 use crate::rules::turns::rank;
 use crate::sheet::reader::Sheet;
 use crate::sheet::row::Row;
+use crate::state::stop_turns::Arrival;
 use crate::typed::Reading;
 use crate::{Appointment, Batch, BatchRequest, BatchRow, Error, Freight, RowResult, State};
 
@@ -51,14 +53,19 @@ fn order_of(row: &Row, facilities: &Facilities, sites: &Sites) -> Result<Order, 
 
 /// What each row of `sheet` asks for. Of several rows for one stop, the first counts only if all say the same.
 fn stops_of(
-    sheet: &Sheet,
+    (sheet, names): (&Sheet, &Arc<BTreeSet<StopName>>),
     consent: Consent,
     facilities: &Facilities,
     sites: &Sites,
 ) -> Vec<Result<StopOrder, Error>> {
     let (mut stops, mut by_name) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    for (nth, row @ Row { is_cancelled, .. }) in sheet.rows.iter().enumerate() {
-        let (name, order) = (StopName::new(&row.load, &row.stop), order_of(row, facilities, sites));
+    let orders = Vec::from_iter(sheet.rows.iter().map(|row| order_of(row, facilities, sites)));
+    let unread = sheet.rows.iter().zip(&orders).filter(|(_, order)| order.is_err()).map(|(row, _)| {
+        (strictest_reading(&row.load), row.typed.as_ref().ok().map(|it| it.facility.label()))
+    });
+    let unread = BTreeSet::from_iter(unread);
+    for (nth, (row @ Row { is_cancelled, .. }, order)) in sheet.rows.iter().zip(orders).enumerate() {
+        let name = StopName::new(&row.load, &row.stop);
         if let Ok(name) = &name {
             let gist = order
                 .as_ref()
@@ -67,12 +74,30 @@ fn stops_of(
                 .filter(|_| !is_cancelled);
             by_name.entry(name.clone()).or_default().push((nth, (*is_cancelled, gist)));
         }
+        let places = [None, order.as_ref().ok().map(|it| it.facility.label())];
+        let sheet = Some(InSheet {
+            columns: sheet.columns.all.clone(),
+            stops: names.clone(),
+            slip: order.as_ref().err().filter(|_| row.has_place).cloned(),
+            is_beside_unread: places
+                .into_iter()
+                .any(|at| unread.contains(&(strictest_reading(&row.load), at))),
+        });
         let order = if *is_cancelled { Ok(order.ok()) } else { order.map(Some) };
         stops.push(order.and_then(|order| {
-            let columns = Some(sheet.columns.all.clone());
-            Ok(StopOrder { name: name?, order, is_cancelled: *is_cancelled, consent, adopt: None, columns })
+            Ok(StopOrder {
+                name: name?,
+                load: row.load.clone(),
+                order,
+                is_cancelled: *is_cancelled,
+                consent,
+                adopt: None,
+                sheet,
+            })
         }));
     }
+    // What a refused row describes is no other stop's to adopt.
+    introduce(stops.iter_mut().flatten().filter_map(|stop| stop.order.as_mut()));
     for rows in by_name.values().filter(|rows| rows.len() > 1) {
         let (first, unlike) = (&rows[0], rows.iter().find(|(_, gist)| *gist != rows[0].1));
         for (nth, gist) in &rows[usize::from(unlike.is_none())..] {
@@ -88,7 +113,6 @@ fn stops_of(
             }
         }
     }
-    introduce(stops.iter_mut().flatten().filter_map(|stop| stop.order.as_mut()));
     stops
 }
 
@@ -131,10 +155,9 @@ impl BatchRow {
             StopChange::Cancelled => RowResult::Done,
             StopChange::Booked | StopChange::Moved | StopChange::Edited => RowResult::Booked,
         };
-        let Synced { change, appointment, differences, adopted, notice } = synced;
+        let Synced { change, appointment, differences, adopted, notice, is_out_of_step } = synced;
         let adoption = adopted.then(|| "It adopts an appointment that its load had already.".to_owned());
-        let is_blind =
-            row.is_cancelled && row.typed.is_err() && change == StopChange::None && notice.is_none();
+        let is_blind = row.is_cancelled && !row.has_place && change == StopChange::None && notice.is_none();
         let blindness = is_blind.then(|| {
             "The stop has no appointment. To cancel one that was not synced, give its facility and time."
                 .into()
@@ -145,6 +168,7 @@ impl BatchRow {
             change: Some(change),
             differences,
             adopted,
+            out_of_step: is_out_of_step,
             appointment,
             ..Self::saying((row, 1), result, message)
         }
@@ -154,6 +178,7 @@ impl BatchRow {
 impl Freight {
     pub(super) async fn sync_sheet(
         &self,
+        arrival: Arrival,
         batch: &BatchRequest,
         request_key: Option<&str>,
     ) -> Result<Batch, Error> {
@@ -170,10 +195,20 @@ impl Freight {
             "a sheet is synced whole, with no weeks, limit, offset or alone"
         );
         let sheet = batch.rows(1, Reading::Present)?;
+        let names = sheet.rows.iter().flat_map(|row| StopName::new(&row.load, &row.stop));
+        let (names, gives_up_at) = (Arc::new(BTreeSet::from_iter(names)), Arc::default());
+        if !dry_run {
+            outwait_overload(&gives_up_at, || self.turns_at(&arrival, names.iter().collect())).await?;
+        }
         let freight = self.searching().proved().await?.at_tip();
         let (facilities, sites) = freight.facilities_of([&sheet.rows, &[]]).boxed().await?;
-        let stops = stops_of(&sheet, Consent { give_up_approval, rebook, second_door }, &facilities, &sites);
-        let run = Execution { freight, gives_up_at: Arc::default() };
+        let stops = stops_of(
+            (&sheet, &names),
+            Consent { give_up_approval, rebook, second_door },
+            &facilities,
+            &sites,
+        );
+        let run = Execution { freight, arrival: arrival.into(), gives_up_at };
 
         let looks = Vec::from_iter(stops.into_iter().map(|stop| run.clone().look(stop).boxed()));
         let (mut outcomes, mut changes) = (BTreeMap::new(), Vec::new());
@@ -207,11 +242,13 @@ impl Freight {
                 false => run.save(round, &sites).boxed().await,
             });
         }
-        let rows = sheet
-            .rows
-            .iter()
-            .zip(outcomes.into_values())
-            .map(|(row, it)| BatchRow::of_stop(row, it, dry_run));
+        // A library that has made up a key repeats the sheet under that, so an earlier try may have saved any row.
+        let doubted = |why: Error| match why.kind().ending() {
+            Ending::Failed if !dry_run => why.under_key(request_key),
+            _ => why,
+        };
+        let rows = sheet.rows.iter().zip(outcomes.into_values());
+        let rows = rows.map(|(row, it)| BatchRow::of_stop(row, it.map_err(doubted), dry_run));
         let (total, rows, columns) = (sheet.rows.len(), rows.collect(), sheet.columns);
         Ok(Batch {
             total,
@@ -241,14 +278,19 @@ impl Freight {
         Ok(outcomes)
     }
 
-    /// One transaction, with those of `turns` that still only book. It is refused if there are none.
-    async fn book_stops(&self, turns: &[QueuedRow]) -> Result<Vec<(usize, Outcome)>, Error> {
+    /// One transaction, with those of `rows` that still only book. It is refused if there are none.
+    async fn book_stops(
+        &self,
+        arrival: &Arrival,
+        rows: &[QueuedRow],
+    ) -> Result<Vec<(usize, Outcome)>, Error> {
+        let turns = &self.turns_at(arrival, rows.iter().map(|(_, stop, _)| &stop.name).collect()).await?;
         let unfit = || Error::Conflict("this row cannot share a transaction".into());
         let body = |tx: Tx| {
             async move {
                 let (mut loader, mut decided, mut planned, mut claims) =
                     (self.loader(&tx), Vec::new(), Vec::new(), Vec::new());
-                for turn @ (_, stop, _) in turns {
+                for row @ (_, stop, _) in rows.iter().filter(|(_, stop, _)| turns.has(&stop.name)) {
                     let ask = &stop.ask(None)?;
                     let rule: Decide<_> = &|it| match it.intend(stop)?.only_books() {
                         true => it.sync(stop, &planned),
@@ -262,17 +304,19 @@ impl Freight {
                         planned.push(placing.spot());
                         claims.push(placing.claims.clone());
                     }
-                    decided.push((turn, one));
+                    decided.push((row, one));
                 }
                 if decided.is_empty() {
                     return Err(unfit());
                 }
                 tx.claim(joined(&claims)?);
+                turns.set_undecided(true);
                 Ok(Decision::of(decided))
             }
             .boxed()
         };
-        let Written::Now(decided, receipt) = self.write(&turns[0].1.ask(None)?, &BY_CLAIMS, body).await?
+        let Written::Now(decided, receipt) =
+            turns.ended(self.write(&rows[0].1.ask(None)?, &BY_CLAIMS, body).await)?
         else {
             unreachable!("a request with no key has no marker")
         };
@@ -315,12 +359,12 @@ impl Execution {
     }
 
     async fn save_in_turn(self, group: Vec<QueuedRow>) -> Vec<(usize, Outcome)> {
-        let (Self { freight, gives_up_at }, mut outcomes) = (&self, BTreeMap::new());
+        let (Self { freight, arrival, gives_up_at }, mut outcomes) = (&self, BTreeMap::new());
         let sharing =
             Vec::from_iter(group.iter().filter(|(.., can_share)| *can_share && group.len() > 1).cloned());
-        for turns in sharing.chunks(TAKES_MAX) {
+        for rows in sharing.chunks(TAKES_MAX) {
             let freight = &freight.at_tip();
-            match outwait_overload(gives_up_at, || freight.book_stops(turns).boxed()).await {
+            match outwait_overload(gives_up_at, || freight.book_stops(arrival, rows).boxed()).await {
                 Ok(booked) => outcomes.extend(booked),
                 // Each of the other rows would wait as long for the same trouble.
                 Err(Error::Client(trouble))
@@ -338,7 +382,7 @@ impl Execution {
         for (nth, stop, _) in &group {
             if !outcomes.contains_key(nth) {
                 let freight = &freight.at_tip();
-                let saved = outwait_overload(gives_up_at, || freight.sync_stop(stop, None)).await;
+                let saved = outwait_overload(gives_up_at, || freight.sync_stop(arrival, stop, None)).await;
                 outcomes.insert(*nth, saved.map(|it| it.value));
             }
         }

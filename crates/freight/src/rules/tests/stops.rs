@@ -53,7 +53,7 @@ fn any_stop(random: &mut StdRng) -> StopOrder {
     };
     let stop = StopOrder::parse(name, &request).unwrap();
     match random.random_range(0..12) {
-        0 => StopOrder::cancelling(stop.name),
+        0 => StopOrder::cancelling(name).unwrap(),
         1 => StopOrder { is_cancelled: true, ..stop },
         _ => stop,
     }
@@ -153,12 +153,23 @@ impl Asked {
                 load.has_fields_of(&order.load) && load.stop.is_some(),
                 "seed {seed}: the load does not match"
             );
-            // A request that takes no time undoes no move of the owner's, so it answers for any place since the holder's last.
+            // A request that takes no time undoes no move of the owner's. It answers for any place since the holder's last, and
+            // for a start that the owner has moved it from, while it has a start that the owner has given it.
             let is_left = !intent.takes_time() && placed.remarks.is_moved_by_owner;
-            let earlier = Vec::from_iter((0..index).map(|index| story(id).revision(index)));
+            let earlier = Vec::from_iter((0..=index).map(|index| story(id).revision(index)));
             let last_own = earlier.iter().rposition(|it| !it.remarks.is_moved_by_owner).unwrap_or(0);
+            let moves = || {
+                earlier
+                    .array_windows()
+                    .filter(|[_, to]| to.change == ChangeKind::Moved && to.remarks.is_moved_by_owner)
+            };
+            let is_overruled = !intent.takes_time()
+                && !stop.consent.rebook
+                && moves().any(|[_, to]| to.span.start == placed.span.start)
+                && moves().any(|it| order.wanted.undoes(&it.clone().map(|it| (it.door, it.span))));
             assert!(
                 order.describes(&placed, &load)
+                    || is_overruled
                     || is_left && earlier[last_own..].iter().any(|it| order.describes(it, &load)),
                 "seed {seed}: the place does not match: {:?}",
                 Vec::from_iter(story(id).revisions().iter().map(|it| {

@@ -135,11 +135,10 @@ fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<Ex
     ended.map_err(|why| {
         Unsettled(format!("Not confirmed, but for {} bookings: {why}. Run this again.", rows.len()))
     })?;
-    let results = rows.iter().map(|row| row.result);
-    Ok(exit_code(
-        results.clone().max().unwrap_or(RowResult::Booked),
-        results.min().is_some_and(|best| best <= RowResult::Done),
-    ))
+    // A stop that is out of step has a door that is of no use, or not the one that it asks for.
+    let result = |row: &BatchRow| if row.out_of_step { RowResult::Taken } else { row.result };
+    let is_saved = |row: &BatchRow| row.result <= RowResult::Done || row.adopted && !request.dry_run;
+    Ok(exit_code(rows.iter().map(result).max().unwrap_or(RowResult::Booked), rows.iter().any(is_saved)))
 }
 
 fn print(rows: &[BatchRow], request: &BatchRequest, how: &HowOnce) -> Result<()> {

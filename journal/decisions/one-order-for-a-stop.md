@@ -1,0 +1,29 @@
+# One order of events for a stop
+
+**The problem.** A stop that matches writes nothing, so it conflicts with nothing. A transaction that an earlier request had left undecided could commit after the next request had said "in step" ([the bug](../bugs/freight/overtaken-by-an-earlier-sync.md)).
+[stops.md](../../docs/reference/stops.md#requests-that-overlap-or-are-undecided) describes what was built. The options were weighed by reading, and only the chosen one was built.
+
+## Settling a transaction that is in flight
+
+| option | why or why not |
+| --- | --- |
+| wait for its fate | one that was lost on its way is decided only when its window closes, 64 blocks later. After a restart there is no ticket to wait for |
+| every request writes its stop's row | an unchanged export of 5,000 rows would write 5,000 rows every few minutes |
+| write the stop's row only when in doubt | exact, and disturbs no other stop. But a Python program that starts, syncs and exits is always in doubt, and would write every row on every run |
+| one key that every stop's transaction reads | one write settles everything. But it aborts all stops' transactions in flight, so a caller that keeps hanging up could starve the others |
+| that key in 256 parts | a part must be named by the present sealing key, or it leaks eight bits of a load's name. After a restart under load, each part would be written in each block |
+| the stop's row for up to 16 stops, and the one key for more | chosen |
+
+A fence is a transaction of its own. Folding it into the request's transaction would save a block, but a refusal sends none, and a move does not write the stop's row, so the fence would not conflict with a move that had just committed.
+
+The first design counted 64 blocks from a restart. Counting needs a fresh height and saves little: a handle now stays in doubt until it has fenced all stops once, which is at most 17 small transactions in its life.
+
+## Requests that are still running
+
+Ending the earlier of two calls would refuse one of two that overlap, where release 0.3.0 answers both. So calls queue. A sheet can run for minutes, so it holds a stop only while it writes that stop, and gives it up to any later request.
+
+## What it costs
+
+Each stop's transaction names one more key. A request that follows an undecided one, and each of a program's first requests, takes one block more. An ordinary booking is not touched.
+
+**Left.** A transaction that release 0.3.0 sent just before its gateway was upgraded does not read the new key. It is fenced by a request for up to 16 stops, and not by a larger sheet within its 64 blocks.
