@@ -104,6 +104,7 @@ pub fn read_sheet(cells: Cells, reading: Reading, choices: Choices) -> Result<Sh
         Row {
             stop: cell(reader.stop).into(),
             is_cancelled,
+            has_place: reader.fields[..2].iter().all(|at| !cell(*at).trim().is_empty()),
             ..Row::new(*number, cell(reader.fields[2]), typed)
         }
     };
