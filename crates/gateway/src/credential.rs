@@ -75,6 +75,11 @@ pub struct Token {
 }
 
 impl Token {
+    /// Whether it expires, and no file says when. Its date is then the start of 1970, so it is refused.
+    pub fn has_lost_date(&self) -> bool {
+        self.expires_at == Some(jiff::Timestamp::UNIX_EPOCH)
+    }
+
     /// By this machine's clock.
     pub fn has_expired(&self) -> bool {
         self.expires_at.is_some_and(|date| date <= jiff::Timestamp::now())

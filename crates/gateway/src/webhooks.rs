@@ -238,8 +238,18 @@ pub fn stalled(gateway: &Gateway) -> usize {
 
 /// Goes on with the webhooks that were made before this start. One that a request had added by now would be sent twice.
 pub fn resume(gateway: &Arc<Gateway>) {
-    for (name, to) in gateway.webhooks.rows().clone() {
-        Sender::start(gateway.clone(), name, to);
+    let all = gateway.webhooks.rows().clone();
+    for (name, to) in all {
+        if gateway.tokens.named(&to.made_by).is_ok_and(|maker| maker.token.has_lost_date()) {
+            let why = format!(
+                "token {} added it and may have expired, since release 0.2.0 has dropped that token's date. Revoke the \
+                 token, add the webhook again, and then list the appointments",
+                to.made_by
+            );
+            gateway.webhooks.rows().entry(name).and_modify(|own| own.error = Some(why));
+        } else {
+            Sender::start(gateway.clone(), name, to);
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::ValueEnum;
 use home::Home;
+pub use peer::Unreadable;
 use proofs::genesis::Founding;
 use proofs::pieces::Share;
 use proofs::registry::{Dropped, Name, Peer};
@@ -70,13 +71,6 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
     salvage_with(home, Unreadable::Refuse)
 }
 
-/// What to do if the disk gives an error. A recovery gives up whatever no salvage lists, and the error may pass.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Unreadable {
-    Refuse,
-    Skip,
-}
-
 pub fn salvage_with(home: &Home, unreadable: Unreadable) -> Result<Salvage> {
     let (file, secrets) = (home.salvage()?, home.secrets()?);
     if !file.try_exists()? {
@@ -99,13 +93,15 @@ pub fn salvage_with(home: &Home, unreadable: Unreadable) -> Result<Salvage> {
 fn gather(home: &Home, genesis: &Genesis, unreadable: Unreadable) -> Result<Salvage> {
     let secret = SecretKey::from_seed(home.secrets()?.identity);
     home.heed_may_roll_back()?;
-    let (salvage, unread) = peer::salvage(&home.data(), &home.retired_before(genesis), genesis, &secret)?;
-    ensure!(
-        unread.is_empty() || unreadable == Unreadable::Skip,
-        "no salvage was made, since the disk gave an error on reading:\n  {}\nTry again. If the error stays, \
-         `harborline recover salvage --skip-unreadable` salvages the rest",
-        unread.join("\n  ")
-    );
+    let retired = home.retired_before(genesis);
+    let (salvage, unread) = peer::salvage(&home.data(), &retired, genesis, &secret, unreadable)?;
+    let salvage = salvage.with_context(|| {
+        format!(
+            "no salvage was made, since the disk gave an error on reading:\n  {}\nTry again. If the error stays, \
+             `harborline recover salvage --skip-unreadable` salvages the rest",
+            unread.join("\n  ")
+        )
+    })?;
     for what in unread {
         warn!("the salvage leaves out {what}, which cannot be read");
     }

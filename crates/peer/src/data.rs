@@ -74,20 +74,35 @@ pub fn rows_file(data: &Path) -> PathBuf {
     data.join("rows")
 }
 
-/// Reads what a stopped peer holds of the end of the log, and names all that is left out because the disk gave an error.
+/// What a salvage does if the disk gives an error. A recovery gives up whatever no salvage lists, and the error may pass.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unreadable {
+    Refuse,
+    Skip,
+}
+
+/// Reads what a stopped peer holds of the end of the log, and names all that the disk gave an error for. If there is any
+/// such thing, there is a salvage only if that is to be skipped.
 pub fn salvage(
     data: &Path,
     retired: &[Retired],
     genesis: &Genesis,
     secret: &SecretKey,
-) -> Result<(Salvage, Vec<String>), CannotStart> {
-    let data = Data::lock(data)?;
+    unreadable: Unreadable,
+) -> Result<(Option<Salvage>, Vec<String>), CannotStart> {
+    let (data, mut unread) = (Data::lock(data)?, Vec::new());
+    if let Err(error) = Store::check_wal_reads(&*data.files()) {
+        unread.push(format!("the journal in {}, with this peer's last votes ({error})", data.path.display()));
+        if unreadable == Unreadable::Refuse {
+            return Ok((None, unread));
+        }
+        Store::set_wal_aside(&*data.files()).map_err(|error| unusable(&data.path, error))?;
+    }
     let opened =
         Store::open_to_salvage(data.files(), genesis.id()).map_err(|error| unusable(&data.path, error))?;
     let (store, wal) = data.claim(opened, secret.peer_key())?;
     store.set_retired(open_retired(retired));
-    let (stored, file, mut unread) =
-        (Stored::new(genesis, store.block_store()), rows_file(&data.path), Vec::new());
+    let (stored, file) = (Stored::new(genesis, store.block_store()), rows_file(&data.path));
     let rows: Box<dyn keeper::Disk> = match RowFile::open(&file) {
         Ok(rows) => Box::new(rows),
         Err(error) => {
@@ -100,7 +115,7 @@ pub fn salvage(
     if stored.block_store.check_reads().is_err() {
         unread.push(format!("some of the blocks in {}", data.path.display()));
     }
-    Ok((salvage, unread))
+    Ok(((unread.is_empty() || unreadable == Unreadable::Skip).then_some(salvage), unread))
 }
 
 /// Like [`found`], for a federation that is recovered from another. Unless the peer surely `has_never_voted` in it, the

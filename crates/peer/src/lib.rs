@@ -24,6 +24,8 @@ mod roles;
 mod status;
 
 pub use config::Config;
-pub use data::{CannotStart, Retired, check, doubt_if_copied, found, inherit, rows_file, salvage};
+pub use data::{
+    CannotStart, Retired, Unreadable, check, doubt_if_copied, found, inherit, rows_file, salvage,
+};
 pub use peer::Peer;
 pub use status::Status;

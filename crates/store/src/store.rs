@@ -73,6 +73,16 @@ impl Store {
         Wal::federation_of(files)
     }
 
+    /// Fails if the disk gives an error under the WAL. This writes nothing.
+    pub fn check_wal_reads(files: &dyn Files) -> io::Result<()> {
+        Wal::check_reads(files)
+    }
+
+    /// Has a WAL that cannot be read count as damaged, so that it speaks for no vote.
+    pub fn set_wal_aside(files: &dyn Files) -> io::Result<()> {
+        Wal::set_aside(files)
+    }
+
     /// Whether there is a note, and it is not the file that was written. [`Self::open`] writes a new one then.
     pub fn has_copied_note(files: &dyn Files, federation: FederationId) -> io::Result<bool> {
         let found = Found::read(files.beside()?, federation)?;

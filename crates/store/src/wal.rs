@@ -77,6 +77,15 @@ impl Wal {
         Ok(files.len(NAME)? > 0)
     }
 
+    pub fn check_reads(files: &dyn Files) -> io::Result<()> {
+        files.read(NAME, 0, u64::MAX).map(drop)
+    }
+
+    /// Has the next [`Self::open`] find no WAL, as it does after it has found a damaged one.
+    pub fn set_aside(files: &dyn Files) -> io::Result<()> {
+        set_aside(files, NAME).and_then(|_| files.sync_names())
+    }
+
     /// Whose WAL is there, if one of a known version is and its label is undamaged.
     pub fn federation_of(files: &dyn Files) -> io::Result<Option<FederationId>> {
         Ok(match read_label(&files.read(NAME, 0, LABEL_BYTES as u64)?) {

@@ -87,6 +87,7 @@ pub struct Tokens {
     pub(super) revocations: Revocations,
     pub(super) sessions: Sessions,
     first_digests: FirstDigests,
+    dates: expiry::Dates,
 }
 
 impl Tokens {
@@ -97,21 +98,19 @@ impl Tokens {
         let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
         let sessions = Sessions::open(file.with_file_name(home::SESSIONS))?;
         let first_digests = FirstDigests::open(file.with_file_name("rotated.toml"))?;
-        let by_digest = Stored::<Credential>::open(file)?;
+        let by_digest = Stored::<Credential>::open(file.clone())?;
         for (digest, grant) in by_digest.rows().iter_mut() {
             (grant.digest, grant.is_from_disk) = (digest.clone(), true);
             grant.token.scope = Scope::of_prefix(digest).unwrap_or(grant.token.scope);
-            if digest.ends_with(EXPIRES) {
-                // Release 0.2.0 drops the date when it saves the file.
-                grant.token.expires_at.get_or_insert_default();
-            }
         }
+        let dates = expiry::Dates::open(file.with_file_name("expiries.toml"), &by_digest)?;
         Ok(Self {
             owner: Credential::new(token, owner, String::new()),
             by_digest,
             revocations,
             sessions,
             first_digests,
+            dates,
         })
     }
 
@@ -159,9 +158,9 @@ fn take_with_successors(
 /// that have expired, and all that was made with them. A disk that cannot be written does not keep any of them.
 pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logged: &[String]) {
     let revocations = &tokens.revocations;
-    let expired = Vec::from_iter(
-        tokens.by_digest.rows().values().filter(|it| it.token.has_expired()).map(|it| it.digest.clone()),
-    );
+    let has_expired = |it: &&Credential| it.token.has_expired() && !it.token.has_lost_date();
+    let expired =
+        Vec::from_iter(tokens.by_digest.rows().values().filter(has_expired).map(|it| it.digest.clone()));
     let is_revoked =
         |digest: &str| revocations.has(digest) || logged.iter().chain(&expired).any(|it| it == digest);
     let gone = tokens.by_digest.change_in_memory(|all| take_with_successors(all, is_revoked));
@@ -217,7 +216,7 @@ pub async fn create_token(
         let token = Token { name: name.clone(), scope, created: home::date(home::now()), expires_at };
         let grant = Credential::new(token, &secret, by.token.name.clone());
         all.insert(digest(&secret), grant.clone());
-        Ok(grant)
+        gateway.tokens.dates.copy_from(all).map(|()| grant)
     })?;
     expiry::arrange(&gateway, &grant);
     tracing::info!(name, %scope, by = by.token.name, "made a token");

@@ -47,8 +47,14 @@ pub fn run(Command::Ready { dir }: Command) -> Result<()> {
 }
 
 /// The name has the version, so that consent to one upgrade is not taken for consent to the next.
-pub fn consent_name(protocol: Protocol) -> String {
+fn consent_name(protocol: Protocol) -> String {
     format!("ready-for-protocol-{protocol}")
+}
+
+/// Whether a file of this name is the consent to some protocol version.
+pub fn is_consent(name: &str) -> bool {
+    let version = name.rsplit_once('-').and_then(|(_, version)| version.parse().ok());
+    version.is_some_and(|version| consent_name(Protocol(version)) == name)
 }
 
 fn consent(home: &Home, protocol: Protocol) -> PathBuf {

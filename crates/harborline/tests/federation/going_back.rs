@@ -1,11 +1,11 @@
-//! A folder could once go back to release 882db9df and come forward again. What that left behind is still understood.
+//! A folder may have gone back to an earlier release and come forward again. What that left behind is still understood.
 
 use std::fs;
 
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Federation, SLOT, has};
+use crate::harness::{Federation, Peer, SLOT, has};
 use crate::upgrade::fixture::Version1;
 
 #[test]
@@ -94,4 +94,28 @@ fn a_rotated_webhook_stays_removed_with_no_file_of_first_digests() {
     fs::remove_file(federation.path("p0/rotated.toml")).unwrap();
     federation.out("webhook remove tms");
     assert_revives_nothing(&mut federation, &backups);
+}
+
+#[test]
+fn a_token_and_its_webhook_outlast_a_release_that_drops_the_tokens_date() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    let made = federation.out("token create tms --scope admin --expires-in 90days");
+    let token = made.split_whitespace().last().unwrap();
+    let tms = |federation: &Federation| Peer { token: token.into(), ..federation.peers[0].clone() };
+    // Nothing is booked, so nothing is posted.
+    tms(&federation).post("/v1/webhooks", json!({"name": "hook", "url": federation.peers[0].http}));
+    let listed = federation.out("token list");
+    let saved = fs::read_to_string(federation.path("p0/tokens.toml")).unwrap();
+    // As release 0.2.0 saves the file.
+    let undated = Vec::from_iter(saved.lines().filter(|line| !line.starts_with("expires_at"))).join("\n");
+    restart_with(&mut federation, &[("p0/tokens.toml", &undated)]);
+    has(&tms(&federation).get("/v1/webhooks")["webhooks"][0], json!({"name": "hook"}));
+    assert_eq!(federation.out("token list"), listed);
+    assert_eq!(fs::read_to_string(federation.path("p0/tokens.toml")).unwrap(), saved);
+
+    // Release 0.3.0 kept no copy of the dates.
+    restart_with(&mut federation, &[("p0/tokens.toml", &undated), ("p0/expiries.toml", "")]);
+    assert_eq!(tms(&federation).ask("GET /v1/me", &[], "").0, 401);
+    federation.run("token list").says(0, "is refused");
+    federation.run("doctor --dir p0").says(1, "hook is not posting: token tms added it and may have expired");
 }

@@ -6,6 +6,7 @@ mod answers;
 mod archive;
 mod archive_warnings;
 mod attacks;
+mod backups;
 mod bad_input;
 mod bench;
 mod broker_names;

@@ -85,10 +85,9 @@ fn a_restored_office_still_expects_the_laptops_that_it_invited() {
 
 /// Saves a backup of p0, and returns the command that restores it to the folder `restored`.
 fn back_up(federation: &Federation) -> String {
-    federation.out("keygen backup.root --name b0");
-    let saved = federation.out("backup save backup --root backup.root --dir p0");
+    let saved = federation.out("backup save backup --root roots --dir p0");
     let key = saved.split_whitespace().last().unwrap();
-    format!("backup restore backup --root backup.root --key {key} --dir restored")
+    format!("backup restore backup --root roots --key {key} --dir restored")
 }
 
 #[test]

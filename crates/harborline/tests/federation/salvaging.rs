@@ -36,6 +36,7 @@ fn a_salvage_names_what_it_cannot_read_and_leaves_that_out_only_if_told_to() {
     let past_the_root =
         (1..20).find(|first| !salvage(1, "rows", *first, &[]).errors.contains("all of")).unwrap();
     for (place, file, first, named) in [
+        (0, "journal", 1, "the journal in"),
         (1, "rows", past_the_root, "shard 0 in"),
         (2, "rows", 1, "all of"),
         (3, "blocks-0", 1, "some of the blocks"),
@@ -45,6 +46,7 @@ fn a_salvage_names_what_it_cannot_read_and_leaves_that_out_only_if_told_to() {
         skipped.says(0, named);
         skipped.says(0, "has retired");
     }
+    assert!(federation.path("p0/data/journal.damaged").exists());
 }
 
 #[test]

@@ -129,6 +129,14 @@ async fn replace_requests(own: &Broker, answers: &[(Key, Value)]) -> Result<()> 
     Ok(own.transact(replace).await.map(drop)?)
 }
 
+/// Has the peer in `home` find out at its next start whether it must ask. A backup does not say whether it was waiting.
+pub fn ask_if_keyless(home: &Home) -> Result<()> {
+    match home.secrets()?.sealing {
+        Some(_) => Ok(()),
+        None => home::write_private(&home.dir().join(ASKING_FILE), &[]),
+    }
+}
+
 /// Runs beside `peer`. If `join` left off waiting for the key, this goes on, and gives it to `secret` when it comes.
 pub async fn keep_asking(
     home: &Home,
@@ -140,6 +148,11 @@ pub async fn keep_asking(
     let attempt = async || {
         let client = Client::connect(config.clone())?;
         let broker = BrokerId(home.settings()?.broker);
+        let key = home.secrets()?.key();
+        if client.known_registry(Topic::Peer(key)).await?.find(&key).is_some_and(|(_, own)| !own.may_write) {
+            // A kiosk cannot ask, and is given the keys only by `grant`.
+            return home::remove_if_present(&asking);
+        }
         let announced = SealingKey::announced(&client, broker).await?;
         match secret.keyring(&client, &client.broker_name(broker).await?).await {
             // The root key has granted it meanwhile.

@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
 use age::scrypt;
 use anyhow::{Context, Result, ensure};
@@ -16,11 +15,13 @@ use borsh::BorshDeserialize;
 use freight::SealingKey;
 use home::{Home, Secrets};
 use operator::members::root::Keys;
+use operator::members::{PROOF_TIME_MAX, sibling};
 use proofs::registry::Topic;
-use proofs::{BrokerId, Hash, PeerKey, Protocol, Value};
+use proofs::{BrokerId, Hash, PeerKey, Value};
+use tokio::time::timeout;
 
 use super::Which;
-use crate::cli::upgrade::consent_name;
+use crate::cli::upgrade::is_consent;
 
 const FORMAT: &[u8] = b"harborline backup 1\n";
 /// What the sealed key is bound to, so that no row of the log can pass for one. No namespace has this name.
@@ -31,30 +32,31 @@ const STAMP: &str = home::REVOKED_STAMP;
 const SECRETS: &str = "secrets.toml";
 const SETTINGS: &str = "settings.toml";
 
-/// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
-/// has voted, are left out, since an old copy of those could have it vote twice. So are browsers' sessions.
-static FILES: LazyLock<[&str; 17]> = LazyLock::new(|| {
-    [
-        SECRETS,
-        "genesis",
-        "pin",
-        "enrolled",
-        operator::members::sibling::INVITING_FILE,
-        "tokens.toml",
-        "webhooks.toml",
-        "revoked.toml",
-        STAMP,
-        "https.toml",
-        "https.crt",
-        "https.key",
-        "https-authority.crt",
-        "socket.toml",
-        home::MAY_ROLL_BACK,
-        &CONSENT,
-        SETTINGS,
-    ]
-});
-static CONSENT: LazyLock<String> = LazyLock::new(|| consent_name(Protocol::known()));
+/// `data`, and the notes of how the peer has voted, are left out, since an old copy of those could have it vote twice. So
+/// are browsers' sessions. Old backups have these names, so none may ever be taken off the list.
+const FILES: [&str; 16] = [
+    SECRETS,
+    "genesis",
+    "pin",
+    "enrolled",
+    sibling::INVITING_FILE,
+    "tokens.toml",
+    "webhooks.toml",
+    "revoked.toml",
+    STAMP,
+    "https.toml",
+    "https.crt",
+    "https.key",
+    "https-authority.crt",
+    "socket.toml",
+    home::MAY_ROLL_BACK,
+    SETTINGS,
+];
+
+/// Whether a file of this name belongs in a backup, whichever release saved that.
+fn is_backed_up(name: &str) -> bool {
+    FILES.contains(&name) || is_consent(name)
+}
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -64,7 +66,7 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline backup save office.backup --dir ~/peer")]
     Save {
         file: PathBuf,
-        /// Encrypt it to the root key in this file, with no network [default: the root key that the log has]
+        /// Encrypt it to the root key in this file, even if the log cannot be asked [default: the root key that the log has]
         #[arg(long)]
         root: Option<PathBuf>,
         #[command(flatten)]
@@ -100,12 +102,15 @@ pub async fn run(command: Command) -> Result<()> {
                  log. Save one once it has accepted the new genesis"
             );
             let root = match root {
-                Some(root) => Keys::read(&root)?.root().peer_key(),
+                Some(file) => {
+                    let root = Keys::read(&file)?.root().peer_key();
+                    check_root(&home, root, &file).await.map(|()| root)?
+                }
                 None => present_root(&home)
                     .await
                     .context("cannot learn the root key from the log: give --root")?,
             };
-            let files = collect(&home)?;
+            let files = collect(home.dir())?;
             home::write_new(&file, &lock(&files, root)?)?;
             let names = Vec::from_iter(files.into_keys()).join(", ");
             say!("{} has {names}. Only the root key {root} opens it.", file.display());
@@ -147,11 +152,43 @@ async fn present_root(home: &Home) -> Result<PeerKey> {
     Ok(registry.broker(broker).context("there is no such broker")?.root)
 }
 
-fn collect(home: &Home) -> Result<Files> {
+/// Refuses a `root` that is seen not to be the broker's. Whoever has that key would get the peer's secrets, and the
+/// broker would have no backup.
+async fn check_root(home: &Home, root: PeerKey, file: &Path) -> Result<()> {
+    let (broker, file) = (BrokerId(home.settings()?.broker), file.display());
+    let ask = async {
+        let (client, _) = operator::caught_up(home.dir()).await?;
+        let newest = operator::newest(&client, PROOF_TIME_MAX).await?;
+        anyhow::Ok((client.known_registry(Topic::Account(broker)).await?, newest.is_proved))
+    };
+    let (is_wrong, is_proved) = match timeout(2 * PROOF_TIME_MAX, ask).await {
+        Ok(Ok((registry, is_proved))) => {
+            (registry.broker(broker).is_none_or(|it| it.root != root), is_proved)
+        }
+        _ => {
+            let genesis = home::read_front(home.dir())?;
+            (genesis.registry().brokers().any(|(id, it)| id != broker && it.root == root), false)
+        }
+    };
+    ensure!(
+        !is_wrong,
+        "nothing changed: {file} does not hold the root key of this peer's broker. It is another broker's, or has been \
+         replaced. Give the present one, or leave --root out"
+    );
+    if !is_proved {
+        warn!(
+            "Warning: the log has not been seen to move, so it is not known whether {file} is still your root key"
+        );
+    }
+    Ok(())
+}
+
+fn collect(dir: &Path) -> Result<Files> {
     let mut files = Files::new();
-    for (name, path) in FILES.map(|name| (name, home.dir().join(name))) {
-        if path.try_exists()? {
-            files.insert(name.into(), home::read(&path)?);
+    for entry in std::fs::read_dir(dir).with_context(|| format!("cannot read {}", dir.display()))? {
+        let entry = entry?;
+        if let Some(name) = entry.file_name().to_str().filter(|name| is_backed_up(name)) {
+            files.insert(name.into(), home::read(&entry.path())?);
         }
     }
     Ok(files)
@@ -179,7 +216,7 @@ fn unlock(backup: &[u8], keys: Keys) -> Result<Files> {
 pub fn unpack(bytes: &[u8]) -> Result<Files> {
     let files: Files = borsh::from_slice(bytes).context("it is damaged")?;
     ensure!(
-        files.keys().all(|name| FILES.contains(&&**name)) && files.contains_key(SETTINGS),
+        files.keys().all(|name| is_backed_up(name)) && files.contains_key(SETTINGS),
         "it does not have a peer's files"
     );
     Ok(files)
@@ -205,9 +242,9 @@ fn check_maker(files: &Files, expected: Option<PeerKey>) -> Result<()> {
 
 /// Writes over no file. If that is cut short, it can be run again.
 fn restore(files: &Files, dir: &Path) -> Result<()> {
+    let found = if dir.try_exists()? { collect(dir)? } else { Files::new() };
     // The operator may have marked the folder first, and that mark is no other peer's.
-    for (name, found) in collect(&Home::at(dir))?.into_iter().filter(|(name, _)| name != home::MAY_ROLL_BACK)
-    {
+    for (name, found) in found.into_iter().filter(|(name, _)| name != home::MAY_ROLL_BACK) {
         ensure!(
             name != SETTINGS && files.get(&name) == Some(&found),
             "nothing changed: {} has a peer's {name} already. Choose another --dir",
@@ -215,8 +252,15 @@ fn restore(files: &Files, dir: &Path) -> Result<()> {
         );
     }
     home::make_private(dir)?;
-    let mut files = FILES.iter().filter_map(|name| Some((name, files.get(*name)?)));
-    files.try_for_each(|(name, bytes)| home::write_private(&dir.join(name), bytes))
+    // The secrets come first, since every later file is given to their owner. The settings mark a folder as whole.
+    let write = |name: &str| home::write_private(&dir.join(name), &files[name]);
+    write(SECRETS)?;
+    files
+        .keys()
+        .filter(|name| ![SECRETS, SETTINGS].contains(&name.as_str()))
+        .try_for_each(|name| write(name))?;
+    sibling::ask_if_keyless(&Home::at(dir))?;
+    write(SETTINGS)
 }
 
 #[cfg(test)]
@@ -234,5 +278,13 @@ mod tests {
         files.insert("../.profile".into(), Vec::new());
         let forged = lock(&files, keys.root().peer_key()).unwrap();
         assert!(unlock(&forged, keys).unwrap_err().to_string().contains("a peer's files"));
+    }
+
+    #[test]
+    fn a_backup_may_have_the_consent_to_any_protocol_version_and_nothing_that_only_begins_like_one() {
+        assert!((2..100).all(|version| is_backed_up(&format!("ready-for-protocol-{version}"))));
+        for rest in ["", "4.draft", "4/../../.profile", "+4", "04"] {
+            assert!(!is_backed_up(&format!("ready-for-protocol-{rest}")), "{rest}");
+        }
     }
 }

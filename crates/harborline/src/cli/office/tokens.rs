@@ -64,8 +64,13 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::List(whose) => {
             let TokenList { tokens } = whose.gateway()?.get("/v1/tokens", &[])?;
-            for Token { name, scope, created, expires_at } in tokens {
-                let end = expires_at.map(|date| format!("\texpires {date:.0}")).unwrap_or_default();
+            for token @ Token { name, scope, created, expires_at } in &tokens {
+                let end = match token.has_lost_date() {
+                    true => {
+                        "\tis refused, since release 0.2.0 has dropped the date on which it expires".into()
+                    }
+                    false => expires_at.map(|date| format!("\texpires {date:.0}")).unwrap_or_default(),
+                };
                 say!("{name}\t{scope}\t{created}{end}");
             }
         }
