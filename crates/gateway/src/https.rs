@@ -11,7 +11,7 @@ use jiff::{SignedDuration, Timestamp};
 use parking_lot::{Mutex, MutexGuard};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
@@ -79,6 +79,15 @@ impl Certificate {
         Ok(Self { home: home.clone(), loaded: Mutex::new(load(versions(https.files(home)))?) })
     }
 
+    /// Fails if a device that calls `host` would find the certificate in `file` to be another's.
+    pub fn check_is_for(file: &std::path::Path, host: &str) -> Result<()> {
+        let unreadable = || format!("{} is not a certificate in PEM", file.display());
+        let first = CertificateDer::from_pem_slice(&home::read(file)?).ok().with_context(unreadable)?;
+        let parsed = rustls::server::ParsedCertificate::try_from(&first).ok().with_context(unreadable)?;
+        rustls::client::verify_server_name(&parsed, &server_name(host)?)
+            .with_context(|| format!("{} is not a certificate for {host}", file.display()))
+    }
+
     pub fn acceptor(&self) -> TlsAcceptor {
         self.newest().acceptor.clone()
     }
@@ -102,6 +111,22 @@ impl Certificate {
         }
         loaded
     }
+}
+
+/// Fails unless a certificate can be for `host`.
+pub fn check_host(host: &str) -> Result<()> {
+    server_name(host).map(drop)
+}
+
+/// A wildcard stands for any one of its names.
+fn server_name(host: &str) -> Result<ServerName<'static>> {
+    let name = host.strip_prefix("*.").map_or(host.into(), |domain| format!("any.{domain}"));
+    ServerName::try_from(name).ok().with_context(|| {
+        format!(
+            "{host} is no host's name or address. Give that alone, with no https://, brackets or port, and give the port \
+             with --listen"
+        )
+    })
 }
 
 /// What to say of a certificate that ends at `end`, if that is near or past.

@@ -104,6 +104,41 @@ fn devices_are_given_an_authority_for_one_name_whose_key_is_not_kept() {
     assert_ne!(kept.public_key_raw(), &*authority.public_key().subject_public_key.data);
 }
 
+/// What p0 has of its TLS port: its certificate, its key and its settings.
+fn tls_files(federation: &Federation) -> [String; 3] {
+    ["crt", "key", "toml"]
+        .map(|kind| fs::read_to_string(federation.path(&format!("p0/https.{kind}"))).unwrap())
+}
+
+#[test]
+fn a_renewal_makes_a_new_certificate_and_leaves_the_port_where_it_is() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    federation.out("https dispatch.acme.example --listen 127.0.0.1:7443");
+    let [certificate, _, settings] = tls_files(&federation);
+    federation.out("https dispatch.acme.example");
+    let [renewed, _, kept] = tls_files(&federation);
+    assert!(renewed != certificate && kept == settings, "{kept}");
+    fs::write(federation.path("p0/https.toml"), &settings[..20]).unwrap();
+    federation.run("https dispatch.acme.example").says(1, "give --listen");
+}
+
+#[test]
+fn a_sound_certificate_is_not_replaced_by_one_that_no_device_would_take() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    for host in ["::1", "*.acme.example", "office.example"] {
+        federation.out(&format!("https {host} --listen 127.0.0.1:7443"));
+        federation.out(&format!("https {host} --certificate p0/https.crt --key p0/https.key"));
+    }
+    let before = tls_files(&federation);
+    for host in ["office.example:7443", "https://office.example", "office.example/", "10.0.0.1:7443", "[::1]"]
+    {
+        federation.run(&format!("https {host}")).says(1, "is no host's name");
+    }
+    let another = "https other.example --certificate p0/https.crt --key p0/https.key";
+    federation.run(another).says(1, "is not a certificate for other.example");
+    assert_eq!(tls_files(&federation), before);
+}
+
 #[test]
 fn a_peer_outlives_its_terminal() {
     let mut federation = Federation::start("--peers 1 --shards 1");

@@ -1,12 +1,14 @@
 //! `https`: says where a gateway listens beyond loopback, and with which certificate.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use gateway::https::{Certificate, Https, expiry_warning};
+use gateway::https::{Certificate, Https, check_host, expiry_warning};
 use jiff::Timestamp;
 use operator::remote::Whose;
+
+const LISTEN_DEFAULT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7443);
 
 /// Let other machines and phones reach a peer's gateway, over TLS. A new certificate takes effect at once, and the rest when the
 /// peer next starts
@@ -17,9 +19,9 @@ pub struct Args {
     /// The name or address that the office knows this machine by
     #[arg(required_unless_present = "off")]
     host: Option<String>,
-    /// Where to listen
-    #[arg(long, default_value = "0.0.0.0:7443")]
-    listen: SocketAddr,
+    /// Where to listen [default: where it listens now, or else 0.0.0.0:7443]
+    #[arg(long)]
+    listen: Option<SocketAddr>,
     /// A certificate for that name, with its chain, in PEM [default: a new one of its own, unless only --listen changes]
     #[arg(long, value_name = "FILE", requires = "key")]
     certificate: Option<PathBuf>,
@@ -41,14 +43,25 @@ pub fn run(args: Args) -> Result<()> {
         say!("From the peer's next start, its gateway listens on loopback alone.");
         return Ok(());
     };
-    let (certificate, key) = match args.certificate.zip(args.key) {
-        Some((certificate, key)) => (std::path::absolute(certificate)?, std::path::absolute(key)?),
-        None => match home::read_optional_toml::<Https>(&file) {
-            Ok(Some(old)) if old.host == host && old.listen != args.listen => (old.certificate, old.key),
-            _ => super::certify::make(&home, &host)?,
-        },
+    check_host(&host).context("nothing changed")?;
+    let (old, listen) = match args.listen {
+        Some(listen) => (Https::read(&home).ok().flatten(), listen),
+        None => {
+            let old = Https::read(&home)
+                .context("nothing changed: give --listen, since the present port is not known")?;
+            let listen = old.as_ref().map_or(LISTEN_DEFAULT, |old| old.listen);
+            (old, listen)
+        }
     };
-    let https = Https { listen: args.listen, host, certificate, key };
+    let (certificate, key) = match (args.certificate.zip(args.key), old) {
+        (Some((certificate, key)), _) => {
+            Certificate::check_is_for(&certificate, &host).context("nothing changed")?;
+            (std::path::absolute(certificate)?, std::path::absolute(key)?)
+        }
+        (None, Some(old)) if old.host == host && old.listen != listen => (old.certificate, old.key),
+        (None, _) => super::certify::make(&home, &host)?,
+    };
+    let https = Https { listen, host, certificate, key };
     let (end, now) = (Certificate::open(&home, &https).context("nothing changed")?.end(), Timestamp::now());
     if let Some(warning) = expiry_warning(end, now) {
         ensure!(end >= now, "nothing changed: {warning}");
