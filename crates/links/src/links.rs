@@ -154,6 +154,12 @@ impl Links {
         self.shared.table.lock().forget(key);
     }
 
+    /// Makes a stranger of each key in the address book that has lacked standing in two reviews running, and was not learnt
+    /// between them. It can still be dialled, as one that is [introduced](Self::introduce) can.
+    pub fn review(&self, has_standing: impl Fn(&PeerKey) -> bool) {
+        self.shared.table.lock().review(has_standing);
+    }
+
     /// Says whose `key` is. A broker's keys then have one share of what calls and [replies](Self::reply) draw on.
     pub fn attribute(&self, key: PeerKey, broker: BrokerId) {
         self.shared.table.lock().attribute(key, broker);

@@ -152,6 +152,8 @@ impl Link {
 pub struct Table {
     own: PeerKey,
     book: HashMap<PeerKey, Address>,
+    /// The keys in the book that had no standing at the last review, and have not been learnt since.
+    lapsing: HashSet<PeerKey>,
     /// The keys in the book at whose address another key has answered: when it last did, and how long that stands.
     misaddressed: HashMap<PeerKey, (Instant, Duration)>,
     /// The operator's contacts, each with whether it is the address to dial next. Only a block can correct the book,
@@ -190,6 +192,7 @@ impl Table {
         Self {
             own,
             book: HashMap::new(),
+            lapsing: HashSet::new(),
             misaddressed: HashMap::new(),
             // Of two addresses for one key, the first is the newer.
             named: config.contacts.iter().rev().map(|it| (it.key, (it.address.clone(), false))).collect(),
@@ -219,6 +222,7 @@ impl Table {
     }
 
     pub fn learn(&mut self, contact: Contact) {
+        self.lapsing.remove(&contact.key);
         if let Some(link) = self.links.get_mut(&contact.key) {
             link.is_stranger = false;
         }
@@ -328,8 +332,22 @@ impl Table {
         self.book.remove(key);
         self.refusers.remove(key);
         self.misaddressed.remove(key);
-        if let Some(line) = self.links.get(key).and_then(|link| link.current.as_ref()) {
-            line.cut.cancel();
+        self.lapsing.remove(key);
+        let lines = self.links.get(key).into_iter().flat_map(|link| link.current.iter().chain(&link.retired));
+        lines.for_each(|line| line.cut.cancel());
+    }
+
+    pub fn review(&mut self, has_standing: impl Fn(&PeerKey) -> bool) {
+        let lapsing =
+            self.book.keys().copied().filter(|key| *key != self.own && !has_standing(key)).collect();
+        let earlier = std::mem::replace(&mut self.lapsing, lapsing);
+        for key in earlier {
+            if let Some(address) = self.book.get(&key).cloned().filter(|_| self.lapsing.contains(&key)) {
+                self.forget(&key);
+                self.brokers.remove(&key);
+                self.owners.remove(&Err(key));
+                self.introduce(Contact { key, address });
+            }
         }
     }
 

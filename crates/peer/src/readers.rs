@@ -138,6 +138,10 @@ impl Readers {
         let period =
             |tip: &CertifiedHeader, pool: &Pool| (tip.height.0 / EnrolmentClaim::LIFE_BLOCKS, pool.epoch());
         let is_due = old != new || period(&state.tip, &state.pool) != period(tip, pool);
+        // The next pool's members are learnt an epoch ahead, so the two reviews that a key must fail never take one.
+        if let Some(registry) = registry.as_ref().filter(|_| state.pool.epoch() != pool.epoch()) {
+            links.review(|key| pool.find(key).is_some() || registry.find(key).is_some());
+        }
         (state.tip, state.pool, state.registry) = (tip.clone(), pool.clone(), registry.clone());
         state.is_outsider = pool.find(&links.key()).is_none();
         state.remember(tip);
@@ -265,6 +269,29 @@ mod tests {
         assert_eq!(access_at("b0.0", None), behind);
         assert_eq!(access_at("b0.0", Some(log.tip.registry.clone())), unenrolled);
         assert_eq!(access_at("an outsider", None), unenrolled);
+    }
+
+    #[tokio::test]
+    async fn a_member_takes_a_key_that_is_neither_enrolled_nor_seated_for_a_strangers_after_two_epochs() {
+        let mut log = Log::default();
+        log.idle(32);
+        let store = store::Store::open(Arc::new(store::Simulated::default()), log.genesis.id()).unwrap().0;
+        let (tip, stored) =
+            (CertifiedHeader::genesis(&log.genesis), Stored::new(&log.genesis, store.block_store()));
+        let readers = Readers::new(stored, tip.clone(), log.pool(1).clone(), false);
+        let links =
+            Links::start(links::Config::new(secret("b0.0"), log.genesis.id()), |_| std::future::ready(()));
+        let keys =
+            ["b1.0", "revoked", "revoked, and still asked for pieces"].map(|name| secret(name).peer_key());
+        // Nothing is sent, so nothing is dialled.
+        let learn = |key| links.learn(proofs::Contact { key, address: "revoked.invalid:1".parse().unwrap() });
+        keys.into_iter().for_each(learn);
+        let known_in = |epoch| {
+            learn(keys[2]);
+            readers.follow(&links, &tip, log.pool(epoch), &Some(log.tip.registry.clone()));
+            keys.map(|key| links.knows(&key))
+        };
+        assert_eq!([2, 2, 3].map(known_in), [[true; 3], [true; 3], [true, false, true]]);
     }
 
     #[test]
