@@ -185,6 +185,15 @@ pub fn draft(
     for key in survivors.iter().filter(|key| genesis.registry().find(key).is_none()) {
         say!("Peer {key} {LEFT_OUT}. It must `accept` too, and run until it stops by itself.");
     }
+    if accepted
+        .iter()
+        .any(|(kind, _)| [LossKind::Unseen, LossKind::Unproved, LossKind::Notarized].contains(kind))
+    {
+        say!(
+            "Any `revoke` or `rekey` that ended after height {kept} is undone, and must be run again. `sign` refuses a draft \
+             that enrols a peer which its root key has noted as stolen."
+        );
+    }
     for (kind, reason) in accepted {
         say!("Accepted as {}: {reason}", if kind == LossKind::Unproved { "unproved" } else { "lost" });
     }

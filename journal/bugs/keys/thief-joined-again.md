@@ -33,6 +33,6 @@ An attempt to break this found two faults. The doubt outlived a new root key, wh
 A third came from an existing test: `enrol --replacing` read the row after its order, which may have replaced the row's last keeper.
 
 **What is left.** A sibling that runs 0.2.0 ignores the row. `revoke` deletes the file `inviting` in its own folder, which stops that one, and says that it cannot reach the others.
-Under any version, a peer that the thief enrolled *before* the revocation looks like any other laptop of the roll-out. `revoke` says to look for strangers.
+Under any version, a peer that the thief enrolled *before* the revocation looks like any other laptop of the roll-out. [A later fix](revoked-keys-came-back.md) holds the new sealing key back from it.
 
 **Tests.** `invitations` on real peers, and `once_a_broker_has_a_list_only_the_invitations_on_it_work` and `a_theft_cancels_every_invitation_unless_the_revocation_is_refused` in the ledger.

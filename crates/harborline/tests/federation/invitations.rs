@@ -6,18 +6,18 @@ use crate::harness::{Federation, Running, eventually, has};
 
 const DAY: &str = "2100-01-04";
 
-fn with_a_facility(flags: &str) -> Federation {
+pub fn with_a_facility(flags: &str) -> Federation {
     let federation = Federation::start(&format!("--peers 1 --shards 1 --epoch-blocks 8 {flags}"));
     federation.out("facility put F --time-zone UTC --doors 1,2 --hours mon=06:00-18:00");
     federation
 }
 
 impl Federation {
-    fn book_sealed(&self, load: &str) {
+    pub fn book_sealed(&self, load: &str) {
         self.out(&format!("appointment book F {DAY}T08:00:00Z --minutes 30 --load {load}"));
     }
 
-    fn laptop(&self, code: &str, name: &str) -> Running {
+    pub fn laptop(&self, code: &str, name: &str) -> Running {
         self.serving(&format!("join {code} --dir {name} --name {name}"))
     }
 
@@ -30,7 +30,7 @@ impl Federation {
         self.out("invitations list --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    fn reads(&self, laptop: &str, load: &str) -> bool {
+    pub fn reads(&self, laptop: &str, load: &str) -> bool {
         self.run(&format!("appointment list {DAY} --dir {laptop}")).out.contains(load)
     }
 }

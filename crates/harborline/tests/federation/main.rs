@@ -45,6 +45,7 @@ mod salvaging;
 mod secrets;
 mod sheets;
 mod staleness;
+mod stolen_keys;
 mod successors;
 mod torture;
 mod typed;

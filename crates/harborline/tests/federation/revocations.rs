@@ -26,7 +26,7 @@ fn a_former_writer_that_returns_as_a_kiosk_gets_no_new_sealing_key_until_it_is_n
     let contact = fs::read_to_string(federation.path("contacts")).unwrap();
     let card =
         federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir ann --name ann"));
-    for words in [&format!("enrol {card}"), "retire ann", &format!("enrol {card} --read-only")] {
+    for words in [&format!("enrol {card}"), "retire ann", &format!("enrol {card} --read-only --reinstate")] {
         federation.out(words);
     }
     let key = home::Home::at(federation.path("ann")).secrets().unwrap().key();

@@ -1,9 +1,52 @@
-//! The peers that get no sealing key until `grant` names them. [`super::invitations`] says when a peer is in doubt.
+//! The peers that get no sealing key until `grant` names them. [`super::invitations`] and [`super::thefts`] say when a
+//! peer is in doubt.
 
 use anyhow::Result;
 use client::Client;
 use proofs::registry::Registry;
-use proofs::{BrokerId, Hash, Height, Key, PeerId, Value};
+use proofs::{BrokerId, Hash, Height, Key, PeerId, PeerKey, Value};
+use serde::{Deserialize, Serialize};
+
+const ROWS_AT_ONCE: usize = 128;
+
+/// What the root key has written of one key. No flagged key is handed a sealing key by a sibling.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Flag {
+    /// A thief may have enrolled it.
+    Suspect,
+    /// It was stolen, and was still enrolled when that was written.
+    Stolen,
+    /// It was stolen and revoked, and every key that its thief may have enrolled is flagged.
+    Revoked,
+}
+
+impl Flag {
+    /// Whether it holds even against a `grant` that has named the peer.
+    pub fn is_stolen(self) -> bool {
+        self != Self::Suspect
+    }
+
+    pub fn place(broker: &str, key: PeerKey) -> Result<Key> {
+        Ok(Key::new(&format!("@{broker}/.keys/doubted/{key}"))?)
+    }
+
+    pub fn to_row(self, broker: &str, key: PeerKey) -> Result<(Key, Value)> {
+        Ok((Self::place(broker, key)?, Value::new(serde_json::to_vec(&self)?)?))
+    }
+
+    /// The flag of each of `keys`, as of the client's newest block or later.
+    pub async fn read(client: &Client, broker: &str, keys: &[PeerKey]) -> Result<Vec<Option<Self>>> {
+        let mut flags = Vec::new();
+        for keys in keys.chunks(ROWS_AT_ONCE) {
+            let places = keys.iter().map(|key| Self::place(broker, *key)).collect::<Result<Vec<_>>>()?;
+            for row in client.get(&places, client.tip().height).await?.rows {
+                flags.push(row.value().map(|value| serde_json::from_slice(value.as_bytes())).transpose()?);
+            }
+        }
+        Ok(flags)
+    }
+}
 
 /// The peers that may have joined by a stolen invitation which the log could not cancel.
 #[derive(Clone, PartialEq, Eq)]

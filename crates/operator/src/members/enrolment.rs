@@ -31,6 +31,15 @@ impl Enrolment {
         codec::decode::<Self>(&bytes).ok().filter(|stored| stored.of == of)
     }
 
+    /// Whether the key in `home` is known to have been enrolled at some time.
+    pub(super) fn has_begun(home: &Home) -> Result<bool> {
+        let (genesis, key) = (home::read_front(home.dir())?, home.secrets()?.key());
+        // A record from before a recovery counts too.
+        let stored =
+            home::read(&home.dir().join(Self::FILE)).ok().and_then(|it| codec::decode::<Self>(&it).ok());
+        Ok(stored.is_some_and(|it| it.of.1 == key) || genesis.pool().find(&key).is_some())
+    }
+
     pub(crate) fn store(self, home: &Home) -> Result<()> {
         home::write_private(&home.dir().join(Self::FILE), &codec::encode(&self))
     }

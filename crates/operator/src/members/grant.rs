@@ -1,6 +1,6 @@
 //! The root key's grants of the broker's sealing keys to its peers.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use client::{Broker, Ending, Error};
 use freight::{Keyring, SealingKey, Secret};
 use proofs::registry::{BrokerOp, Card, Refusal, Topic};
@@ -8,7 +8,6 @@ use proofs::transaction::{Read, TRANSACTION_BYTES_MAX, WRITES_MAX};
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
 
-use super::doubt::Doubt;
 use super::root::Root;
 use crate::Unfinished;
 
@@ -26,9 +25,6 @@ impl Root {
         let (ordered, root) = (OnceCell::new(), self.client.broker(self.keys.root()));
         let work = async |writer: &Broker| {
             let enrolled = async |name: &str| {
-                // The order may replace the last keeper of this row.
-                let account = self.client.known_registry(Topic::Account(self.broker)).await?;
-                let doubt = Doubt::read(writer.client(), &account, self.broker).await?;
                 if let Some(order) = &order {
                     // It is given only once, or a refusal could hide that an undecided one was saved.
                     ordered.get_or_init(|| root.order(self.broker, order.clone())).await.clone()?;
@@ -36,10 +32,7 @@ impl Root {
                 // The log keeps a grant for good, so only a key that is enrolled gets one.
                 let own = self.client.registry(Topic::Broker(self.broker)).await?;
                 let (id, _) = own.find(&key).context("that peer has been revoked")?;
-                if doubt.covers(id) {
-                    self.mark_reader(writer, name, id).await?;
-                }
-                Ok(vec![key])
+                self.mark_readers(writer, name, &[id]).await.map(|()| vec![key])
             };
             self.grant_to(writer, enrolled).await.map(drop)
         };
@@ -54,26 +47,30 @@ impl Root {
         }
     }
 
-    /// Grants the keyring to `peer`, which may be a kiosk, or else to every peer that is to read loads. Returns the keys
-    /// that it was granted to.
-    pub async fn grant(&self, peer: Option<PeerId>) -> Result<Vec<PeerKey>> {
+    /// Grants the keyring to the `named` peers, which may be kiosks, or with none to every peer that is to read loads.
+    /// Returns the keys that it was granted to.
+    pub async fn grant(&self, named: &[(PeerId, PeerKey)]) -> Result<Vec<PeerKey>> {
         let work = async |writer: &Broker| {
             let readers = async |name: &str| {
-                let Some(id) = peer else { return self.readers(writer, name).await };
-                let registry = self.client.registry(Topic::Broker(self.broker)).await?;
-                let peer = registry.peer(id).context("nothing changed: that peer has been revoked")?;
-                if !peer.may_write || Doubt::read(writer.client(), &registry, self.broker).await?.covers(id) {
-                    self.mark_reader(writer, name, id).await?;
+                if named.is_empty() {
+                    return self.readers(writer, name).await;
                 }
-                Ok(vec![peer.key])
+                let registry = self.client.registry(Topic::Broker(self.broker)).await?;
+                let is_enrolled =
+                    |(id, key): &(PeerId, PeerKey)| registry.peer(*id).is_some_and(|it| it.key == *key);
+                ensure!(named.iter().all(is_enrolled), "nothing changed: that peer has been revoked");
+                let (ids, keys): (Vec<_>, _) = named.iter().copied().unzip();
+                self.mark_readers(writer, name, &ids).await.map(|()| keys)
             };
             self.grant_to(writer, readers).await
         };
         self.as_writer(work).await
     }
 
-    async fn mark_reader(&self, writer: &Broker, name: &str, peer: PeerId) -> Result<()> {
-        write(writer, &[(self.reader_mark(name, peer)?, Value::new("true")?)]).await
+    /// A peer that has been named once is in no doubt after a later theft either.
+    async fn mark_readers(&self, writer: &Broker, name: &str, peers: &[PeerId]) -> Result<()> {
+        let mark = |peer: &PeerId| Ok((self.reader_mark(name, *peer)?, Value::new("true")?));
+        write(writer, &peers.iter().map(mark).collect::<Result<Vec<_>>>()?).await
     }
 
     /// Grants the keyring to the keys that `choose` finds in a fresh registry, given the broker's name.

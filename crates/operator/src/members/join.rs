@@ -13,7 +13,7 @@ use client::Client;
 use home::{Home, Secrets, Settings};
 use links::{Channel, Event};
 use proofs::bls::VotingSecret;
-use proofs::registry::{Bundle, Card, Name, Voter};
+use proofs::registry::{Bundle, Card, Name, Peer, Topic, Voter};
 use proofs::{
     Address, BlockId, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec,
 };
@@ -21,6 +21,7 @@ use protocol::archive::View;
 use protocol::wire::{Advance, Answer, AskId, Message, Query, archive};
 
 use super::code::{self, Code};
+use super::enrolment::Enrolment;
 use crate::Unfinished;
 
 /// How long a contact gets to send what a code lacks.
@@ -29,6 +30,9 @@ const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
 const ARCHIVISTS_ASKED_MAX: usize = 8;
 /// A seat at the peak keeps two cores busy, and each more that a peer may use costs it three threads' memory.
 const THREADS_MAX: NonZero<usize> = NonZero::new(8).unwrap();
+
+/// A folder has this file from when `join` makes its keys until those are enrolled. No backup has it.
+const JOINING_FILE: &str = "joining";
 
 pub const NOT_RUNNING: Unfinished = Unfinished("it is enrolled, but its peer is not running");
 
@@ -67,6 +71,10 @@ pub struct Apply {
     /// Make the card of a peer that never votes, as one that replaces a kiosk must be
     #[arg(long)]
     kiosk: bool,
+    /// Print the card of the peer in --dir, though it has been revoked or retired. Whoever has a copy of that folder is
+    /// enrolled with it
+    #[arg(long)]
+    reinstate: bool,
     #[command(flatten)]
     new: Newcomer,
 }
@@ -209,6 +217,18 @@ pub async fn apply(mut args: Apply) -> Result<()> {
     if !home.exists() {
         create(&home, &genesis, &settings, None)?;
     }
+    if !args.reinstate && Enrolment::has_begun(&home)? {
+        ensure!(
+            enrolled_as(&home, &client).await?.is_some(),
+            "{}. Only if no one else ever had this folder, give --reinstate",
+            used_keys(&home)
+        );
+    }
+    ensure!(
+        !args.kiosk || home.secrets()?.sealing.is_none(),
+        "nothing changed: {} has its broker's sealing key, which a kiosk must not. Choose another --dir",
+        home.dir().display()
+    );
     if args.trust_contact {
         ensure!(
             home::read_front(home.dir())?.id() == genesis.id(),
@@ -290,13 +310,19 @@ async fn fetch_archived(genesis: &Genesis, block: BlockId, guide: &Contact) -> O
     .await
 }
 
-/// Leaves `home` ready to run, with `settings` unless it has its own already.
+/// Leaves `home` ready to run, with `settings` unless it has its own already. It enrols only keys that it has made itself,
+/// and only once, since a thief may have any other.
 pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Client> {
+    let (terms, joining) = (code.invitation.terms, home.dir().join(JOINING_FILE));
     if !home.exists() {
         let genesis = fetch_genesis(code.federation, &code.contacts).await?;
         let mut pin = None;
         if code.pin.height > genesis.federation().settings.origin {
             pin = Some(fetch_pin(code, &genesis).await?);
+        }
+        if !home.dir().join("secrets.toml").try_exists()? {
+            home::make_private(home.dir())?;
+            home::write_private(&joining, &[])?;
         }
         create(home, &genesis, settings, pin)?;
     }
@@ -306,9 +332,39 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Cli
         "{} is a peer of another federation: choose another --dir",
         home.dir().display()
     );
-    let card = card(home, code.invitation.terms.may_vote)?;
-    client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?;
+    ensure!(
+        home.settings()?.broker == terms.broker.0,
+        "nothing changed: {} is a peer of another broker. Choose another --dir",
+        home.dir().display()
+    );
+    if joining.try_exists()? && !Enrolment::has_begun(home)? {
+        let card = card(home, terms.may_vote)?;
+        client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?;
+    } else {
+        let own = enrolled_as(home, &client).await?.with_context(|| used_keys(home))?;
+        ensure!(
+            own.may_write == terms.may_write,
+            "nothing changed: {} is enrolled already, with other rights than that code gives. Choose another --dir",
+            home.dir().display()
+        );
+    }
+    _ = std::fs::remove_file(joining);
     Ok(client)
+}
+
+/// The peer in `home`, if a fresh registry has it.
+async fn enrolled_as(home: &Home, client: &Client) -> Result<Option<Peer>> {
+    let broker = BrokerId(home.settings()?.broker);
+    let own = client.registry(Topic::Broker(broker)).await?;
+    Ok(own.find(&home.secrets()?.key()).map(|(_, peer)| peer.clone()).filter(|peer| peer.broker == broker))
+}
+
+fn used_keys(home: &Home) -> String {
+    format!(
+        "nothing changed: {} has the keys of a peer that is not enrolled, and may have been revoked or retired. Whoever \
+         has a copy of them would be enrolled too. Give a new folder as --dir",
+        home.dir().display()
+    )
 }
 
 async fn get_sealing_key(code: &Code, home: &Home, client: &Client) -> Result<()> {

@@ -12,6 +12,7 @@ pub mod handover;
 pub mod invitations;
 pub mod join;
 pub mod names;
+mod notes;
 mod passphrase;
 pub mod quorum;
 mod relays;
@@ -20,6 +21,7 @@ pub mod retire;
 pub mod root;
 pub mod sibling;
 pub mod successors;
+pub mod thefts;
 
 use std::time::Duration;
 

@@ -12,7 +12,7 @@ use freight::{Keyring, SealingKey};
 use proofs::registry::{BrokerOp, NewRoot, Topic};
 use proofs::{Hash, Height, Key, PeerId, PeerKey, Value};
 
-use super::doubt::Doubt;
+use super::doubt::{Doubt, Flag};
 use super::grant::{GRANTS_AT_ONCE, RESTARTS_MAX, write};
 use super::root::{Keys, NO_ROOT, Root};
 use crate::Unfinished;
@@ -152,22 +152,25 @@ impl Root {
             && grant_to_readers().await?)
     }
 
-    /// The peers that are to read loads, by a fresh registry: all that may write and are not in [`Doubt`], and any other
-    /// that `grant` has named.
+    /// The peers that are to read loads, by a fresh registry: all that may write and are neither in [`Doubt`] nor flagged,
+    /// and any other that `grant` has named and that is not stolen.
     pub(super) async fn readers(&self, reader: &Broker, name: &str) -> Result<Vec<PeerKey>> {
         let registry = reader.client().registry(Topic::Broker(self.broker)).await?;
         let doubt = Doubt::read(reader.client(), &registry, self.broker).await?;
-        let (mut readers, others): (Vec<_>, Vec<_>) = registry
-            .peers_of(self.broker)
-            .partition(|(id, entry)| entry.peer.may_write && !doubt.covers(*id));
-        let marks = others.iter().map(|(id, _)| self.reader_mark(name, *id)).collect::<Result<Vec<_>>>()?;
+        let keys = Vec::from_iter(registry.peers_of(self.broker).map(|(_, entry)| entry.peer.key));
+        let peers = registry.peers_of(self.broker).zip(Flag::read(reader.client(), name, &keys).await?);
+        let (mut readers, others): (Vec<_>, Vec<_>) = peers
+            .filter(|(_, flag)| !flag.is_some_and(Flag::is_stolen))
+            .partition(|((id, entry), flag)| entry.peer.may_write && flag.is_none() && !doubt.covers(*id));
+        let marks =
+            others.iter().map(|((id, _), _)| self.reader_mark(name, *id)).collect::<Result<Vec<_>>>()?;
         let marks = are_written(reader, &marks).await?;
         readers
             .extend(others.into_iter().zip(marks).filter_map(|(other, is_named)| is_named.then_some(other)));
-        Ok(readers.iter().map(|(_, entry)| entry.peer.key).collect())
+        Ok(readers.iter().map(|((_, entry), _)| entry.peer.key).collect())
     }
 
-    /// The row that says that `grant` has named a peer. A grant itself does not show that, since it outlives its key's
+    /// The row that says that `grant` or `enrol` has named a peer. A grant itself does not show that, since it outlives its key's
     /// enrolment. A peer's number is never used again in one log.
     pub(super) fn reader_mark(&self, name: &str, peer: PeerId) -> Result<Key> {
         let log = self.client.genesis().id_at(Height(0));
@@ -175,7 +178,7 @@ impl Root {
     }
 }
 
-async fn are_written(reader: &Broker, places: &[Key]) -> Result<Vec<bool>> {
+pub(super) async fn are_written(reader: &Broker, places: &[Key]) -> Result<Vec<bool>> {
     let (client, mut found) = (reader.client(), Vec::new());
     for places in places.chunks(GRANTS_AT_ONCE) {
         found.extend(

@@ -59,10 +59,13 @@ pub(super) async fn count_stranded(
 }
 
 impl Root {
-    /// Revokes `peer` by `order`, if it can be spared. The log checks its seats again, since other brokers may be leaving too.
-    pub async fn retire(&self, peer: PeerId, order: fn(PeerId) -> BrokerOp) -> Result<Height> {
+    pub async fn check_can_spare(&self, peer: PeerId) -> Result<()> {
         self.check_rows_outlive(peer).await?;
-        self.check_log_outlives(SeatChange::Unseat(peer)).await?;
+        self.check_log_outlives(SeatChange::Unseat(peer)).await
+    }
+
+    /// Revokes `peer` by `order`. Unless that is forced, the log checks its seats again, since other brokers may be leaving too.
+    pub async fn remove(&self, peer: PeerId, order: fn(PeerId) -> BrokerOp) -> Result<Height> {
         match self.client.broker(self.keys.root()).revoke(self.broker, peer, order).await {
             Err(Error::Refused(why @ Refusal::LastVoter)) => bail!(
                 "nothing changed: {why}, until the federation is recovered. Invite its successor first, or go ahead \

@@ -2,7 +2,7 @@
 //!
 //! The newcomer asks in a row of the broker's namespace, and the sibling answers in that row, sealed to the newcomer's
 //! own key. Neither trusts the row. The sibling answers only a key that a fresh registry shows to be enrolled with the
-//! right to write, and that is not in [`Doubt`]. The newcomer takes only the key that the root key has announced. The root
+//! right to write, and that is neither in [`Doubt`] nor flagged. The newcomer takes only the key that the root key has announced. The root
 //! key's grant to that key holds the earlier ones.
 
 use std::convert::Infallible;
@@ -18,7 +18,7 @@ use proofs::registry::Topic;
 use proofs::{BrokerId, Folder, Key, SecretKey, Time, Value, codec};
 use tokio::time::sleep;
 
-use super::doubt::Doubt;
+use super::doubt::{Doubt, Flag};
 
 /// What a row holds until it is answered.
 const WANTED: &[u8] = b"wanted";
@@ -54,7 +54,7 @@ pub fn expect_newcomer(home: &Home, until: Time) -> Result<()> {
     home::write_private(&note(home), &codec::encode(&until))
 }
 
-/// Undoes [`expect_newcomer`]. This also stops a peer of release 0.2.0, which knows of no [`Doubt`].
+/// Undoes [`expect_newcomer`]. This also stops a peer of an earlier release, which knows of no [`Doubt`] or [`Flag`].
 pub fn expect_no_one(home: &Home) -> Result<()> {
     home::remove_if_present(&note(home))
 }
@@ -100,15 +100,17 @@ async fn answer_all(home: &Home, config: client::Config) -> Result<Infallible> {
             // The key is read first. So a peer that is revoked after this proof gets a key that `revoke` replaces.
             let registry = client.registry(Topic::Broker(broker)).await?;
             let doubt = Doubt::read(&client, &registry, broker).await?;
-            let answer = |place: Key| {
-                let is_entitled = |key: &_| {
-                    registry.writer(key).is_some_and(|it| it.broker == broker && !doubt.covers(it.peer))
-                };
-                let newcomer = parse_recipient(place.name()).filter(is_entitled)?;
-                let wrapped = key.as_ref()?.wrap(&place, newcomer).ok()?;
+            let is_entitled = |key: &_| {
+                registry.writer(key).is_some_and(|it| it.broker == broker && !doubt.covers(it.peer))
+            };
+            let entitled = |place: Key| Some((parse_recipient(place.name()).filter(is_entitled)?, place));
+            let (newcomers, places): (Vec<_>, Vec<_>) = asked.into_iter().filter_map(entitled).unzip();
+            let flags = Flag::read(&client, &name, &newcomers).await?;
+            let answer = |((newcomer, place), flag): (_, Option<Flag>)| {
+                let wrapped = key.as_ref().filter(|_| flag.is_none())?.wrap(&place, newcomer).ok()?;
                 Some((place, wrapped))
             };
-            let answers = Vec::from_iter(asked.into_iter().filter_map(answer));
+            let answers = Vec::from_iter(newcomers.into_iter().zip(places).zip(flags).filter_map(answer));
             let sent = join_all(answers.chunks(ANSWERS_MAX).map(|some| replace_requests(&own, some))).await;
             sent.into_iter().collect::<Result<()>>()?;
         }

@@ -4,37 +4,13 @@
 //! close promises a restore, so it is the rival of a recovery that opens the log again. What a key has signed is noted
 //! in a file beside the key, before the signature leaves.
 
-use std::path::PathBuf;
-
 use anyhow::{Result, ensure};
 use proofs::{FederationId, Genesis};
-use serde::{Deserialize, Serialize};
 
+use super::notes::{Act, Signed, add, owner};
 use super::root::{Keys, Signer};
 
-#[derive(Default, Serialize, Deserialize)]
-struct Record {
-    #[serde(default)]
-    signed: Vec<Signed>,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Signed {
-    /// The public root key. A test federation's file has many, and a file's name may be used again.
-    root: String,
-    federation: String,
-    act: Act,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Act {
-    /// The federation's genesis, which recovers or restores a log.
-    Succession {
-        generation: u64,
-    },
-    Close,
-}
+const RISK: &str = "signing a second successor of the same log";
 
 impl Signed {
     fn is_rival_of(&self, genesis: &Genesis) -> bool {
@@ -76,7 +52,8 @@ impl Signer {
         if generation == 0 {
             return Ok(());
         }
-        let (new, mut record) = (signed(keys, genesis.id(), Act::Succession { generation }), self.record()?);
+        let new = signed(keys, genesis.id(), Act::Succession { generation });
+        self.change_notes(RISK, |record| {
         // A rival may itself have been succeeded, and the log that runs is the one to name.
         let is_new = !record.signed.contains(&new);
         let is_later =
@@ -94,49 +71,20 @@ impl Signer {
             Vec::from_iter(standing.iter().map(Signed::in_words)).join(", and "),
             Vec::from_iter(standing.iter().map(|old| &*old.federation)).join(",")
         );
-        self.add(record, new);
+        add(&mut record.signed, new);
         Ok(())
+        })
     }
 
     /// Notes that `keys` approve the closing of `federation`.
     pub fn note_close(&self, keys: Keys, federation: FederationId) -> Result<()> {
-        self.record().map(|record| self.add(record, signed(keys, federation, Act::Close)))
-    }
-
-    /// Gives the root key in `file`, which is about to replace `old`, all that is noted of that one. The notes go beside
-    /// both files, since the new key may be moved to the old one's place.
-    pub fn hand_on_notes(&self, old: Keys, file: &std::path::Path, new: Keys) -> Result<()> {
-        let [old, new] = [old, new].map(|keys| keys.root().peer_key().to_string());
-        let heir = self.with_root(file);
-        for note in self.record()?.signed.into_iter().filter(|note| note.root == old) {
-            for place in [self, &heir] {
-                place.add(place.record()?, Signed { root: new.clone(), ..note.clone() });
-            }
-        }
-        Ok(())
-    }
-
-    fn record_path(&self) -> PathBuf {
-        let file = self.file();
-        file.canonicalize().unwrap_or(file).with_added_extension("signed")
-    }
-
-    fn record(&self) -> Result<Record> {
-        Ok(home::read_optional_toml(&self.record_path())?.unwrap_or_default())
-    }
-
-    /// A key on a read-only disk, or from a pipe, must still be able to recover its federation.
-    fn add(&self, mut record: Record, new: Signed) {
-        record.signed.retain(|old| *old != new);
-        record.signed.push(new);
-        if let Err(why) = home::write_toml(&self.record_path(), &record) {
-            warn!(
-                "Warning: {why:#}. So nothing will keep this key from signing a second successor of the same log"
-            );
-        }
+        self.change_notes(RISK, |notes| {
+            add(&mut notes.signed, signed(keys, federation, Act::Close));
+            Ok(())
+        })
     }
 }
 
 fn signed(keys: Keys, federation: FederationId, act: Act) -> Signed {
-    Signed { root: keys.root().peer_key().to_string(), federation: federation.to_string(), act }
+    Signed { root: owner(keys), federation: federation.to_string(), act }
 }

@@ -56,7 +56,7 @@ pub async fn add(args: &Add) -> Result<()> {
     // The peer starts with its root key's own sealing key, which `revoke` may have replaced.
     let root = grower.root(peer.home().settings()?.broker)?;
     if freight::SealingKey::announced(&root.client, root.broker).await? != root.keys.sealing().public() {
-        root.grant(None).await?;
+        root.grant(&[]).await?;
     }
     say!("{} of {} is serving, at {}", peer.name, peer.broker, peer.http);
     Ok(())

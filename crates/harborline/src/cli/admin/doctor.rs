@@ -54,8 +54,7 @@ pub async fn run(home: &Home, json: bool) -> ExitCode {
         }
         found.extend(stalled_webhooks(home).await.into_iter().map(|why| ("webhook", Err(anyhow!(why)))));
         if matches!(lacks_key, Ok(Ok(true))) {
-            let advice =
-                "it lacks its broker's present sealing key, so it cannot open loads: run `harborline grant`";
+            let advice = "it lacks its broker's present sealing key, so it cannot open loads: run `harborline grant` with its name";
             found.push(("keys", Err(anyhow!(advice))));
         }
     }
@@ -97,7 +96,9 @@ fn disk(home: &Home) -> Result<String> {
 }
 
 async fn peer(home: &Home) -> Result<String> {
-    let revoked = format!("{REVOKED}, so it can neither read nor book. Ask your broker for an invitation");
+    let revoked = format!(
+        "{REVOKED}, so it can neither read nor book. Ask your broker for an invitation, and run `harborline join` with a new folder as --dir"
+    );
     ensure!(!operator::members::erase::is_proved_revoked(home).await, revoked);
     let start = format!("it is not running: start it with `harborline peer --dir {}`", home.dir().display());
     let (pid, gateway) = (home::lock_holder(home.dir()).context(start)?, Remote::to(home)?);

@@ -39,6 +39,9 @@ pub enum Command {
         /// Sign though your key has signed another future for the same log, which a run without this flag names
         #[arg(long, value_name = "FEDERATIONS", value_delimiter = ',')]
         give_up: Vec<String>,
+        /// Sign though it enrols these keys, which you have revoked as stolen. A run without this flag names them
+        #[arg(long, value_name = "KEYS", value_delimiter = ',')]
+        reinstate: Vec<String>,
         #[command(flatten)]
         naming: naming::Naming,
         /// Believe a proof of naming that rests on a checkpoint. One machine each of brokers with over half of the stake
@@ -81,7 +84,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Card(args) => card::make(&args)?,
         Command::Found(args) => card::found(&args)?,
         Command::Inspect { genesis } => say!("{}", describe(&read(&genesis)?)),
-        Command::Sign { genesis: path, give_up, naming, trust_witnesses, signer } => {
+        Command::Sign { genesis: path, give_up, reinstate, naming, trust_witnesses, signer } => {
             let mut genesis = read(&path)?;
             let keys = signer.keys(genesis.registry())?;
             let id = genesis
@@ -96,6 +99,7 @@ pub fn run(command: Command) -> Result<()> {
                  `harborline found` with your own copy of the card"
             );
             naming.check(&genesis, trust_witnesses)?;
+            signer.check_enrols_no_thief((id, keys), &genesis, &reinstate)?;
             signer.note_genesis(keys, &genesis, &give_up)?;
             genesis.date_signature(home::now());
             home::write_private(&path, &genesis.to_file())?;

@@ -12,6 +12,7 @@ mod proposals;
 pub mod resolve;
 mod standby;
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -22,9 +23,10 @@ use operator::members::code::Rights;
 use operator::members::invitations::ShutOut;
 use operator::members::names::no_peer_named;
 use operator::members::root::{Root, Signer};
-use operator::members::{code, join, retire, root, sibling};
+use operator::members::thefts::Theft;
+use operator::members::{code, join, retire, root, sibling, thefts};
 use proofs::registry::{Applicant, BrokerOp, Card, Peer, Refusal, Rollout, SeatChange, Topic};
-use proofs::{PeerId, Protocol, Rule};
+use proofs::{PeerId, PeerKey, Protocol, Rule};
 
 use self::pending::PendingRevocation;
 
@@ -104,21 +106,27 @@ pub enum Command {
         /// The peer stays on, and shares your broker's seats, as with `invite --voter`
         #[arg(long, conflicts_with = "replacing")]
         voter: bool,
+        /// Enrol the card's key though it has been revoked or retired. Whoever has a copy of its folder is enrolled with it
+        #[arg(long)]
+        reinstate: bool,
         #[command(flatten)]
         signer: Signer,
     },
-    /// Give the keys for sealed loads to each of your peers that may write, or to one peer, which may be a kiosk
+    /// Give the keys for sealed loads to each of your peers that may write, or to the peers that you name, which may be kiosks
     #[command(
         after_help = "Examples:\n  harborline grant --root acme.root\n  harborline grant gate-kiosk --root acme.root"
     )]
     Grant {
-        /// Its name or its number
-        peer: Option<String>,
+        /// Their names or their numbers
+        peers: Vec<String>,
+        /// Grant them though you have given an order to revoke them as stolen
+        #[arg(long, requires = "peers")]
+        reinstate: bool,
         #[command(flatten)]
         signer: Signer,
     },
     /// Take away a lost or stolen peer's rights from the next block on, cancel your open invitations, and replace the key
-    /// that loads are sealed to
+    /// that loads are sealed to. Peers that joined by a code after that one get the new key only once `grant` has named them
     #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
     Revoke(Removal),
     /// Take away the rights of a peer that is still in your hands, and replace no key
@@ -247,7 +255,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Invitations(command) => invitations::run(command).await?,
         Command::Join(args) => join::run(args).await?,
         Command::Apply(args) => join::apply(args).await?,
-        Command::Enrol { card, replacing, force, retire, read_only, voter, signer } => {
+        Command::Enrol { card, replacing, force, retire, read_only, voter, reinstate, signer } => {
             let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
             let (name, key) = (card.name.clone(), card.key);
             let read_only = read_only || replacing.is_none() && card.voter.is_none();
@@ -264,7 +272,9 @@ pub async fn run(command: Command) -> Result<()> {
             let replaces_no_key = replacing.is_some() && own.find(&key).is_some();
             let mut may_write = own.find(&key).map_or(!read_only, |(_, peer)| peer.may_write);
             let reseals = replacing.is_some() && !retire;
+            signer.clear_keys(&root, &[key], reinstate).await?;
             let has_the_key = |id: &PeerId| own.peer(*id).is_some_and(|peer| peer.key == key);
+            let mut theft = None;
             let order = match replacing {
                 // A run that was cut short has given that peer the card's name and key.
                 Some(old) if is_enrolled && root.peers_named(&old, &own).iter().all(has_the_key) => None,
@@ -287,6 +297,8 @@ pub async fn run(command: Command) -> Result<()> {
                     if reseals && root.lists_invitations() {
                         root.order(BrokerOp::CancelInvitations(None)).await?;
                     }
+                    let stolen = own.peer(id).filter(|old| reseals && old.key != key);
+                    theft = stolen.map(|old| root.theft_of(id, old.key));
                     may_write = own.peer(id).is_some_and(|peer| peer.may_write);
                     Some(BrokerOp::Rotate(id, card))
                 }
@@ -300,11 +312,14 @@ pub async fn run(command: Command) -> Result<()> {
                 None => Some(BrokerOp::Enrol { card, may_write: !read_only }),
             };
             let is_closed = own.closed_at().is_some();
-            let height = match order {
-                order if may_write && !is_closed => root.enrol(key, order).await?,
-                Some(order) => Some(root.order(order).await?),
-                None => None,
+            let enrol = async {
+                match order {
+                    order if may_write && !is_closed => root.enrol(key, order).await,
+                    Some(order) => root.order(order).await.map(Some),
+                    None => Ok(None),
+                }
             };
+            let height = signer.noting(theft.as_ref(), enrol).await?;
             match height {
                 Some(height) => say!("{name} is enrolled, at height {height}"),
                 None if may_write && !is_closed => {
@@ -318,43 +333,54 @@ pub async fn run(command: Command) -> Result<()> {
                     .context(Unfinished("it is enrolled, but may lack the sealing keys"))?;
             }
             if reseals {
-                shut_out(&root, &signer, Some(own.next_peer())).await?;
+                shut_out(&root, &signer, Some(own.next_peer()), theft.as_ref()).await?;
             } else if retire && !may_write {
                 // A kiosk keeps its number, and so its right to open loads, if it had that.
-                root.grant(None)
+                grant(&root, &signer, &[])
                     .await
                     .context(Unfinished("it is enrolled, but may lack its grant. Run `harborline grant`"))?;
             }
             ensure!(!replaces_no_key, NONE_REPLACED);
         }
-        Command::Grant { peer, signer } => {
-            let root = signer.open().await?;
-            let id = if let Some(name) = &peer { Some(root.peer(name).await?) } else { None };
-            let own = root.client.registry(Topic::Broker(root.broker)).await?;
-            if own.closed_at().is_some() {
-                let named = id.map(|id| own.peer(id).context("nothing changed: that peer has been revoked"));
-                return closed::hand_over_keys(&root, &signer, named.transpose()?.map(|peer| peer.key)).await;
+        Command::Grant { peers, reinstate, signer } => {
+            let (root, mut ids) = (signer.open().await?, BTreeSet::new());
+            for name in &peers {
+                ids.insert(root.peer(name).await?);
             }
-            let granted = root.grant(id).await?;
-            let writers = own.peers_of(root.broker).filter(|(_, entry)| entry.peer.may_write);
-            let left_out = writers.filter(|(_, entry)| id.is_none() && !granted.contains(&entry.peer.key));
-            let left_out =
-                Vec::from_iter(left_out.map(|(id, entry)| format!("{} (id:{id})", entry.peer.name)));
-            match left_out.is_empty() {
-                true => {
-                    say!("{} has the sealing keys", peer.as_deref().unwrap_or("every peer that may write"))
+            let own = root.client.registry(Topic::Broker(root.broker)).await?;
+            let with_key = |id| {
+                own.peer(id).map(|it| (id, it.key)).context("nothing changed: that peer has been revoked")
+            };
+            let named = ids.into_iter().map(with_key).collect::<Result<Vec<_>>>()?;
+            let keys = Vec::from_iter(named.iter().map(|(_, key)| *key));
+            if !keys.is_empty() {
+                signer.clear_keys(&root, &keys, reinstate).await?;
+            }
+            if own.closed_at().is_some() {
+                for key in keys.iter().copied().map(Some).chain(keys.is_empty().then_some(None)) {
+                    closed::hand_over_keys(&root, &signer, key).await?;
                 }
-                false => say!(
-                    "every peer that may write has the sealing keys, but for {}. Those may have joined by a stolen code \
-                     after a revocation: run `harborline grant NAME` for each that is yours, and revoke the others",
-                    left_out.join(", ")
+                return Ok(());
+            }
+            let granted = grant(&root, &signer, &named).await?;
+            let writers = own.peers_of(root.broker).filter(|(_, entry)| entry.peer.may_write);
+            let left_out =
+                Vec::from_iter(writers.filter(|(_, it)| !granted.contains(&it.peer.key)).map(|(id, _)| id));
+            match (&peers[..], &left_out[..]) {
+                ([], []) => say!("every peer that may write has the sealing keys"),
+                ([], _) => say!(
+                    "every peer that may write has the sealing keys, but for {}. A thief may have enrolled those: run \
+                     `harborline grant NAME` for each that is yours, and revoke the others",
+                    thefts::in_words(&own, &left_out)
                 ),
+                ([peer], _) => say!("{peer} has the sealing keys"),
+                _ => say!("{} have the sealing keys", peers.join(", ")),
             }
         }
         Command::Revoke(removal) => removal.revoke().await?,
         Command::Retire(removal) => {
             let root = removal.open().await?;
-            removal.order(&root, root.peer(&removal.peer).await?, false).await?;
+            removal.order(&root, root.peer(&removal.peer).await?, None).await?;
             check_none_is_named(&root, &removal.peer).await?;
         }
         Command::Voter { peer, standby, force, signer } => {
@@ -388,10 +414,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Rekey { file: None, fresh_proofs, signer, .. } => {
             let root = signer.open().await?;
             let Some(is_demanded) = fresh_proofs else {
-                say_resealed(reseal(&root, &signer, None).await?);
+                say_resealed(reseal(&root, &signer, None, None).await?);
                 return Ok(());
             };
             root.demand_fresh_proofs(is_demanded).await?;
+            signer.flag_thefts(&root, None).await?;
             root.replace_sealing_key().await?;
             say!("the sealing key is replaced");
         }
@@ -399,6 +426,7 @@ pub async fn run(command: Command) -> Result<()> {
             let keys = root::Keys::read(&file)?;
             let (root, old) = signer.open_or_as(Some(keys)).await?;
             signer.hand_on_notes(old, &file, keys)?;
+            signer.flag_thefts(&root, None).await?;
             say!("the keys are replaced, at height {}", root.rekey(old, keys, force).await?);
             warn!("Only the old root key opens the backups that you have. Make new ones, and destroy those");
         }
@@ -436,47 +464,47 @@ impl Removal {
     async fn revoke(&self) -> Result<()> {
         let (peer, root) = (&self.peer, self.open().await?);
         let pending = PendingRevocation::of(&self.signer.dir, &root, peer);
-        let next_peer = match root.find_peer(peer).await? {
+        let (next_peer, theft) = match root.find_peer(peer).await? {
             Some(id) => {
-                let next_peer = root.client.known_registry(Topic::Account(root.broker)).await?.next_peer();
-                pending.begin(next_peer);
-                self.order(&root, id, true).await?;
-                Some(next_peer)
+                let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
+                let theft = root.theft_of(id, own.peer(id).with_context(|| no_peer_named(peer))?.key);
+                pending.begin(own.next_peer());
+                self.order(&root, id, Some(&theft)).await?;
+                (Some(own.next_peer()), Some(theft))
             }
             None if pending.has_begun() => {
                 say!("{peer} is revoked already");
-                pending.next_peer()
+                (pending.next_peer(), None)
             }
             None => bail!(
                 "{}. If a `revoke` of it was cut short, run `harborline rekey --sealing-only`",
                 no_peer_named(peer)
             ),
         };
-        let shut_out = shut_out(&root, &self.signer, next_peer).await;
+        let shut_out = shut_out(&root, &self.signer, next_peer, theft.as_ref()).await;
         shut_out.map(|()| pending.end()).and(check_none_is_named(&root, peer).await)
     }
 
     /// Takes the peer out of the registry.
-    async fn order(&self, root: &Root, id: PeerId, is_stolen: bool) -> Result<()> {
+    async fn order(&self, root: &Root, id: PeerId, theft: Option<&Theft>) -> Result<()> {
         let Self { peer, force, .. } = self;
         let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
-        let cancels = is_stolen && root.lists_invitations();
+        let cancels = theft.is_some() && root.lists_invitations();
         let order: fn(PeerId) -> BrokerOp = match (cancels, force) {
             (true, true) => |peer| BrokerOp::RevokeStolen { peer, is_forced: true },
             (true, false) => |peer| BrokerOp::RevokeStolen { peer, is_forced: false },
             (false, true) => BrokerOp::Revoke,
             (false, false) => BrokerOp::Retire,
         };
-        let height = match force {
-            true => root.client.broker(root.keys.root()).revoke(root.broker, id, order).await?,
-            false => root.retire(id, order).await?,
-        };
+        if !force {
+            root.check_can_spare(id).await?;
+        }
+        let height = self.signer.noting(theft, root.remove(id, order)).await?;
         say!("{peer} is revoked: nothing that it signs is saved after height {height}");
         let open = own.account(root.broker).map(|it| invitations::open_ids(it, root.client.tip().time));
         if let Some(open) = open.filter(|open| cancels && !open.is_empty()) {
             say!(
-                "These invitations are cancelled: {}. The peers that they have enrolled stay, so look for strangers in \
-                 `harborline peers`",
+                "These invitations are cancelled: {}. The peers that they have enrolled stay",
                 open.join(", ")
             );
         }
@@ -486,11 +514,28 @@ impl Removal {
     }
 }
 
+/// A revocation that was cut short, or whose end a recovery has lost, is finished first.
+async fn grant(root: &Root, signer: &Signer, named: &[(PeerId, PeerKey)]) -> Result<Vec<PeerKey>> {
+    let unfinished = signer.flag_thefts(root, None).await?;
+    if unfinished.is_some() {
+        warn!(
+            "This log lacks the end of a `revoke` that this root key has run, so the sealing key is replaced first"
+        );
+        shut_out(root, signer, unfinished, None).await?;
+    }
+    root.grant(named).await
+}
+
 /// Replaces the sealing key, once a key that had it is out of the registry. `next_peer` is the number that the next peer to
 /// join was to get until then, if that is known.
-async fn shut_out(root: &Root, signer: &Signer, next_peer: Option<PeerId>) -> Result<()> {
+async fn shut_out(
+    root: &Root,
+    signer: &Signer,
+    next_peer: Option<PeerId>,
+    theft: Option<&Theft>,
+) -> Result<()> {
     // Only its words are kept: an undecided write here must not make the revocation look undecided.
-    reseal(root, signer, next_peer)
+    reseal(root, signer, next_peer, theft)
         .await
         .map(say_resealed)
         .map_err(|why| anyhow!("{why:#}"))
@@ -498,9 +543,15 @@ async fn shut_out(root: &Root, signer: &Signer, next_peer: Option<PeerId>) -> Re
 }
 
 /// The invitations go first, or the thief could join again and be handed the new key.
-async fn reseal(root: &Root, signer: &Signer, next_peer: Option<PeerId>) -> Result<ShutOut> {
+async fn reseal(
+    root: &Root,
+    signer: &Signer,
+    next_peer: Option<PeerId>,
+    theft: Option<&Theft>,
+) -> Result<ShutOut> {
     let invitations = root.shut_out_invitations(next_peer).await?;
-    if invitations == ShutOut::Doubted {
+    let has_flagged = signer.flag_thefts(root, theft).await?.is_some();
+    if has_flagged || invitations == ShutOut::Doubted {
         signer.siblings(root).await?.iter().try_for_each(sibling::expect_no_one)?;
     }
     root.replace_sealing_key().await.map(|()| invitations)

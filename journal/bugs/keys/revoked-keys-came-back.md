@@ -1,0 +1,48 @@
+# Following the guides let a revoked thief back in
+
+Found by a separate test of the operator's tools, and by an audit of the journal's admissions that was then tried on real peers.
+
+## How it showed
+
+| the firm did | the thief then |
+| --- | --- |
+| restored the stolen laptop's backup, and ran `join` there, as `doctor` advised | cancelled an appointment, and read later loads after the next `grant` |
+| gave `enrol` the stolen peer's old card | had the new sealing key at once |
+| recovered the log with a loss that included the `revoke`, and signed with the same root key | read a later load's private rate, and cancelled it |
+| ran `revoke` after the thief had enrolled a second peer with a code | was granted the new sealing key at that peer, which `revoke` did not name |
+
+A retired laptop that joined again as a kiosk also kept its sealing key, and showed new loads.
+
+## The cause
+
+Nothing remembered a theft. The registry forgets a revoked key, and does not record which code enrolled a peer. `join` sent the card of whatever folder it was given, so that a run which was cut short could go on.
+
+## The fix
+
+- **`join` enrols only keys that it has just made.** A file marks the folder until the enrolment is saved, and no backup has that file. Any other folder must be enrolled already. `apply` refuses a folder that was enrolled and is not now.
+- **The root key notes a theft beside itself,** before the order leaves, and takes the note back if the order is refused. `sign` refuses a genesis that enrols a noted key.
+- **The root key flags keys in the log,** before it replaces the sealing key: the stolen one, and every writer that joined after it and that the operator has never named. Siblings and every grant pass those over, and `enrol` refuses the stolen one.
+- **A note with no flag is an unfinished revocation.** `grant`, `revoke` and `rekey` finish it. That covers a command that was cut short, a recovery that lost it, and a `revoke` in a closed log.
+- `--reinstate` is the one way back. `enrol` also wants it for a key that has a grant and has left, since release 0.3.0 flagged nothing.
+
+| option | why not |
+| --- | --- |
+| Hold the key back only if a code was still open | A thief uses up a single code, and a day's code expires over a weekend |
+| Only name the later peers, and grant to them | The key is in the log for good by the time that anyone reads the names |
+| Revoke the later peers | Most are honest, and one may be the office that replaces the stolen one |
+| Have `join` give the old folder new keys | The folder also has the sealing key, the webhooks' secrets and the certificate's key, all of which the thief has |
+| Have `join` look for the file `enrolled` | A backup can be older than that file |
+| Only notes, or only flags | Another copy of the root key lacks the notes, and a recovery loses the flags |
+
+## The cost
+
+After a theft, each laptop that joined later cannot book until `grant` names it. That happens once for each laptop, and `grant` takes many names. `enrol` and `grant NAME` take about three more blocks, and `revoke` and `grant` do for a root key that has noted a theft.
+
+## What is left
+
+- The registry itself still admits a stolen key, and a flagged peer can write until it is revoked. To refuse the key, and to record each peer's code, needs a new protocol version.
+- Release 0.3.0 ignores the flags. `revoke` stops the sibling in its own `--dir`, as before.
+- Other brokers with two-thirds of the stake can sign a recovery without the firm that was robbed. Its next `grant` then withholds the key from the stolen peer, and says to revoke it again.
+- A peer that joined before the revoked one is not flagged, so the theft of a code alone still needs a look through `peers`.
+
+**Tests.** `stolen_keys`, on real peers. `a_former_writer_that_returns_as_a_kiosk_gets_no_new_sealing_key_until_it_is_named` now gives `--reinstate`.
