@@ -22,4 +22,4 @@ Those still enrolled a regular voter. From version 3, `stand_newest_by` has a ne
 
 ## What is left
 
-`enrol` gives no order for a peer that is enrolled already, so its `--voter` is ignored there. No fix was tried.
+`enrol` gives no order for a peer that is enrolled already, so its `--voter` is ignored there. That was [fixed later](enrol-ignored-voter.md).

@@ -187,3 +187,21 @@ fn each_row_of_a_csv_file_gets_its_own_result_and_a_dry_run_changes_nothing() {
     }
     has(&federation.peers[0].get("/v1/keys/dock/D/day/0900"), json!({"value": "L1, \"urgent\""}));
 }
+
+#[test]
+fn enrolling_a_standby_voters_card_as_a_voter_makes_it_one() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    let card = federation.out(&federation.apply_in("second"));
+    federation.out(&format!("enrol {card}"));
+    let _second = federation.serving("peer --progress --dir second");
+    let role = || {
+        let peers = federation.out("peers");
+        peers.lines().find(|line| line.contains("\tsecond\t")).unwrap().split('\t').nth(5).unwrap().to_owned()
+    };
+    assert_eq!(role(), "standby");
+    federation.out(&format!("enrol {card} --voter"));
+    assert_eq!(role(), "voter");
+
+    let kiosk = federation.out(&format!("{} --kiosk", federation.apply_in("kiosk")));
+    federation.run(&format!("enrol {kiosk} --voter")).says(1, "cannot vote");
+}

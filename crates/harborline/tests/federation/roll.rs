@@ -301,9 +301,9 @@ fn peers_that_are_named_by_each_others_numbers_can_be_told_apart_and_revoked() {
         federation.out(&format!("enrol {card}"));
         federation.run("peers --json").json(0)["id"].as_u64().unwrap()
     };
-    // Each `enrol` uses up a number for the root key too.
-    let bob = enrol("ann", "ann") + 2;
-    let cat = bob + 2;
+    // Each `enrol` uses up two numbers for the root key too.
+    let bob = enrol("ann", "ann") + 3;
+    let cat = bob + 3;
     assert_eq!([enrol("bob", &cat.to_string()), enrol("cat", &bob.to_string())], [bob, cat]);
     federation.run(&format!("revoke {bob}")).says(1, "nothing changed");
     federation.run(&format!("revoke id:{bob}")).says(0, "is revoked");

@@ -5,11 +5,11 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::harness::{Federation, eventually, run};
+use crate::harness::{Federation, Running, eventually, run};
 use crate::invitations::with_a_facility;
 
 impl Federation {
-    fn apply_in(&self, dir: &str) -> String {
+    pub fn apply_in(&self, dir: &str) -> String {
         let contacts = fs::read_to_string(self.path("contacts")).unwrap();
         format!(
             "apply b0 --genesis genesis --contact {} --dir {dir} --name {dir}",
@@ -134,6 +134,28 @@ fn a_peer_that_joined_after_the_stolen_one_gets_no_new_sealing_key_until_it_is_n
         eventually("it reads the load", || federation.reads(laptop, "LATER").then_some(()));
     }
     assert!(!federation.has_granted_the_newest_key("thief"));
+}
+
+#[test]
+fn whichever_command_finishes_a_revocation_that_was_cut_short_holds_the_key_back_from_later_peers() {
+    // The copy of the root key has no notes beside it.
+    for finish in ["rekey --sealing-only", "grant", "revoke bob --root bare.root"] {
+        let federation = with_a_facility("");
+        fs::copy(federation.path("roots"), federation.path("bare.root")).unwrap();
+        for name in ["bob", "thief"] {
+            drop(federation.laptop(&federation.out("invite"), name));
+        }
+        let mut revoke = Running::start(&mut federation.command("revoke bob"));
+        revoke.line_with("is revoked");
+        revoke.stop(Signal::KILL);
+        if finish == "grant" {
+            federation.run(finish).says(0, "but for thief");
+        } else {
+            federation.until_it_waits(finish);
+        }
+        assert!(!federation.has_granted_the_newest_key("thief"), "{finish}");
+        assert!(federation.has_granted_the_newest_key("p0"), "{finish}");
+    }
 }
 
 #[test]

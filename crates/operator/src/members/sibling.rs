@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use client::{Broker, Client, Tx, Watched};
 use freight::{SealingKey, Secret, parse_recipient};
 use futures::future::join_all;
@@ -95,6 +95,8 @@ async fn answer_all(home: &Home, config: client::Config) -> Result<Infallible> {
         let is_wanted = |row: &&client::Row| row.value.as_ref().is_some_and(|it| it.as_bytes() == WANTED);
         let asked = Vec::from_iter(listing.rows.iter().filter(is_wanted).map(|row| row.key.clone()));
         if !asked.is_empty() {
+            // Whoever runs this looks at the folder only now and then.
+            ensure!(inviting_until(home).is_some(), "this peer no longer expects newcomers");
             let announced = SealingKey::announced(&client, broker).await?;
             let key = secrets.for_freight().keyring(&client, &name).await?.find(announced);
             // The key is read first. So a peer that is revoked after this proof gets a key that `revoke` replaces.

@@ -263,6 +263,10 @@ pub async fn run(command: Command) -> Result<()> {
                 card.is_for(root.client.genesis().id(), root.broker),
                 "nothing changed: that card was made for another broker or another federation"
             );
+            ensure!(
+                !voter || card.voter.is_some(),
+                "nothing changed: that card was made with --kiosk, and cannot vote. Run `harborline apply` again without that flag"
+            );
             let own = root.client.registry(Topic::Broker(root.broker)).await?;
             let is_enrolled = |(_, peer): (_, &Peer)| {
                 peer.broker == root.broker && peer.voter == card.voter && !(read_only && peer.may_write)
@@ -302,7 +306,17 @@ pub async fn run(command: Command) -> Result<()> {
                     may_write = own.peer(id).is_some_and(|peer| peer.may_write);
                     Some(BrokerOp::Rotate(id, card))
                 }
-                None if is_enrolled => None,
+                None if is_enrolled => {
+                    if let Some((id, _)) =
+                        own.find(&key).filter(|(id, _)| voter && own.is_standby(root.broker, *id))
+                    {
+                        let role = set_role(&root, (id, &name), false, false).await;
+                        role.with_context(|| {
+                            format!("{name} is a standby voter, which `harborline voter` changes")
+                        })?;
+                    }
+                    None
+                }
                 None if !voter && has_standby(&root) => {
                     if card.voter.is_some() {
                         standby::check_newcomer_stands_by(&root).await?;
@@ -387,12 +401,7 @@ pub async fn run(command: Command) -> Result<()> {
             let root = signer.open().await?;
             root.client.fresh_height().await?;
             let id = root.peer(&peer).await?;
-            if !force {
-                root.check_log_outlives(SeatChange::Standby(id, standby)).await?;
-            }
-            let height = root.order(BrokerOp::SetStandby(id, standby)).await?;
-            let role = if standby { "standby" } else { "regular" };
-            say!("{peer} is a {role} voter from height {height}. Seats follow within two epochs");
+            set_role(&root, (id, &peer), standby, force).await?;
             if standby && let Ok(own) = root.client.known_registry(Topic::Broker(root.broker)).await {
                 standby::warn_if_no_regular_is_left(&own, root.broker, id);
             }
@@ -435,6 +444,16 @@ pub async fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
+async fn set_role(root: &Root, (id, name): (PeerId, &str), is_standby: bool, is_forced: bool) -> Result<()> {
+    if !is_forced {
+        root.check_log_outlives(SeatChange::Standby(id, is_standby)).await?;
+    }
+    let height = root.order(BrokerOp::SetStandby(id, is_standby)).await?;
+    let role = if is_standby { "standby" } else { "regular" };
+    say!("{name} is a {role} voter from height {height}. Seats follow within two epochs");
+    Ok(())
+}
+
 /// Protocol version 1 has only regular voters.
 fn has_standby(root: &Root) -> bool {
     root.client.tip().protocol.has(Rule::StandbyVoters)
@@ -467,14 +486,16 @@ impl Removal {
         let (next_peer, theft) = match root.find_peer(peer).await? {
             Some(id) => {
                 let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
-                let theft = root.theft_of(id, own.peer(id).with_context(|| no_peer_named(peer))?.key);
-                pending.begin(own.next_peer());
+                let key = own.peer(id).with_context(|| no_peer_named(peer))?.key;
+                let theft = root.theft_of(id, key);
+                pending.begin(own.next_peer(), (id, key));
                 self.order(&root, id, Some(&theft)).await?;
                 (Some(own.next_peer()), Some(theft))
             }
             None if pending.has_begun() => {
                 say!("{peer} is revoked already");
-                (pending.next_peer(), None)
+                let (next_peer, stolen) = pending.read();
+                (next_peer, stolen.map(|(id, key)| root.theft_of(id, key)))
             }
             None => bail!(
                 "{}. If a `revoke` of it was cut short, run `harborline rekey --sealing-only`",

@@ -3,8 +3,9 @@
 
 use std::path::{Path, PathBuf};
 
+use borsh::BorshDeserialize;
 use operator::members::root::Root;
-use proofs::{Hash, PeerId, codec};
+use proofs::{Hash, PeerId, PeerKey, codec};
 
 pub struct PendingRevocation(PathBuf);
 
@@ -14,15 +15,16 @@ impl PendingRevocation {
         Self(dir.join(format!("revoking-{digest}")))
     }
 
-    /// Notes the number that the next peer to join will get. A full or read-only disk must not
-    /// hold up a revocation.
-    pub fn begin(&self, next_peer: PeerId) {
-        _ = home::write_private(&self.0, &codec::encode(&next_peer));
+    /// Notes the number that the next peer to join will get, and the `stolen` peer, since the root key may be unable to.
+    /// A full or read-only disk must not hold up a revocation.
+    pub fn begin(&self, next_peer: PeerId, stolen: (PeerId, PeerKey)) {
+        _ = home::write_private(&self.0, &codec::encode(&(next_peer, stolen)));
     }
 
-    /// As [`Self::begin`] noted it. Release 0.2.0 left the note empty.
-    pub fn next_peer(&self) -> Option<PeerId> {
-        codec::decode(&home::read(&self.0).ok()?).ok()
+    /// As [`Self::begin`] noted them. Release 0.3.0 noted only the number, and 0.2.0 left the note empty.
+    pub fn read(&self) -> (Option<PeerId>, Option<(PeerId, PeerKey)>) {
+        let mut rest = &home::read(&self.0).unwrap_or_default()[..];
+        (PeerId::deserialize(&mut rest).ok(), codec::decode(rest).ok())
     }
 
     pub fn has_begun(&self) -> bool {
