@@ -14,11 +14,11 @@ use home::Home;
 pub use peer::Unreadable;
 use proofs::genesis::Founding;
 use proofs::pieces::Share;
-use proofs::registry::{Dropped, Name, Peer};
+use proofs::registry::{Dropped, Name, Peer, Registry};
 use proofs::seats::ONE_HONEST;
 use proofs::succession::BadSuccession;
-use proofs::{Genesis, Leaf, PeerId, PeerKey, SecretKey, codec};
-use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
+use proofs::{Genesis, Height, Leaf, PeerId, PeerKey, SecretKey, codec};
+use protocol::recovery::{CannotRecover, LastBlocks, Loss, LostBlock, Missing, Remains, Salvage};
 use store::rows::import_beside;
 
 use crate::members::enrolment::Enrolment;
@@ -157,8 +157,22 @@ pub fn draft(
         // The name goes into the draw of the first pool, on which the losses depend.
         genesis = Genesis::new(Founding { name, ..genesis.founding().clone() })?;
     }
+    let losses = remains.losses(&genesis);
+    let may_lose_blocks = losses
+        .iter()
+        .any(|it| matches!(it, Loss::Unseen(_) | Loss::Hidden(_) | Loss::Notarized(_) | Loss::Blocks(_)));
+    if may_lose_blocks {
+        let (kept, time) = (remains.kept.id.height, home::date(remains.kept.header().time));
+        say!(
+            "Block {kept}, of {time}, is the last that is kept. Each broker should check what it was told was saved after that."
+        );
+        remains
+            .lost_blocks
+            .iter()
+            .for_each(|block| say!("{}", describe(block, kept, &remains.kept.registry)));
+    }
     let (accepted, refused): (Vec<_>, Vec<_>) =
-        remains.losses(&genesis).iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
+        losses.iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
     let (kinds, reasons): (BTreeSet<_>, Vec<_>) = refused.into_iter().unzip();
     let names = kinds.iter().filter_map(|kind| Some(kind.to_possible_value()?.get_name().to_owned()));
     ensure!(
@@ -185,10 +199,7 @@ pub fn draft(
     for key in survivors.iter().filter(|key| genesis.registry().find(key).is_none()) {
         say!("Peer {key} {LEFT_OUT}. It must `accept` too, and run until it stops by itself.");
     }
-    if accepted
-        .iter()
-        .any(|(kind, _)| [LossKind::Unseen, LossKind::Unproved, LossKind::Notarized].contains(kind))
-    {
+    if may_lose_blocks {
         say!(
             "Any `revoke` or `rekey` that ended after height {kept} is undone, and must be run again. `sign` refuses a draft \
              that enrols a peer which its root key has noted as stolen."
@@ -198,6 +209,30 @@ pub fn draft(
         say!("Accepted as {}: {reason}", if kind == LossKind::Unproved { "unproved" } else { "lost" });
     }
     Ok(genesis)
+}
+
+/// Says whose bookings may go with `block`, as far as that can be seen.
+fn describe(
+    LostBlock { height, time, transactions, commits }: &LostBlock,
+    kept: Height,
+    registry: &Registry,
+) -> String {
+    let fate = match *height <= kept {
+        true => "was confirmed, and only its keepers have its rows",
+        false => "is dropped, and may have been confirmed",
+    };
+    let whose = match commits {
+        None => {
+            format!("It has {transactions} transactions, and too few of its pieces are here to tell whose")
+        }
+        Some(commits) if commits.is_empty() => "It has no broker's booking or write".into(),
+        Some(commits) => {
+            let each =
+                commits.iter().map(|(id, count)| format!("{count} of {}", home::broker_name(registry, *id)));
+            format!("Its bookings and writes: {}", Vec::from_iter(each).join(", "))
+        }
+    };
+    format!("Block {height}, of {}, {fate}. {whose}.", home::date(*time))
 }
 
 fn explain(loss: &Loss) -> (LossKind, String) {
@@ -371,6 +406,21 @@ pub fn accept(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_dropped_block_is_described_by_whose_bookings_it_has() {
+        let registry = fixtures::Log::default().tip.registry.clone();
+        let words = |commits| {
+            let block = LostBlock { height: Height(10), time: proofs::Time(0), transactions: 4, commits };
+            describe(&block, Height(9), &registry)
+        };
+        let known = words(Some([(proofs::BrokerId(1), 3), (proofs::BrokerId(2), 1)].into()));
+        assert!(
+            known.ends_with("may have been confirmed. Its bookings and writes: 3 of b1, 1 of b2."),
+            "{known}"
+        );
+        assert!(words(None).contains("4 transactions, and too few of its pieces"));
+    }
 
     #[test]
     fn a_peer_that_is_named_by_anothers_key_does_not_keep_that_one_from_being_dropped() {

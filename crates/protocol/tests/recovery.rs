@@ -315,6 +315,29 @@ fn every_block_that_is_lost_or_may_be_is_named() {
 }
 
 #[test]
+fn the_brokers_of_a_dropped_block_are_counted_if_its_pieces_add_up() {
+    let mut old = Stopped::new();
+    let sent = [(1, "dock/lost/a:=1"), (1, "dock/lost/b:=1"), (3, "dock/lost/c:=1")]
+        .map(|(by, it)| old.log.sign(by, it));
+    let ran = old.log.decide(&[old.log.batch(&sent)]);
+    old.log.push(ran.block);
+    old.coded.push(ran.coded);
+    let lost = |salvages: &[Salvage]| {
+        Vec::from_iter(
+            old.remains(salvages)
+                .lost_blocks
+                .into_iter()
+                .map(|it| (it.height.0, it.transactions, it.commits)),
+        )
+    };
+    let ann = old.salvage(0, 12, 13, 0..25, &[]);
+    let commits = [(BrokerId(1), 2), (BrokerId(3), 1)].into();
+    assert_eq!(lost(&[ann.clone(), old.salvage(1, 12, 13, 25..50, &[])]), [(13, 3, Some(commits))]);
+    assert_eq!(lost(&[ann.clone(), old.salvage(1, 12, 12, 25..50, &[])]), [(13, 3, None)]);
+    assert_eq!(lost(&[ann, old.salvage(1, 12, 13, 25..50, &[old.notarization(13)])]), []);
+}
+
+#[test]
 fn a_broker_that_a_recovery_leaves_without_a_voter_has_no_empty_seats() {
     let old = Stopped::new();
     let genesis = old.successor(&[0, 1].map(|broker| old.salvage(broker, 9, 9, 0..50, &[])));

@@ -12,5 +12,5 @@ mod salvage;
 mod stock;
 
 pub use inherited::{LacksBlock, LastBlocks, inherited, open_inherited, search_inherited};
-pub use remains::{CannotRecover, Loss, Missing, Remains};
+pub use remains::{CannotRecover, Loss, LostBlock, Missing, Remains};
 pub use salvage::Salvage;

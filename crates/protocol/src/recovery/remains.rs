@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use proofs::codec::List;
+use proofs::body::Body;
+use proofs::codec::{self, List};
 use proofs::committee::Committee;
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
@@ -15,6 +16,7 @@ use proofs::seats::{ONE_HONEST, SEATS};
 use proofs::settings::Settings;
 use proofs::{
     BlockId, BrokerId, CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Rule, Shard,
+    Time,
 };
 
 use super::Salvage;
@@ -62,6 +64,17 @@ pub enum Missing {
     Perhaps(Vec<Shard>),
 }
 
+/// What the salvages show of a block that has transactions and is not handed on. One that is not known to be certified may
+/// never have been, and is only some survivor's word.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostBlock {
+    pub height: Height,
+    pub time: Time,
+    pub transactions: u32,
+    /// How many of each broker's transactions it commits, other than the registry's, if there are pieces enough to tell.
+    pub commits: Option<BTreeMap<BrokerId, usize>>,
+}
+
 pub struct Remains {
     /// After the last block that a salvage shows to be certified, and after the last that is kept.
     pub certified: Arc<State>,
@@ -70,6 +83,8 @@ pub struct Remains {
     pub abandoned: Option<Height>,
     /// Certified blocks that cannot be rebuilt. They are kept, but only their keepers can supply their rows.
     pub unrebuilt: Vec<Height>,
+    /// Those, and every block after the last that is kept for which a survivor has voted. In order.
+    pub lost_blocks: Vec<LostBlock>,
     /// The fewest seats that the salvages speak for in any of the last rounds. With 67 honest ones, none was certified
     /// unseen.
     pub seats_heard: usize,
@@ -177,6 +192,7 @@ impl Remains {
         }
         let outdated = salvages.iter().filter(|it| it.tip.header.brokers != certified.header().brokers);
         Ok(Self {
+            lost_blocks: heap.lost_blocks(kept.id.height, &handed),
             outdated: outdated.map(|it| it.peer).collect(),
             seated: heap.seated(&kept.registry),
             abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
@@ -450,6 +466,31 @@ impl Heap<'_> {
             let pool = self.pool_after(state.id)?;
             Some(steps.filter(|step| step.leaf == *leaf).find_map(|step| state.apply(pool, step).ok())?.state)
         })
+    }
+
+    fn lost_blocks(&self, kept: Height, handed: &[(BlockId, Handed)]) -> Vec<LostBlock> {
+        let unrebuilt =
+            handed.iter().filter(|(_, it)| *it == Handed::Lost).filter_map(|(block, _)| self.leaf(*block));
+        let voted = self.salvages.iter().flat_map(|it| {
+            it.steps.iter().map(|step| &step.leaf).chain(it.shares.iter().map(|(leaf, _)| leaf))
+        });
+        let later = voted.filter(|leaf| leaf.header.height > kept && leaf.is_well_formed());
+        let leaves = unrebuilt.chain(later).filter(|leaf| leaf.header.transactions > 0);
+        let commits = |body: Body| {
+            let mut counts = BTreeMap::new();
+            let saved = body.transactions.iter().filter(|it| it.verdict.choice().is_some());
+            for decided in saved.filter(|it| it.transaction.action().is_none()) {
+                *counts.entry(decided.writer.broker).or_default() += 1;
+            }
+            counts
+        };
+        let describe = |leaf: &Leaf| LostBlock {
+            height: leaf.header.height,
+            time: leaf.header.time,
+            transactions: leaf.header.transactions,
+            commits: self.rebuild(leaf).and_then(|bytes| codec::decode(&bytes).ok()).map(commits),
+        };
+        BTreeMap::from_iter(leaves.map(|leaf| (leaf.id(), leaf))).into_values().map(describe).collect()
     }
 
     fn rebuild(&self, leaf: &Leaf) -> Option<Vec<u8>> {
