@@ -72,7 +72,7 @@ def test_signing_out_ends_the_session_on_the_peer(own, visit, over_tls):
         assert status_with(page, kept) == 401
 
 
-@pytest.mark.parametrize("cause", ["peer has restarted", "token has been revoked"])
+@pytest.mark.parametrize("cause", ["peer has restarted", "token has been revoked, or has expired"])
 def test_the_page_says_why_it_asks_for_a_sign_in_again_and_what_is_unconfirmed(own, visit, cause):
     def link():
         return own.run("console", "--as", "ann", "--facility", "F", "--day", DAY)

@@ -1358,7 +1358,7 @@ export interface components {
         };
         /** @description Which of this firm's peers made a change. */
         Author: {
-            /** @description The name of the peer that signed, or its number once it has been revoked or has retired. */
+            /** @description The name of the peer that signed, or words with its number if it has since left or had its key replaced. */
             peer: string;
             /** @description The named token that asked for the change. Only the gateway that was asked knows this. */
             token?: string | null;

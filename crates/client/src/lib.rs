@@ -63,6 +63,7 @@ pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::history::Written;
 pub use read::range::NameRange;
 pub use read::registry::NoOneBroker;
+pub use read::signers::Signers;
 pub use read::watch::{ChangeProof, Changes, Displaced, Watch};
 pub use read::{At, Listing, Rows};
 pub use rpc::meter::{

@@ -3,15 +3,16 @@
 //! The log shows only the peer that signed. A token's name there would lengthen every booking, so the names stay here, in a
 //! file that is written after the answer has gone. A name that is missing is left out of a history, and never guessed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
 use freight::Author;
+use home::Home;
 use parking_lot::Mutex;
-use proofs::{Genesis, Position};
+use proofs::{Genesis, Height, Position};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -25,10 +26,26 @@ const CACHE_BYTES: usize = 1 << 20;
 /// A transaction's height, and its place in that block.
 type LogPosition = (u64, u32);
 
+type Table<'a> = TableDefinition<'a, LogPosition, &'static str>;
+
+/// Additions to one counter share a transaction, which then has all of their tokens' names. No name has a comma.
+fn merged(one: &str, other: &str) -> String {
+    Vec::from_iter(BTreeSet::from_iter([one, other].into_iter().flat_map(|it| it.split(", ")))).join(", ")
+}
+
+/// Whether trying the same file again is of no use. An error of the disk's may pass.
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Io(error) => [ErrorKind::InvalidData, ErrorKind::UnexpectedEof].contains(&error.kind()),
+        redb::Error::PreviousIo | redb::Error::DatabaseAlreadyOpen => false,
+        _ => true,
+    }
+}
+
 pub struct Authors {
     file: PathBuf,
-    /// A recovery or a restore uses heights again, so each federation has a table of its own.
-    table: String,
+    damaged_file: PathBuf,
+    genesis: Arc<Genesis>,
     /// Opened by the first name.
     database: Mutex<Option<Arc<Database>>>,
     unwritten: Mutex<BTreeMap<LogPosition, Arc<str>>>,
@@ -36,24 +53,34 @@ pub struct Authors {
 }
 
 impl Authors {
-    pub fn new(file: PathBuf, genesis: &Genesis) -> Self {
+    pub fn new(home: &Home, genesis: Arc<Genesis>) -> Self {
         let (database, unwritten, was_added) = Default::default();
-        Self { file, table: genesis.id().to_string(), database, unwritten, was_added }
+        Self {
+            file: home.authors(),
+            damaged_file: home.damaged_authors(),
+            genesis,
+            database,
+            unwritten,
+            was_added,
+        }
     }
 
     pub fn add(&self, Position { height, index }: Position, token: &Arc<str>) {
         let unwritten = &mut *self.unwritten.lock();
         if unwritten.len() < UNWRITTEN_MAX {
-            unwritten.insert((height.0, index), token.clone());
+            let names = unwritten.entry((height.0, index));
+            names.and_modify(|names| *names = merged(names, token).into()).or_insert_with(|| token.clone());
             self.was_added.notify_one();
         }
     }
 
-    fn table(&self) -> TableDefinition<'_, LogPosition, &'static str> {
-        TableDefinition::new(&self.table)
+    /// A recovery or a restore may use heights again, so each federation has a table of its own. A recovery keeps the
+    /// earlier heights, whose names stay in the earlier tables.
+    fn table_at(&self, height: Height) -> String {
+        self.genesis.id_at(height).to_string()
     }
 
-    fn open(&self) -> Result<Arc<Database>> {
+    fn open(&self) -> Result<Arc<Database>, redb::Error> {
         let database = &mut *self.database.lock();
         if database.is_none() {
             *database = Some(Database::builder().set_cache_size(CACHE_BYTES).create(&self.file)?.into());
@@ -61,14 +88,26 @@ impl Authors {
         Ok(database.clone().expect("it was just opened"))
     }
 
-    fn write(&self) -> Result<()> {
+    fn write(&self) -> Result<(), redb::Error> {
         let (names, write) = (self.unwritten.lock().clone(), self.open()?.begin_write()?);
-        let mut table = write.open_table(self.table())?;
-        names.iter().try_for_each(|(place, name)| table.insert(place, &**name).map(drop))?;
+        let mut table = write.open_table(Table::new(&self.genesis.id().to_string()))?;
+        for (place, name) in &names {
+            let all = table.insert(place, &**name)?.map(|earlier| merged(earlier.value(), name));
+            if let Some(all) = all {
+                table.insert(place, &*all)?;
+            }
+        }
         drop(table);
         write.commit()?;
-        self.unwritten.lock().retain(|place, _| !names.contains_key(place));
+        self.unwritten.lock().retain(|place, name| names.get(place) != Some(name));
         Ok(())
+    }
+
+    /// Closes a database that has failed, which takes no more writes. Returns whether the next write has a new file.
+    fn close(&self, is_damaged: bool) -> bool {
+        let database = &mut *self.database.lock();
+        *database = None;
+        is_damaged && system::fs::rename(&self.file, &self.damaged_file).is_ok()
     }
 
     /// Writes the names as they are added.
@@ -76,13 +115,17 @@ impl Authors {
         loop {
             self.was_added.notified().await;
             let authors = self.clone();
-            if let Err(why) =
-                spawn_blocking(move || authors.write()).await.unwrap_or_else(|it| Err(it.into()))
-            {
-                tracing::warn!("cannot note in {} which tokens made changes: {why:#}", self.file.display());
-                // A database that has failed takes no more writes until it is opened again.
-                *self.database.lock() = None;
-                tokio::time::sleep(120 * WRITE_PAUSE).await;
+            let failure = match spawn_blocking(move || authors.write()).await {
+                Ok(written) => written.err().map(|why| (is_damage(&why), why.to_string())),
+                // The database panics on some damage.
+                Err(why) => Some((why.is_panic(), why.to_string())),
+            };
+            if let Some((is_damaged, why)) = failure {
+                tracing::warn!("cannot note in {} which tokens made changes: {why}", self.file.display());
+                let authors = self.clone();
+                if !spawn_blocking(move || authors.close(is_damaged)).await.unwrap_or(false) {
+                    tokio::time::sleep(120 * WRITE_PAUSE).await;
+                }
                 self.was_added.notify_one();
             }
             tokio::time::sleep(WRITE_PAUSE).await;
@@ -94,7 +137,8 @@ impl Authors {
             return Some(name.to_string());
         }
         self.file.try_exists().ok().filter(|exists| *exists)?;
-        let table = self.open().ok()?.begin_read().ok()?.open_table(self.table()).ok()?;
+        let name = self.table_at(Height(place.0));
+        let table = self.open().ok()?.begin_read().ok()?.open_table(Table::new(&name)).ok()?;
         Some(ReadableTable::get(&table, place).ok()??.value().to_owned())
     }
 

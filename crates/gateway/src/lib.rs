@@ -152,7 +152,7 @@ impl Gateway {
             broker,
             secret,
             tokens,
-            authors: authors::Authors::new(home.authors(), &config.genesis).into(),
+            authors: authors::Authors::new(home, config.genesis.clone()).into(),
             connections,
             body_bytes,
             drain: Drain::default(),

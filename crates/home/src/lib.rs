@@ -259,6 +259,11 @@ impl Home {
         self.0.join("authors.db")
     }
 
+    /// Where the gateway leaves that file if it is damaged.
+    pub fn damaged_authors(&self) -> PathBuf {
+        self.authors().with_added_extension("damaged")
+    }
+
     /// Has `fill` make the peer's `data`. One that is there already is kept as it is, since the peer may have run with
     /// it, unless it is marked as the remains of a try that was cut short.
     pub fn make_data(&self, federation: FederationId, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {

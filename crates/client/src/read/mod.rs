@@ -13,6 +13,7 @@ pub mod registry;
 pub mod rewind;
 pub mod scan;
 pub mod shard;
+pub mod signers;
 pub mod watch;
 
 use std::collections::BTreeMap;

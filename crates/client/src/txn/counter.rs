@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::flow::admission::OVERLOADED;
-use crate::rpc::meter::{note_refusal, note_sending};
+use crate::rpc::meter::{note_commit, note_refusal, note_sending};
 use crate::state::adds::{Counts, Reply, WaitingAdd};
 use crate::txn::booking::need;
 use crate::txn::idempotency::{marker_keys, store_result};
@@ -98,6 +98,8 @@ impl Broker {
         match reply {
             Reply::Ended(value, receipt) => {
                 let position = receipt.as_ref().map(|receipt| receipt.position());
+                // The batch ran in a task of its own, which is no caller's.
+                position.into_iter().for_each(note_commit);
                 Ok(Some(Done { value, receipt, position, is_repeat: false }))
             }
             Reply::Failed { error, has_sent } => {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use async_recursion::async_recursion as boxed;
-use client::{Client, Snapshot};
+use client::{Client, Signers, Snapshot};
 use proofs::claims::{Copies, Entry, Moment};
 use proofs::row::Row;
-use proofs::{BrokerId, Position, Writer};
+use proofs::{BrokerId, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -17,7 +17,7 @@ use crate::{Error, Freight};
 /// Which of this firm's peers made a change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Author {
-    /// The name of the peer that signed, or its number once it has been revoked or has retired.
+    /// The name of the peer that signed, or words with its number if it has since left or had its key replaced.
     pub peer: String,
     /// The named token that asked for the change. Only the gateway that was asked knows this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -34,37 +34,24 @@ impl std::fmt::Display for Author {
     }
 }
 
-/// Names the authors of one broker's rows, and looks each peer up once.
+/// Names the authors of one broker's rows.
 pub struct Authors<'a> {
-    client: &'a Client,
+    signers: Signers<'a>,
     broker: BrokerId,
-    peers: BTreeMap<proofs::PeerId, String>,
 }
 
 impl<'a> Authors<'a> {
     pub fn of(client: &'a Client, broker: BrokerId) -> Self {
-        Self { client, broker, peers: BTreeMap::new() }
+        Self { signers: Signers::new(client), broker }
     }
 
     /// Another broker's row has none. Nor has one from before this log, whose peers had other numbers.
     #[boxed]
-    pub async fn name(
-        &mut self,
-        Row { writer, position, .. }: &Row,
-    ) -> Result<Option<Author>, client::Error> {
-        let Writer { broker, peer } = *writer;
-        if broker != self.broker || position.height.0 == 0 {
+    pub async fn name(&mut self, row: &Row) -> Result<Option<Author>, client::Error> {
+        if row.writer.broker != self.broker || row.position.height.0 == 0 {
             return Ok(None);
         }
-        if !self.peers.contains_key(&peer) {
-            let name = match self.client.names(*writer).await?.1 {
-                Some(name) => name.to_string(),
-
-                None => format!("former peer {}", peer.0),
-            };
-            self.peers.insert(peer, name);
-        }
-        Ok(Some(Author { peer: self.peers[&peer].clone(), token: None, position: *position }))
+        Ok(Some(Author { peer: self.signers.name(row).await?, token: None, position: row.position }))
     }
 }
 

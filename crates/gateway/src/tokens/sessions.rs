@@ -114,7 +114,7 @@ impl Sessions {
             );
         }
         secret.starts_with(SESSION_PREFIX).then(|| match self.find(secret, is_loopback) {
-            Some(_) => "your token has been revoked",
+            Some(_) => "your token has been revoked, or has expired",
             None if is_loopback && !secret.starts_with(&self.run) => "your peer has restarted",
             None => "your session has ended",
         })

@@ -6,6 +6,7 @@ mod answers;
 mod archive;
 mod archive_warnings;
 mod attacks;
+mod authors;
 mod backups;
 mod bad_input;
 mod bench;

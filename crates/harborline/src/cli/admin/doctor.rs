@@ -53,6 +53,14 @@ pub async fn run(home: &Home, json: bool) -> ExitCode {
             found.extend(crate::cli::upgrade::warning(protocol).map(|why| ("log", Err(anyhow!(why)))));
         }
         found.extend(stalled_webhooks(home).await.into_iter().map(|why| ("webhook", Err(anyhow!(why)))));
+        if home.damaged_authors().try_exists().unwrap_or(false) {
+            let advice = anyhow!(
+                "histories no longer show which tokens made earlier changes, since the file of their names was damaged. A \
+                 new one has the later names. Check the disk, and delete {}",
+                home.damaged_authors().display()
+            );
+            found.push(("authors", Err(advice)));
+        }
         if matches!(lacks_key, Ok(Ok(true))) {
             let advice = "it lacks its broker's present sealing key, so it cannot open loads: run `harborline grant` with its name";
             found.push(("keys", Err(anyhow!(advice))));
