@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use client::Snapshot;
-use proofs::claims::{Entry, Fact, Page, PageRows};
+use proofs::claims::{Entry, Fact, Moment, Page, PageRows, Resource};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Height, Position, Time};
 
@@ -118,18 +118,27 @@ impl Freight {
             |sheets: &[PageRows]| dated.map(|dated| dated.moment(position, sheets)).unwrap_or_default();
         let (edit, resource) = (moment(&survey.sheets), survey.site.resource().clone());
         for sheet in &mut survey.sheets {
-            let sweeps = sheet.counted().iter().filter(|it| it.fact == Fact::Eviction && it.moment() > edit);
-            let holders = BTreeSet::from_iter(sweeps.map(|it| it.holder));
-            for holder in holders {
-                let snapshot = &self.at_least(survey.header.height).snapshot().await?;
-                let old = sheet.old().iter().filter(|it| it.holder == holder).count();
-                let swept = rows_ever(snapshot, (&resource, sheet.page()), holder, old).await?;
-                let entries = sheet.counted().iter().cloned().chain(swept);
-                *sheet = sheet.retold(entries, sheet.old().to_vec());
-            }
+            self.at_least(survey.header.height).unsweep(&resource, sheet, edit).await?;
         }
         let edit = moment(&survey.sheets);
         Ok(survey.replay(edit))
+    }
+
+    /// Gives `sheet` the rows that a bulk eviction has swept `since` some moment, which a read of a page leaves out.
+    pub(crate) async fn unsweep(
+        &self,
+        resource: &Resource,
+        sheet: &mut PageRows,
+        since: Moment,
+    ) -> Result<(), Error> {
+        let sweeps = sheet.counted().iter().filter(|it| it.fact == Fact::Eviction && it.moment() > since);
+        for holder in BTreeSet::from_iter(sweeps.map(|it| it.holder)) {
+            let old = sheet.old().iter().filter(|it| it.holder == holder).count();
+            let swept = rows_ever(&self.snapshot().await?, (resource, sheet.page()), holder, old).await?;
+            let entries = sheet.counted().iter().cloned().chain(swept);
+            *sheet = sheet.retold(entries, sheet.old().to_vec());
+        }
+        Ok(())
     }
 
     /// The whole of every appointment that has a claim in `pages`.

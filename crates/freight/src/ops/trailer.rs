@@ -90,10 +90,14 @@ impl Freight {
         position: Position,
     ) -> Result<TrailerRun, Error> {
         let snapshot = &self.snapshot().await?;
-        let survey = self.offered(snapshot, which).await?;
+        let mut survey = self.offered(snapshot, which).await?;
         let present = self.run(which, &survey).await?;
         let is_unchanged = present.written.height == position.height;
-        let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
+        let moment_in =
+            |sheet: &_| resized.dated.map(|dated| dated.moment(position, [sheet])).unwrap_or_default();
+        let since = moment_in(&survey.sheet);
+        self.unsweep(&survey.title.resource, &mut survey.sheet, since).await?;
+        let moment = moment_in(&survey.sheet);
         let view = survey.without_expelled(survey.sheet.replay(moment));
         let after = moment.position.map(|at| claims::Position { row: u16::MAX, ..at });
         let sold = present.sold.filter(|_| is_unchanged);

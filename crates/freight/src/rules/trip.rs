@@ -83,8 +83,11 @@ impl Attempt<'_> {
     /// `drawn` has a random id for each stop, and then one for the pallets. The caller must store the record of each new booking.
     pub fn book_trip(&self, legs: &Legs, drawn: &[Id]) -> Result<Decided, Stop> {
         let (looks_for_twins, must_be_first) = (self.ask.looks_for_twins(), self.ask.must_be_first());
+        // Where one stop goes decides where another at that facility can, and a refusal guards only the pages of the last.
+        let facilities = BTreeSet::from_iter(legs.orders.iter().map(|order| order.facility.label()));
         if looks_for_twins
             || must_be_first
+            || facilities.len() < legs.orders.len()
             || legs.orders.iter().any(|order| order.needs_fresh_reads(self.now))
         {
             self.require_fresh()?;

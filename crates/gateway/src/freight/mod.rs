@@ -220,32 +220,40 @@ impl FreightAnswer {
 
     /// What a repeat is told first, if this answer has the booking as it now is.
     fn what_became_of_it(&self) -> String {
-        let since = match (&self.appointment, &self.space) {
-            _ if !self.appointments.is_empty() => {
-                let states = self
-                    .appointments
-                    .iter()
-                    .map(|it| format!("{} is {} at door {}, {}", it.id, it.state, it.door, it.start));
-                let pallets = self.space.iter().map(|it| format!("it has {} pallets", it.pallets));
-                format!("has since been changed: {}", Vec::from_iter(states.chain(pallets)).join("; "))
-            }
-            (Some(Appointment { state: State::Cancelled, .. }), _) => {
-                "has since been cancelled, and has no door".into()
-            }
-            (Some(Appointment { state, .. }), _) if !state.holds_door() => "has since lost its door".into(),
-            (Some(Appointment { stranded: Some(why), door, start, .. }), _) => {
+        let of_appointment = |it: &Appointment| match it {
+            Appointment { state: State::Cancelled, .. } => "has since been cancelled, and has no door".into(),
+            Appointment { state, .. } if !state.holds_door() => "has since lost its door".into(),
+            Appointment { stranded: Some(why), door, start, .. } => {
                 format!("is now stranded at door {door}, {start}: {why}")
             }
-            (Some(Appointment { change, door, start, minutes, .. }), _) => {
-                let how = if *change == ChangeKind::Moved { "moved" } else { "changed" };
-                format!("has since been {how}, and now has door {door}, {start} for {minutes} minutes")
+            Appointment { change, door, start, minutes, .. } => {
+                let how = match change {
+                    ChangeKind::Moved => "has since been moved, and now has",
+                    _ if self.appointment.is_some() => "has since been changed, and now has",
+                    _ => "has",
+                };
+                format!("{how} door {door}, {start} for {minutes} minutes")
             }
-            (None, Some(Space { stranded: Some(why), pallets: 0, .. })) => {
+        };
+        let of_space = |it: Option<&Space>| match it {
+            Some(Space { stranded: Some(why), pallets: 0, .. }) => {
                 format!("has since lost all of its pallets: {why}")
             }
-            (None, Some(Space { stranded: Some(why), .. })) => format!("is now stranded: {why}"),
-            (None, Some(Space { pallets: pallets @ 1.., .. })) => format!("now has only {pallets} pallets"),
-            (None, _) => "has since been cancelled, and has no pallets".into(),
+            Some(Space { stranded: Some(why), .. }) => format!("is now stranded: {why}"),
+            Some(Space { pallets: pallets @ 1.., .. }) if self.appointments.is_empty() => {
+                format!("now has only {pallets} pallets")
+            }
+            Some(Space { pallets: pallets @ 1.., .. }) => format!("has {pallets} pallets"),
+            _ => "has since been cancelled, and has no pallets".into(),
+        };
+        let since = match &self.appointment {
+            _ if !self.appointments.is_empty() => {
+                let stops = self.appointments.iter().map(|it| format!("{} {}", it.id, of_appointment(it)));
+                let pallets = self.space.iter().map(|it| format!("its trailer space {}", of_space(Some(it))));
+                format!("has since been changed: {}", Vec::from_iter(stops.chain(pallets)).join("; "))
+            }
+            Some(it) => of_appointment(it),
+            None => of_space(self.space.as_ref()),
         };
         format!("This booking {since}. The first answer was:")
     }

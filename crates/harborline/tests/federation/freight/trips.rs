@@ -339,3 +339,27 @@ async fn a_program_that_lags_does_not_store_an_old_count_of_the_pallets_left() {
     let refusal = lagging.book_space("T", DAY, &request(5), Some("in")).await.unwrap_err();
     assert!(refusal.to_string().contains("has 1 of its 4"), "{refusal}");
 }
+
+/// The freed hour is in another page than the stop that would be refused.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_program_that_lags_does_not_store_taken_for_a_trip_whose_stops_fit() {
+    let federation = Federation::start("--peers 2");
+    let owner = &federation.peers[0];
+    (0..2).for_each(|broker| federation.allow_leases(broker));
+    let mut plan = plan(&["A"]);
+    (plan["slot_minutes"], plan["hours"]["mon"]) = (60.into(), serde_json::json!(["06:00", "23:00"]));
+    owner.expect(200, "PUT /v1/facilities/F", plan);
+    let gone = owner.appoint(wish("F", "17:00", 60, "L0"));
+    owner.appoint(wish("F", "19:00", 120, "L1"));
+    let (lagging, _) = federation.lagging_program(1).await;
+    owner.expect(200, &format!("DELETE /v1/appointments/{gone}"), serde_json::Value::Null);
+    let stop = |(start, latest)| AppointmentRequest {
+        latest_start: Some(at(latest)),
+        ..AppointmentRequest::new("F", &at(start), 60, start)
+    };
+    let appointments = [("17:00", "18:00"), ("18:00", "20:00")].map(stop).into();
+    let trip = lagging.book_trip(&freight::TripRequest { appointments, space: None }, Some("trip")).await;
+    let starts =
+        Vec::from_iter(trip.expect("both stops fit").value.appointments.into_iter().map(|it| it.start));
+    assert_eq!(starts, [at("17:00"), at("18:00")]);
+}
