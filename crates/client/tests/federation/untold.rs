@@ -1,7 +1,7 @@
 //! A holder's feed tells of a stranding whatever the owner does.
 
 mod crowds;
-mod cursors;
+pub mod cursors;
 mod former_plans;
 mod hidden;
 mod old_reads;

@@ -149,7 +149,7 @@ async fn an_arrivals_time_is_corrected_after_the_door_is_rebooked() {
     dock.wait_until(625).await;
     dock.marks(&id, json!({"state": "arrived"})).await.unwrap();
     dock.marks(&id, json!({"state": "completed", "at": time(620)})).await.unwrap_err();
-    dock.marks(&id, json!({"state": "completed"})).await.unwrap();
+    dock.marks(&id, json!({"state": "completed", "reason": "Unloaded"})).await.unwrap();
     let (rival, first) = (dock.book(2, ("B".into(), 630, 30)).await.unwrap().id, dock.holders(&id).await);
     for key in [Some("k"), Some("k"), None] {
         let ruling = parse(json!({"state": "arrived", "at": time(590)}));
@@ -160,6 +160,7 @@ async fn an_arrivals_time_is_corrected_after_the_door_is_rebooked() {
         (now.state, now.arrived_at, now.completed_at, now.freed_from, now.sequence),
         (State::Completed, Some(time(590)), first.completed_at, first.freed_from, first.sequence + 1)
     );
+    assert_eq!((now.completion_marked_at, now.reason.as_deref()), (None, Some("Unloaded")));
     assert_eq!(dock.desks[2].appointment(&rival).await.unwrap().state, State::Booked);
     // An arrival after the completion says that the completion was a slip.
     dock.wait_until(640).await;
@@ -566,4 +567,71 @@ async fn a_revision_keeps_its_receipt_once_it_has_been_extended_across_midnight(
         let held = dock.verify(&dock.receipt(1, id, booked.height).await).unwrap();
         assert_eq!((held.start, held.minutes, held.until.is_some()), (at(start), 60, true));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_at_the_gate_puts_no_arrival_after_its_completion() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(600).await;
+    for _ in 0..2 {
+        dock.marks(&id, json!({"state": "arrived", "at": time(603)})).await.unwrap();
+    }
+    dock.marks(&id, json!({"state": "completed"})).await.unwrap();
+    let now = dock.holders(&id).await;
+    assert!(now.arrived_at == now.arrival_marked_at && now.arrived_at <= now.completed_at, "{now:?}");
+    assert_eq!(now.sequence, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_eviction_that_is_held_up_until_a_visit_is_over_spares_that_visit() {
+    for is_of_all in [false, true] {
+        let (mut dock, id, _) = Dock::with_an_appointment().await;
+        let later = dock.book(1, ("A".into(), 900, 60)).await.unwrap().id;
+        dock.wait_until(659).await;
+        let evict = async |desk: freight::Freight| {
+            if is_of_all {
+                return assert_eq!(crate::evicting::evict_all(desk).await, (1, 0));
+            }
+            let ruling = parse(json!({"state": "evicted"}));
+            assert_refused(desk.dock("F").unwrap().rule(&id, &ruling, Some("k")).await, "is over");
+        };
+        let stall = async |nth| {
+            *dock.federation.skipped.lock() += Duration::from_secs(if nth == 0 { 75 } else { 0 });
+            dock.federation.reach(dock.brokers[0].client().fresh_height().await.unwrap().plus(3)).await;
+        };
+        dock.overtaking_broker(0, evict, stall).await;
+        let evicted = if is_of_all { State::Evicted } else { State::Booked };
+        assert_eq!([dock.state(&id).await, dock.state(&later).await], [State::Booked, evicted]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_time_nor_an_unrelated_edit_restores_a_stranded_visit() {
+    for edit in
+        [json!({"time_zone": "Europe/Paris"}), json!({"close": [{"start": time(600), "end": time(630)}]})]
+    {
+        let (mut dock, id, _) = Dock::with_an_appointment().await;
+        dock.change_f(edit).await;
+        dock.wait_until(635).await;
+        assert!(dock.is_stranded(&id).await);
+        dock.change_f(json!({"contact": "555-0101"})).await;
+        assert!(dock.is_stranded(&id).await);
+        dock.change_f(json!({"time_zone": "UTC", "reopen": true})).await;
+        assert!(!dock.is_stranded(&id).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feeds_last_word_on_a_stop_that_went_to_another_facility_is_its_booking() {
+    let dock = Dock::with_two_facilities().await;
+    let mut feed = dock.desks[1].feed(None, dock.brokers[1].client().tip().height.into()).await.unwrap();
+    for facility in ["F", "G"] {
+        for nth in 1..9 {
+            let request = parse(json!({"facility": facility, "start": time(60 * nth), "minutes": 60}));
+            Box::pin(dock.desks[1].put_stop((&format!("L{nth}"), "1"), &request, None)).await.unwrap();
+        }
+    }
+    let told = crate::untold::cursors::told(&mut feed, 5000).await.into_iter().map(|it| it.appointment);
+    let last = std::collections::BTreeMap::from_iter(told.map(|it| (it.load, (it.facility, it.state))));
+    assert_eq!(Vec::from_iter(last.into_values()), vec![("G".into(), State::Booked); 8]);
 }

@@ -56,9 +56,7 @@ impl Freight {
             return Ok(Suspects(None));
         };
         let mut affected = survey.stretches();
-        affected.retain(|each| {
-            terms.strands_stretch(each, now).is_some() || terms.notice_due(each, now).is_some()
-        });
+        affected.retain(|each| terms.verdict_on(each, now).shown.is_some() || each.is_noted());
         let pages = affected.iter().flat_map(|each| each.span.pages()).collect();
         Ok(Suspects(Some((terms.schedule.plan.clone(), Followed { pages, height }.into()))))
     }

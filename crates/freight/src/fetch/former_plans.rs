@@ -83,7 +83,7 @@ impl Freight {
             return Height(0);
         }
         let (made, now) = (self.lineage().height_of(placed.moment).unwrap_or_default(), self.now());
-        let (mut since, is_stranded) = (placed.site.saved_at(), placed.stranding(now).is_some());
+        let (mut since, is_stranded) = (placed.site.saved_at(), placed.is_stranded(now));
         // A plan that allows what is left of an appointment may have stranded the whole.
         let agrees = |plan: Option<Published>| {
             let times = [now, now.min(placed.span.start.minus(1))];

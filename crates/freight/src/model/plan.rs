@@ -392,13 +392,6 @@ impl Schedule {
         }
     }
 
-    /// The same for what is left of it `now`, which is all that an edit is held to. It also tells if the owner's program
-    /// shows the appointment at another time of day than this one does.
-    pub fn strands_rest(&self, door: &Name, span: Span, now: Minute) -> Option<String> {
-        let rest = Span { start: span.start.max(now.floor(self.cell_minutes())), ..span };
-        self.rules_conflict(rest).or_else(|| self.strands(door, rest)).filter(|_| span.end > now)
-    }
-
     /// A closure of `old` that leaves some of its time after `now`, at its own door or one of this plan's, to no closure of this plan.
     pub fn drops_closure<'a>(&self, old: &'a Self, now: Minute) -> Option<&'a Closure> {
         let mut own = Vec::from_iter(&self.closures);
@@ -563,7 +556,7 @@ mod tests {
         }
         let booked = Span::new(Minute::parse("2025-07-01T08:00:00-06:00").unwrap(), 60);
         assert_eq!(phoenix.strands(&phoenix.doors[0], booked), None, "the owner is open then");
-        assert!(phoenix.strands_rest(&phoenix.doors[0], booked, saved).unwrap().contains("time zone rules"));
+        assert!(phoenix.rules_conflict(booked).unwrap().contains("time zone rules"));
 
         let mut denver = open_all_week("America/Denver", 60, &["08:00", "16:00"]).unwrap();
         denver.zone_rules = phoenix.zone_rules;

@@ -81,7 +81,7 @@ impl Freight {
         let (id, mut snapshot) = (self.parse_id(id)?, self.snapshot().await?);
         let mut found = vec![self.find(&snapshot, id).await?];
         // A read that names a height must go on in a stall, so it writes nothing.
-        if self.floor() == Height(0) && found[0].is_untold(self.now()) {
+        if self.floor() == Height(0) && found[0].notice_due(self.now()).is_some() {
             self.note_untold(&found).await;
             snapshot = self.at_tip().snapshot().await?;
             found = vec![self.find(&snapshot, id).await?];

@@ -76,6 +76,8 @@ pub struct ChangeFeed {
     suspects: Suspects,
     unsaved: Unsaved,
     stranded_spaces: Vec<StrandedSpace>,
+    /// A poll may have written notes up to this height.
+    noted_by: Height,
 }
 
 /// Every change after the last batch and up to `height`, in the order of the log.
@@ -157,11 +159,11 @@ impl Freight {
         let revised = placed.height(self.lineage());
         let frozen = placed.site.title.old_plan.as_ref().map(|plan| plan.position.height);
         let left = self.client().expelled_at(placed.site.resource().owner).filter(|_| {
-            placed.is_owner_gone && Placed { is_owner_gone: false, ..placed.clone() }.stranding(now).is_none()
+            placed.is_owner_gone && !Placed { is_owner_gone: false, ..placed.clone() }.is_stranded(now)
         });
         let made = [revised, frozen, left].into_iter().flatten().fold(since, Height::max);
         AppointmentChange {
-            kind: if placed.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored },
+            kind: if placed.is_stranded(now) { ChangeKind::Stranded } else { ChangeKind::Restored },
             height: to.0,
             appointment: placed.check(load, now),
             unsaved: true,
@@ -191,6 +193,7 @@ impl Freight {
             suspects,
             unsaved,
             stranded_spaces: Vec::new(),
+            noted_by: Height(0),
         }
     }
 
@@ -314,7 +317,8 @@ impl Freight {
             };
             dated.extend(height.map(|height| (height, placed)));
         }
-        dated.sort_by_key(|(height, placed)| (*height, placed.moment, placed.id));
+        // A stop that goes to another facility ends one appointment and books another. The last word on that stop is the booking.
+        dated.sort_by_key(|(height, placed)| (*height, placed.moment, placed.state.holds_door(), placed.id));
         let (heights, revisions): (Vec<_>, _) = dated.into_iter().unzip();
         let opened = self.open_all(revisions, to).await?.into_iter().zip(heights);
         Ok(opened.map(|((it, load), height)| (it.holder, it.show(load).changed_at(height))).collect())
@@ -363,6 +367,14 @@ impl ChangeFeed {
 
     pub fn height(&self) -> Height {
         self.place().height()
+    }
+
+    /// Whether it has told of all that its first polls have found, which no row need tell of.
+    pub(crate) fn has_polled(&self) -> bool {
+        let is_all_told =
+            self.suspects.is_empty() && self.stranded_spaces.is_empty() && self.pending.is_none();
+        !self.watch.has_switched()
+            || self.polls.has_gone_round() && is_all_told && self.noted_by <= self.height()
     }
 
     /// Waits for at least one change, one booking of pallets that is stranded, or a change in what is unread.
@@ -475,31 +487,34 @@ impl ChangeFeed {
             let followed = Arc::new(self.unsaved.keys().chain(self.suspects.keys()).copied().collect());
             let watched = portfolio.watched();
             tokio::select! {
-                biased;
-                (suspects, spaces) = self.polls.next(&portfolio, followed) => {
-                    self.unsaved.extend(suspects.iter().filter(|(_, it)| it.is_unsure).map(|(id, _)| (*id, None)));
-                    self.suspects.extend(suspects);
-                    self.stranded_spaces.extend(spaces);
-                }
-                (from, causes) = self.backlog.next() => return Ok(Pending { from, causes, ..empty }),
-                changes = self.watch.next(Some(watched.clone())) => {
-                    let Changes { rows, to } = changes?;
-                    portfolio.add(&rows);
-                    if !rows.is_empty() && portfolio.watched() != watched {
-                        // A new claim's owner may have amended that claim within these very blocks.
-                        let to = rows[0].position.height.previous();
-                        self.watch.go_back(self.freight.client().vouched_place(to));
-                        return Ok(Pending { to, ..empty });
-                    }
-                    for row in rows {
-                        if let Some((resource, _)) = Entry::parse_copy(&row) {
-                            causes.entry(resource).or_default().copies.push(row);
-                        }
-                    }
-                    return Ok(Pending { to: to.height(), causes, ..empty });
-                }
-                () = sleep(SUSPECT_PAUSE), if !self.suspects.is_empty() => {}
+                           biased;
+                           (suspects, spaces) = self.polls.next(&portfolio, followed) => {
+                               self.unsaved.extend(suspects.iter().filter(|(_, it)| it.is_unsure).map(|(id, _)| (*id, None)));
+                               if !suspects.is_empty() {
+            self.noted_by = self.freight.client().tip().height;
             }
+                               self.suspects.extend(suspects);
+                               self.stranded_spaces.extend(spaces);
+                           }
+                           (from, causes) = self.backlog.next() => return Ok(Pending { from, causes, ..empty }),
+                           changes = self.watch.next(Some(watched.clone())) => {
+                               let Changes { rows, to } = changes?;
+                               portfolio.add(&rows);
+                               if !rows.is_empty() && portfolio.watched() != watched {
+                                   // A new claim's owner may have amended that claim within these very blocks.
+                                   let to = rows[0].position.height.previous();
+                                   self.watch.go_back(self.freight.client().vouched_place(to));
+                                   return Ok(Pending { to, ..empty });
+                               }
+                               for row in rows {
+                                   if let Some((resource, _)) = Entry::parse_copy(&row) {
+                                       causes.entry(resource).or_default().copies.push(row);
+                                   }
+                               }
+                               return Ok(Pending { to: to.height(), causes, ..empty });
+                           }
+                           () = sleep(SUSPECT_PAUSE), if !self.suspects.is_empty() => {}
+                       }
         }
     }
 }

@@ -96,6 +96,8 @@ pub struct Polls {
     /// The polls of the broker's trailer runs, and the shards of those.
     of_runs: JoinSet<(Option<Shard>, Vec<StrandedSpace>)>,
     shards_of_runs: BTreeSet<Option<Shard>>,
+    /// The shards of the first round's polls that have yet to end, each with whether that is of runs.
+    first_round: Option<BTreeSet<(Option<Shard>, bool)>>,
     /// Names the former plans that polls keep failing to read. The feed cannot tell what those have done.
     pub lost_plans: Vec<String>,
 }
@@ -118,30 +120,38 @@ impl Polls {
     ) -> (Suspects, Vec<StrandedSpace>) {
         loop {
             tokio::select! {
-                biased;
-                Some(ended) = self.running.join_next() => {
-                    let (shard, suspects) = found_by(ended);
-                    self.shards.remove(&shard);
-                    let were_lost = std::mem::replace(&mut self.lost_plans, portfolio.lost_plans());
-                    if !suspects.is_empty() || were_lost != self.lost_plans {
-                        return (suspects, Vec::new());
-                    }
-                }
-                Some(ended) = self.of_runs.join_next() => {
-                    let (shard, spaces) = found_by(ended);
-                    self.shards_of_runs.remove(&shard);
-                    if !spaces.is_empty() {
-                        return (Suspects::new(), spaces);
-                    }
-                }
-                () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => {
-                    self.begin(portfolio, &followed);
-                    if self.running.is_empty() && !std::mem::take(&mut self.lost_plans).is_empty() {
-                        return Default::default();
-                    }
-                }
-            }
+                           biased;
+                           Some(ended) = self.running.join_next() => {
+                               let (shard, suspects) = found_by(ended);
+                               self.shards.remove(&shard);
+            self.first_round.get_or_insert_default().remove(&(shard, false));
+                               let were_lost = std::mem::replace(&mut self.lost_plans, portfolio.lost_plans());
+                               if !suspects.is_empty() || were_lost != self.lost_plans {
+                                   return (suspects, Vec::new());
+                               }
+                           }
+                           Some(ended) = self.of_runs.join_next() => {
+                               let (shard, spaces) = found_by(ended);
+                               self.shards_of_runs.remove(&shard);
+            self.first_round.get_or_insert_default().remove(&(shard, true));
+                               if !spaces.is_empty() {
+                                   return (Suspects::new(), spaces);
+                               }
+                           }
+                           () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => {
+                               self.begin(portfolio, &followed);
+            let begun = self.shards.iter().map(|it| (*it, false)).chain(self.shards_of_runs.iter().map(|it| (*it, true)));
+            self.first_round.get_or_insert_with(|| begun.collect());
+                               if self.running.is_empty() && !std::mem::take(&mut self.lost_plans).is_empty() {
+                                   return Default::default();
+                               }
+                           }
+                       }
         }
+    }
+
+    pub fn has_gone_round(&self) -> bool {
+        self.first_round.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
     fn begin(&mut self, portfolio: &Arc<Portfolio>, followed: &Arc<BTreeSet<Id>>) {

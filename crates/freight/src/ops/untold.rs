@@ -34,7 +34,8 @@ impl Placed {
 impl Freight {
     /// Whether the newest revision `placed` is untold, and this program has yet to find out whether it can note that.
     pub(crate) fn owes_note(&self, placed: &Placed) -> bool {
-        placed.is_untold(self.now()) && self.known().settled_notes.get(&placed.occasion()).is_none()
+        placed.notice_due(self.now()).is_some()
+            && self.known().settled_notes.get(&placed.occasion()).is_none()
     }
 
     /// Notes those of the newest revisions `found` that are untold, as far as this program may write. They are all at one

@@ -1,16 +1,14 @@
-//! An appointment as callers see it, and whether its facility's plan still allows it.
+//! An appointment as callers see it.
 
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use proofs::claims::{Edit, Party};
+use proofs::claims::Party;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::quoted;
 use crate::holding::State;
 use crate::model::load::Load;
-use crate::model::notice::Notice;
-use crate::model::site::Published;
 use crate::model::time::Minute;
 use crate::model::version;
 use crate::replay::frozen::Record;
@@ -205,91 +203,16 @@ impl Placed {
         }
     }
 
-    pub fn lacks_plan(&self) -> String {
-        format!("{} no longer has a usable plan", self.site.id())
-    }
-
-    /// Why no one will keep it, if its facility's owner is no longer a member.
-    pub fn lacks_owner(&self) -> Option<String> {
-        self.is_owner_gone.then(|| self.site.why_abandoned())
-    }
-
     /// Held to the facility's plan, since an owner may strand an appointment and not say so.
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
-        let by_plan = || match &self.site.published {
-            Some(_) if self.state.is_mark() => None,
-            Some(published) => {
-                let terms = published.terms();
-                let accepted = terms.clocks_accepted_since(&self.claims, self.changed);
-                terms.strands(&self.door, self.span, self.claims.first()?.holder, accepted, now)
-            }
-            None => Some(self.lacks_plan()),
-        };
         if !self.state.holds_door() {
             return self.show(load);
         }
         let is_to_come = self.span.end > now;
         Appointment {
-            stranded: is_to_come
-                .then(|| self.loss.clone().or_else(|| self.lacks_owner()).or_else(by_plan))
-                .flatten(),
+            stranded: is_to_come.then(|| self.loss.clone().or_else(|| self.verdict(now).shown)).flatten(),
             ..self.show(load)
         }
-    }
-}
-
-impl Placed {
-    /// Why the plan in force does not allow this newest revision. The owner's time zone rules decide, so that all of the
-    /// holder's programs agree, unless the plan has broken with this program's rules since the booking.
-    pub fn stranding(&self, now: Minute) -> Option<String> {
-        if self.is_owner_gone {
-            return self.lacks_owner();
-        }
-        self.stranding_by(self.site.published.as_ref(), now)
-    }
-
-    /// Whether a former `plan` did not allow it, whatever that admitted of the clocks that it was booked by.
-    pub fn was_stranded_by(&self, plan: Option<&Published>, now: Minute) -> bool {
-        let Some(plan) = plan else { return true };
-        let mut clocks = (*plan.earlier_clocks).clone();
-        let booked_under = self.site.published.as_ref().and_then(|it| it.earlier_clocks.proven(self.changed));
-        booked_under.into_iter().for_each(|schedule| clocks.prove(schedule, self.changed));
-        self.stranding_by(Some(&plan.clone().with_clocks(clocks)), now).is_some()
-    }
-
-    fn stranding_by(&self, plan: Option<&Published>, now: Minute) -> Option<String> {
-        let Some(published) = plan else { return Some(self.lacks_plan()) };
-        if self.state.is_mark() {
-            return None;
-        }
-        // The passing of time restores nothing.
-        let now = if self.notice.is_some() { now.min(self.span.start.minus(1)) } else { now };
-        let terms = published.terms();
-        let accepted = terms.clocks_accepted_since(&self.claims, self.changed);
-        terms.strands_by_own_rules(&self.door, self.span, self.claims.first()?.holder, accepted, now)
-    }
-
-    /// Whether a plan can still strand this newest revision.
-    pub fn is_subject_to_edits(&self, now: Minute) -> bool {
-        self.state.holds_door() && self.span.end > now
-    }
-
-    /// Whether a note is due. Version 1's edits made no revisions, so feeds tell of those as unsaved.
-    pub fn is_untold(&self, now: Minute) -> bool {
-        let is_edited =
-            self.site.plan.as_ref().is_some_and(|row| Some(row) != self.site.title.old_plan.as_ref());
-        (is_edited || self.is_owner_gone) && self.is_outdated(now)
-    }
-
-    /// The note that would tell of this newest revision's stranding or of its end, if that is untold.
-    pub fn notice_due(&self, now: Minute) -> Option<Edit> {
-        let notice = || self.stranding(now).map_or(Notice::Restored, Notice::Stranded);
-        self.is_untold(now).then(|| Edit::Note(notice().encode()))
-    }
-
-    /// Whether this newest revision and the plan in force disagree on whether the appointment is stranded.
-    pub fn is_outdated(&self, now: Minute) -> bool {
-        self.is_subject_to_edits(now) && self.stranding(now).is_some() != self.notice.is_some()
     }
 }
 

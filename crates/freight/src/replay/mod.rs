@@ -15,6 +15,7 @@ pub mod pallets;
 pub mod parts;
 pub mod run;
 pub mod story;
+pub mod stranding;
 pub mod stretch;
 pub mod survey;
 pub mod timeline;

@@ -103,6 +103,14 @@ pub struct Marked {
     pub at: Time,
     /// When the log saved the mark, if that states a time.
     pub saved: Option<Time>,
+    /// The time that it states. A gate's clock may be a little fast, so that can be after `saved`, which `at` never is.
+    stated: Option<Time>,
+}
+
+impl Marked {
+    pub fn is_as_stated(self, time: Time) -> bool {
+        self.at == time || self.stated == Some(time)
+    }
 }
 
 /// What the [remarks](Remark) up to some revision add up to.
@@ -174,9 +182,12 @@ impl Step {
 
     /// The remarks after this step, whose own have only its reason so far.
     fn remarks_after(&self, mut remarks: Remarks) -> Remarks {
-        let now = Some(Marked { at: self.moment.time, saved: None });
-        let [stated, arrival] =
-            [self.stated, self.arrival].map(|it| it.map(|at| Marked { at, saved: Some(self.moment.time) }));
+        let saved = self.moment.time;
+        let now = Some(Marked { at: saved, saved: None, stated: None });
+        let [stated, arrival] = [self.stated, self.arrival]
+            .map(|it| it.map(|at| Marked { at: at.min(saved), saved: Some(saved), stated: it }));
+        // A correction of the arrival only restates the completion.
+        let restated = remarks.completed.filter(|it| arrival.is_some() && self.stated == Some(it.at));
         let hidden = if self.ruled.is_some() { std::mem::take(&mut remarks.hidden) } else { (None, None) };
         let arrived = remarks.arrived.or(hidden.0);
         if self.ruled == Some(State::NoShow) && self.keeps_times {
@@ -185,12 +196,14 @@ impl Step {
         (remarks.mark, remarks.arrived, remarks.completed) = match self.ruled {
             Some(State::Booked) => (None, None, None),
             Some(State::Arrived) => (self.ruled, stated.or(arrived).or(now), None),
-            Some(State::Completed) => (self.ruled, arrival.or(arrived), stated.or(hidden.1).or(now)),
+            Some(State::Completed) => {
+                (self.ruled, arrival.or(arrived), restated.or(stated).or(hidden.1).or(now))
+            }
             Some(State::NoShow) => (self.ruled, None, None),
             _ => (remarks.mark, remarks.arrived, remarks.completed),
         };
         if self.ruled.is_some() || self.by_holder {
-            remarks.reason = self.remarks.reason.clone();
+            remarks.reason = self.remarks.reason.clone().or(remarks.reason.filter(|_| restated.is_some()));
         }
         remarks.is_moved_by_owner = self.is_owners_move || remarks.is_moved_by_owner && !self.by_holder;
         remarks.is_load_in_version |= self.remarks.is_load_in_version;

@@ -1,6 +1,5 @@
 //! Who holds which door and when: the claims of some pages, joined where one appointment has several.
 
-use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -15,6 +14,7 @@ use crate::model::remark::Remark;
 use crate::model::site::SiteRules;
 use crate::model::time::{Minute, Span};
 use crate::replay::judge::Judged;
+use crate::replay::stranding::word_on_clocks;
 use crate::replay::survey::Survey;
 
 /// One holder's claims in a page are shown at this many doors besides the first of each piece. An honest claim has one door,
@@ -70,18 +70,6 @@ pub fn last_changed(claims: &[Arc<Claim>]) -> Time {
         .chain(claims.iter().filter_map(|claim| claim.time))
         .max()
         .unwrap_or_default()
-}
-
-/// The last notice that bears on the clocks by which `claims` were booked. One that the appointment is restored says that those
-/// were back, unless it came with a mark. Only the holder can deny that.
-fn word_on_clocks(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(&Entry, Notice)> {
-    let entries = || claims.iter().flat_map(|claim| &claim.borrow().amendments);
-    let is_mark = |it: &&Entry| matches!(Remark::valid_in(it, owner), Some(Remark::Ruling(state, _)) if state.is_mark());
-    let marks = BTreeSet::from_iter(entries().filter(is_mark).map(Entry::moment));
-    Notice::last_in(entries().filter(|it| {
-        it.party() == Party::Holder
-            || Notice::in_entry(it) == Some(Notice::Restored) && !marks.contains(&it.moment())
-    }))
 }
 
 /// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.
@@ -177,16 +165,19 @@ impl Stretch {
             details: None,
             state: self.mark.filter(|_| is_party).unwrap_or(self.state),
             breaks: None,
-            stranded: terms.strands_stretch(self, now),
+            stranded: terms.verdict_on(self, now).shown,
             disputed: self.claims.iter().any(|claim| claim.state == claims::State::Disputed),
         }
     }
 
-    /// What the holder was last told about it, unless the holder has changed it since.
-    pub fn notice(&self) -> Option<Notice> {
+    /// Whether the last note says that it is stranded, and neither party has placed it since.
+    pub fn is_noted(&self) -> bool {
         let entries = self.claims.iter().flat_map(|claim| &claim.amendments);
         let telling = entries.filter(|entry| accepts_plan(entry) || Notice::in_entry(entry).is_some());
-        telling.max_by_key(|entry| entry.position).and_then(Notice::in_entry)
+        matches!(
+            telling.max_by_key(|entry| entry.position).and_then(Notice::in_entry),
+            Some(Notice::Stranded(_))
+        )
     }
 }
 
@@ -300,97 +291,5 @@ impl Survey {
         stretches
             .sort_by(|(_, a), (_, b)| (a.span.start, a.door.folded()).cmp(&(b.span.start, b.door.folded())));
         stretches
-    }
-}
-
-impl SiteRules {
-    /// Why they do not allow what is left `now` of an appointment that its holder last `changed` then.
-    pub fn strands(
-        &self,
-        door: &Name,
-        span: Span,
-        holder: BrokerId,
-        changed: Time,
-        now: Minute,
-    ) -> Option<String> {
-        self.schedule.strands_rest(door, span, now).or_else(|| self.shift(span, holder, changed, now))
-    }
-
-    /// An owner that changes its clocks knows what that does to its own appointments.
-    fn shift(&self, span: Span, holder: BrokerId, changed: Time, now: Minute) -> Option<String> {
-        let is_affected = holder != self.owner && span.start > now;
-        is_affected.then(|| self.earlier_clocks.shift(&self.schedule, span.start, changed)).flatten()
-    }
-
-    /// A time with the clocks that the holder of `claims` went by when it last `changed` them. Once a plan has dropped those, only
-    /// the holder looks them up in the log, and others go by the [last word](word_on_clocks) on them.
-    pub fn clocks_accepted_since(&self, claims: &[impl Borrow<Claim>], changed: Time) -> Time {
-        if !self.earlier_clocks.lacks(changed) {
-            return changed;
-        }
-        match word_on_clocks(claims, self.owner) {
-            Some((entry, Notice::Restored)) => changed.max(entry.time),
-            _ => changed,
-        }
-    }
-
-    fn clocks_accepted(&self, claims: &[Arc<Claim>]) -> Time {
-        self.clocks_accepted_since(claims, last_changed(claims))
-    }
-
-    /// The earliest time whose clocks they must keep, to say whether a later change has moved any of `stretches`.
-    pub fn clocks_needed_since(&self, stretches: &[Stretch], now: Minute) -> Option<Time> {
-        let visits = stretches.iter().filter(|it| it.holder != self.owner && it.span.start > now);
-        visits
-            .map(|it| self.clocks_accepted(&it.claims))
-            .filter(|time| !self.earlier_clocks.lacks(*time))
-            .min()
-    }
-
-    pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
-        let Stretch { door, span, holder, state, claims, .. } = stretch;
-        (state.holds_door() && stretch.mark.is_none())
-            .then(|| self.strands(door, *span, *holder, self.clocks_accepted(claims), now))
-            .flatten()
-    }
-
-    /// The same as [`Self::strands`], by the time zone rules that they were saved with, whatever this program's are.
-    /// A conflict between the two counts only if a later plan than the appointment's has brought it, as a false record does.
-    pub fn strands_by_own_rules(
-        &self,
-        door: &Name,
-        span: Span,
-        holder: BrokerId,
-        changed: Time,
-        now: Minute,
-    ) -> Option<String> {
-        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..span };
-        let new_conflict = || {
-            let booked_under = self.earlier_clocks.proven(changed)?;
-            self.schedule.rules_conflict(rest).filter(|_| booked_under.rules_conflict(rest).is_none())
-        };
-        self.schedule
-            .strands(door, rest)
-            .or_else(|| self.shift(span, holder, changed, now))
-            .or_else(new_conflict)
-    }
-
-    pub fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
-        self.strands_by_own_rules(door, *span, *holder, self.clocks_accepted(claims), now).is_some()
-    }
-
-    /// What the holder of `stretch` has yet to be told. Clocks that the plan has dropped are left for the holder to judge.
-    pub fn notice_due(&self, stretch: &Stretch, now: Minute) -> Option<Notice> {
-        let is_guess = || {
-            self.earlier_clocks.lacks(self.clocks_accepted(&stretch.claims))
-                && self.schedule.strands_rest(&stretch.door, stretch.span, now).is_none()
-        };
-        match (self.strands_stretch(stretch, now), stretch.notice()) {
-            (Some(_), Some(Notice::Stranded(_))) => None,
-            (Some(_), _) if is_guess() => None,
-            (Some(why), _) => Some(Notice::Stranded(why)),
-            (None, Some(Notice::Stranded(_))) if stretch.span.end > now => Some(Notice::Restored),
-            (None, _) => None,
-        }
     }
 }

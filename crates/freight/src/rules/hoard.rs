@@ -34,6 +34,8 @@ pub struct Hoard {
     /// How many there are, with any that cannot be evicted.
     pub appointments: usize,
     pages: BTreeMap<Page, Doomed>,
+    /// When each of them is over.
+    ends: BTreeMap<Tag, Minute>,
 }
 
 /// What is to be evicted in one page.
@@ -55,6 +57,8 @@ pub struct EvictionStep {
     changes: BTreeMap<Page, (Option<Target>, Vec<Change>)>,
     /// The first page that may have more to evict.
     pub next: Option<Page>,
+    /// When the first appointment that it releases is over. A sweep spares those by itself.
+    deadline: Option<Minute>,
 }
 
 /// `page` and its neighbours, where the mark of an appointment across midnight may be.
@@ -120,7 +124,11 @@ impl Hoard {
             let is_littered = bytes > LITTER_BYTES_MIN;
             pages.insert(view.page(), Doomed { claims, is_swept, is_littered, room, rows });
         }
-        Self { resource, holder, appointments: tags.len(), pages }
+        let end = |tag: &Tag| {
+            appointments[tag].iter().flat_map(|it| &it.live).map(|it| Span::of_claim(it.span).end).max()
+        };
+        let ends = tags.iter().filter_map(|tag| Some((*tag, end(tag)?))).collect();
+        Self { resource, holder, appointments: tags.len(), pages, ends }
     }
 
     /// The first page that a transaction which begins at `from` has no time to read.
@@ -158,6 +166,7 @@ impl Hoard {
                 let fit = fit.min(AMENDMENTS_MAX.saturating_sub(rows + 1));
                 has_more |= claims.len() > fit;
                 claims.truncate(fit);
+                batch.deadline = claims.iter().map(|(_, tag)| self.ends[tag]).chain(batch.deadline).min();
                 claims.iter().map(|(target, _)| Change::Of(*target, Edit::Release(None))).collect()
             };
             if !changes.is_empty() {
@@ -180,7 +189,7 @@ impl Hoard {
         ruling: &Edit,
         against: Against,
     ) -> Result<Option<Claims>, Error> {
-        let (resource, holder) = (&self.resource, self.holder);
+        let (resource, holder, deadline) = (&self.resource, self.holder, batch.deadline.map(Minute::time));
         let guarded = BTreeSet::from_iter(batch.changes.keys().copied().flat_map(around));
         let guards =
             list(guarded.into_iter().map(|page| Guard { resource: resource.clone(), page, against }))?;
@@ -194,6 +203,6 @@ impl Hoard {
             };
             changes.into_iter().chain(ruled.map(|ruled| Change::Of(ruled, ruling.clone()))).map(amend)
         }))?;
-        Ok((!amendments.is_empty()).then(|| Claims { amendments, guards, ..Claims::default() }))
+        Ok((!amendments.is_empty()).then(|| Claims { amendments, guards, deadline, ..Claims::default() }))
     }
 }

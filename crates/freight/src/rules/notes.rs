@@ -26,7 +26,7 @@ const NOTES_AT_ONCE: usize = 512;
 
 /// How many notes one edit writes for one holder in one page, and how many in all. Only a flood needs more, and its
 /// holder's lists are still held to the plan.
-pub const NOTES_PER_PAGE_MAX: usize = 1024;
+const NOTES_PER_PAGE_MAX: usize = 1024;
 
 const NOTES_MAX: usize = 128 * NOTES_AT_ONCE;
 
@@ -109,7 +109,7 @@ impl Attempt<'_> {
             last.party() == Party::Holder
                 && Notice::is_by_other_rules(last)
                 && self.lineage.height_of(last.moment()) > placed.site.saved_at()
-                && placed.stranding(now).is_none()
+                && placed.verdict(now).noted.is_none()
         })
     }
 }
@@ -119,7 +119,8 @@ impl Survey {
     pub fn stranded(&self, new: &SiteRules, old: Option<&SiteRules>, now: Minute) -> Vec<Stretch> {
         let mut all = self.members_stretches();
         all.retain(|it| {
-            new.strands_stretch(it, now).is_some() && !old.is_some_and(|old| old.had_stranded(it, now))
+            new.verdict_on(it, now).shown.is_some()
+                && old.is_none_or(|old| old.verdict_on(it, now).noted.is_none())
         });
         all
     }

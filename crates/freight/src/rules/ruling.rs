@@ -41,7 +41,7 @@ impl Attempt<'_> {
             return self.correct_arrival((story, &placed), [arrival, left.at], reason);
         }
         let marked = if state == State::Arrived { placed.remarks.arrived } else { placed.remarks.completed };
-        let corrects_time = stated.is_some_and(|stated| marked.is_none_or(|it| it.at != stated));
+        let corrects_time = stated.is_some_and(|stated| marked.is_none_or(|it| !it.is_as_stated(stated)));
         let edit = match (placed.state, state) {
             (old, new) if old == new && !corrects_time => return self.require_fresh(),
             (old, _) if placed.claims.is_empty() => return refuse(&format!("is {old}, and has no door")),
@@ -84,7 +84,7 @@ impl Attempt<'_> {
         if state.holds_door() && placed.state.is_mark() != state.is_mark() {
             self.depend_on_key(placed.site.resource().plan_key(None));
             let (ruled, now) = (Placed { state, ..placed.clone() }, self.now);
-            let is_ended = placed.notice.is_some() && ruled.stranding(now).is_none();
+            let is_ended = placed.notice.is_some() && ruled.verdict(now).noted.is_none();
             let due = match state.is_mark() {
                 true => is_ended.then(|| Edit::Note(Notice::Restored.encode())),
                 false => ruled.notice_due(now),
@@ -102,7 +102,10 @@ impl Attempt<'_> {
                 .chain(time.amendments.iter().cloned())
                 .chain(notice.into_iter().flat_map(noting)),
         )?;
-        let claims = Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..time };
+        // It may be held up on its way, and what is over is not evicted.
+        let end = (state == State::Evicted).then(|| placed.span.end.time());
+        let deadline = placed.hold.map(|hold| hold.lapse).into_iter().chain(end).min();
+        let claims = Claims { amendments, deadline, ..time };
         self.claim(story.survey.admit(self.broker, claims)?);
         Ok(())
     }
@@ -115,7 +118,7 @@ impl Attempt<'_> {
         reason: Option<&Load>,
     ) -> Result<(), Stop> {
         self.check_stated(placed, State::Arrived, arrival)?;
-        if placed.remarks.arrived.is_none_or(|it| it.at != arrival) {
+        if placed.remarks.arrived.is_none_or(|it| !it.is_as_stated(arrival)) {
             self.check_standing(story, placed, false)?;
             let ruling = Remark::ruling(State::Completed, self.sealed_reason(placed, reason)?);
             let notes = [ruling, Remark::stated(left), Remark::arrival(arrival)].map(|it| placed.note(it));

@@ -222,7 +222,7 @@ impl Attempt<'_> {
         self.check_standing(story, placed, true)?;
         if freed.start <= placed.span.start {
             self.depend_on_key(placed.site.resource().plan_key(None));
-            if let Some(why) = (Placed { state: State::Booked, ..placed.clone() }).stranding(self.now) {
+            if let Some(why) = (Placed { state: State::Booked, ..placed.clone() }).verdict(self.now).noted {
                 let why = format!(
                     "stays {}, since that freed its time, which the plan no longer allows: {why}",
                     placed.state

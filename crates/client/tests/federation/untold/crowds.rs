@@ -71,3 +71,33 @@ async fn an_owners_feed_that_lacks_a_former_plan_says_so_and_calls_restored_only
     assert_eq!(Vec::from_iter(told), [(freight::ChangeKind::Restored, "0"); 40]);
     assert!(later.unread.is_empty() && later.height > from.0);
 }
+
+/// An edit whose holder overtakes it, or whose gateway stops halfway, leaves such a plan.
+#[tokio::test(start_paused = true)]
+async fn an_owners_feed_tells_of_a_stranding_that_has_no_note_until_that_ends() {
+    let (dock, id, from) = Dock::with_an_appointment().await;
+    let mut feed = dock.desks[0].feed(Some("F"), from.into()).await.unwrap();
+    let mut heard = async || {
+        let told = told(&mut feed, 15_000).await.into_iter();
+        Vec::from_iter(told.map(|it| format!("{} {} {}", it.kind, it.appointment.sequence, it.unsaved)))
+    };
+    dock.publish_doors(&["A"]).await;
+    assert_eq!(heard().await, ["stranded 0 true"]);
+    let changes = freight::LoadChanges { load: Some("M".into()), ..Default::default() };
+    dock.desks[1].edit_load(&id, &changes, None).await.unwrap();
+    assert_eq!(heard().await, ["edited 1 false", "stranded 1 true"]);
+    dock.publish_doors(&["A", "C"]).await;
+    assert!(heard().await.is_empty());
+    dock.publish_doors(&["A", "B"]).await;
+    assert_eq!(heard().await, ["restored 1 true"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owners_feed_that_catches_up_restores_nothing_that_was_booked_between_two_edits() {
+    let (dock, _, from) = Dock::with_an_appointment().await;
+    dock.edit(&["A", "B", "C"], 30, Stranding::Refuse).await.unwrap();
+    dock.book(1, ("C".into(), 600, 60)).await.unwrap();
+    dock.edit(&["A", "B", "C", "D"], 30, Stranding::Refuse).await.unwrap();
+    let told = told(&mut dock.desks[0].feed(Some("F"), from.into()).await.unwrap(), 15_000).await;
+    assert_eq!(Vec::from_iter(told.iter().map(|it| it.kind)), [freight::ChangeKind::Booked]);
+}

@@ -239,3 +239,32 @@ async fn claims_of_one_id_on_several_days_have_rising_sequences_from_any_cursor(
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_has_not_caught_up_until_it_has_told_that_an_owner_has_left() {
+    for may_write in [false, true] {
+        let (dock, _, from) = Dock::with_an_appointment().await;
+        let desk = if may_write { dock.new_desk(1).await } else { super::kiosk_of(&dock, 1).await };
+        dock.expel(0, 0).await;
+        let (mut progress, mut kinds) = (desk.progress().await.unwrap(), Vec::new());
+        let mut feed = desk.feed(None, from.into()).await.unwrap();
+        while let told = feed.next_or_progress(Some(&mut progress)).await.unwrap()
+            && !told.caught_up
+        {
+            kinds.extend(told.changes.iter().map(|it| it.kind));
+        }
+        assert_eq!(kinds, [ChangeKind::Stranded]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_facilitys_watch_wakes_once_when_a_holder_leaves() {
+    let (dock, ..) = Dock::with_an_appointment().await;
+    dock.book(2, ("A".into(), 600, 60)).await.unwrap();
+    let from = dock.brokers[0].client().fresh_height().await.unwrap();
+    let mut watch = dock.desks[0].watch_facility("F", from).unwrap();
+    dock.expel(0, 2).await;
+    for wakes in [true, false] {
+        assert_eq!(timeout(Duration::from_secs(15), watch.next()).await.is_ok(), wakes);
+    }
+}

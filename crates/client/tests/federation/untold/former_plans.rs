@@ -238,7 +238,6 @@ async fn a_feed_tells_of_a_plan_whose_record_of_its_zones_rules_is_false() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the feed is silent")]
 async fn a_feed_tells_of_a_conflict_of_zone_rules_that_the_holders_own_upgrade_brings() {
     let (dock, id, _) = Dock::with_an_appointment().await;
     let plan = r#"{"name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": ["A", "B"], "hours": {"mon": ["00:00", "24:00"]}}"#;
@@ -255,7 +254,11 @@ async fn a_feed_tells_of_a_conflict_of_zone_rules_that_the_holders_own_upgrade_b
 
     let (from, upgraded) = (dock.brokers[1].client().tip().height, dock.new_desk(1).await);
     assert!(upgraded.appointment(&id).await.unwrap().stranded.unwrap().contains("time zone rules"));
-    assert!(!heard(&mut upgraded.changes(from)).await.is_empty(), "the feed is silent");
+    assert_eq!(heard(&mut upgraded.changes(from)).await, ["stranded 1 unsaved"]);
+    // The owner upgrades too, and saves its plan again.
+    dock.publish_doors(&["A", "B"]).await;
+    let from = dock.brokers[0].client().tip().height;
+    assert_eq!(heard(&mut dock.new_desk(1).await.changes(from)).await, ["restored 1 unsaved"]);
 }
 
 #[tokio::test(start_paused = true)]

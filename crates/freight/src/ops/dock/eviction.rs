@@ -30,6 +30,8 @@ use crate::{Error, Saved, State};
 
 /// So many attempts at each transaction conflict with the holder's changes, and so follow an appointment that moves.
 const FOLLOWING_ATTEMPTS: usize = 5;
+/// Visits end only on whole minutes, so this many transactions of one request are late only on a log that keeps stalling.
+const LATE_ATTEMPTS_MAX: usize = 8;
 
 /// Whose appointments are to go.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -78,13 +80,18 @@ impl Dock {
             found => found,
         };
         let mut committed = Committed { first: self.yesterday(), positions: BTreeSet::new() };
-        let (mut last, mut next, mut nth) = (Saved::now((), None), Some(Page::FIRST), 0);
+        let (mut last, mut next, mut nth, mut lates) = (Saved::now((), None), Some(Page::FIRST), 0, 0);
         while let Some(from) = next {
             let key = key_of_part(request_key, nth)?;
             let ask = &Ask::of(key.as_deref(), &request)?.sealing();
             let part: Saved<Progress> = match Box::pin(self.evict_some(ask, hoard, from, reason.as_ref()))
                 .await
             {
+                // A visit has ended while the transaction was on its way, and is now spared.
+                Err(trouble) if trouble.is_past_deadline() && lates < LATE_ATTEMPTS_MAX => {
+                    lates += 1;
+                    continue;
+                }
                 Err(trouble) if nth > 0 => {
                     let left = match Box::pin(self.count(hoard, &committed)).await {
                         Ok(it) => {

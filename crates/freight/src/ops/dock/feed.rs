@@ -19,7 +19,7 @@ use crate::ops::follow::lapses::Lapse;
 use crate::ops::follow::recall::RETRY_PAUSE;
 use crate::ops::follow::tags::Tags;
 use crate::replay::frozen::Recorded;
-use crate::replay::story::Story;
+use crate::replay::story::{Placed, Story};
 use crate::{AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
 
 /// A feed that has caught up says how far it has got this often, so that a stored cursor stays recent.
@@ -56,6 +56,8 @@ pub enum Feed {
 pub struct Progress {
     /// The feed has caught up once it is here.
     goal: Height,
+    /// See [`ChangeFeed::has_polled`].
+    has_polled: bool,
     due: Instant,
     unread: Vec<String>,
 }
@@ -64,7 +66,12 @@ impl Freight {
     /// For a feed that begins now.
     #[boxed]
     pub async fn progress(&self) -> Result<Progress, Error> {
-        Ok(Progress { goal: self.client().fresh_height().await?, due: Instant::now(), unread: Vec::new() })
+        Ok(Progress {
+            goal: self.client().fresh_height().await?,
+            has_polled: false,
+            due: Instant::now(),
+            unread: Vec::new(),
+        })
     }
 
     /// Follows this broker's appointments after `from`, or else every broker's at its facility `visitors_at`.
@@ -131,11 +138,20 @@ impl Dock {
             let appointment = change.appointment.into_visit_of(self.freight.name_of(holder).await?);
             changes.push(AppointmentChange { appointment, ..change });
         }
-        let plan = resource.plan_key(None);
-        if rows.iter().all(|row| row.key != plan) {
-            return Ok((changes, true));
-        }
-        let (unnoted, are_all) = Box::pin(self.unnoted(&resource, [from.height(), to.height()])).await?;
+        let (plan, heights @ [_, to]) = (resource.plan_key(None), [from.height(), to.height()]);
+        let (unnoted, are_all) = if rows.iter().any(|row| row.key == plan) {
+            Box::pin(self.unnoted(&resource, heights)).await?
+        } else {
+            // A revision says nothing of a stranding that has no note, and would seem to end it.
+            let is_outdated = |it: &Placed| {
+                let revised = self.freight.lineage().height_of(it.moment);
+                moments.contains(&it.moment)
+                    && revised.max(it.site.saved_at()) <= Some(to)
+                    && it.is_outdated(self.freight.now())
+            };
+            let found = stories.iter().map(Story::newest).filter(is_outdated).collect();
+            (Box::pin(self.unsaved(found, to)).await?, true)
+        };
         changes.extend(unnoted);
         Ok((changes, are_all))
     }
@@ -268,7 +284,9 @@ impl Feed {
     ) -> Result<AppointmentChanges, Error> {
         let Some(progress) = progress else { return self.next().await };
         loop {
-            if self.height() >= progress.goal && progress.due <= Instant::now() {
+            progress.has_polled |=
+                self.height() >= progress.goal && !matches!(self, Self::Own(feed) if !feed.has_polled());
+            if progress.has_polled && progress.due <= Instant::now() {
                 progress.due = Instant::now() + PROGRESS_PAUSE;
                 let (height, unread) = (self.height().0, progress.unread.clone());
                 return Ok(AppointmentChanges { height, unread, caught_up: true, ..Default::default() });

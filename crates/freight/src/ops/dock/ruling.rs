@@ -10,7 +10,6 @@ use crate::error::require;
 use crate::model::ask::{Ask, Decision};
 use crate::model::day::parse_day;
 use crate::model::load::Load;
-use crate::model::name::Id;
 use crate::model::remark::RULED;
 use crate::ops::dock::visits::Dock;
 use crate::ops::repeat::has_ever;
@@ -114,12 +113,18 @@ impl Dock {
         };
         let resource = &self.freight.own_resource(&self.id, Kind::Facility);
         let written = self.freight.write_as_owner(resource, ask, &BY_CLAIMS, body).await;
-        let written = written.map_err(|trouble| or_lapsed(trouble, id))?;
+        let written = written.map_err(|trouble| match trouble.is_past_deadline() {
+            true if *state == State::Evicted => Error::Conflict(format!(
+                "appointment {id} is over or has lapsed, so it can no longer be evicted"
+            )),
+            true => Error::Conflict(format!("appointment {id} has lapsed. Book a new one")),
+            false => trouble,
+        })?;
         let bears_out = |placed: &Placed| {
             let arrived = placed.remarks.arrived.filter(|_| *state == State::Arrived);
             placed.state == *state
                 || placed.ruled == Some(*state)
-                || arrived.is_some_and(|it| Some(it.at) == stated)
+                || arrived.zip(stated).is_some_and(|(it, stated)| it.is_as_stated(stated))
         };
         // A rival may have copied the id since the ruling was saved.
         let ruled = |snapshot: Snapshot| async move {
@@ -128,13 +133,5 @@ impl Dock {
             ruled.ok_or_else(|| self.no_visit(&id.to_string()))
         };
         self.freight.done((ask, written), ruled, bears_out).await
-    }
-}
-
-/// Seats deny a change to a hold that reaches them after its time.
-pub fn or_lapsed(trouble: Error, id: Id) -> Error {
-    match trouble.is_past_deadline() {
-        true => Error::Conflict(format!("appointment {id} has lapsed. Book a new one")),
-        false => trouble,
     }
 }

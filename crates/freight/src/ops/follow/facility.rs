@@ -1,10 +1,13 @@
 //! Following a facility's plan and doors: each row of its folder, and each hold that lapses.
 
+use std::time::Duration;
+
 use async_recursion::async_recursion as boxed;
 use client::{At, Changes, Errand, Place, Watched};
-use proofs::Time;
 use proofs::claims::{Entry, Kind, Page, Resource};
 use proofs::row::Row;
+use proofs::{Height, Time};
+use tokio::time::timeout;
 
 use crate::model::name::Name;
 use crate::model::old_keys;
@@ -16,6 +19,8 @@ use crate::{Error, Freight};
 
 /// A hold lasts 7 days at most, and is made before its appointment starts.
 const HELD_MINUTES_MAX: u32 = 8 * DAY_MINUTES;
+/// How often a watch looks whether a broker has left.
+const DEPARTURE_PAUSE: Duration = Duration::from_secs(2);
 
 /// A place in the changes to a facility's plan and doors. An error or a cancelled call loses no change.
 pub struct FacilityWatch {
@@ -30,6 +35,8 @@ pub struct FacilityWatch {
     dating: Errand<Result<Vec<Lapse>, client::Error>>,
     /// Kept up for a feed, from the [first page](first_page) on.
     pub(crate) tags: Option<Tags>,
+    /// The height of its last answer.
+    told: Height,
 }
 
 /// All that has happened at a facility since the place `from`.
@@ -59,6 +66,7 @@ impl Freight {
         let watch = Follower::new(self.client(), old_keys::facility(&id), from.into());
         let (has_holds, loading, pending, dating) = Default::default();
         Ok(FacilityWatch {
+            told: watch.place().height(),
             freight: self.clone(),
             id,
             watch,
@@ -90,10 +98,32 @@ impl FacilityWatch {
         self.pending.as_ref().map_or(self.watch.place(), |(from, _)| *from)
     }
 
-    /// Waits for at least one change. There are no rows if only a hold's time has run out.
+    /// Waits for at least one change. There are no rows if only a hold's time has run out, or a broker has left the federation.
     #[boxed]
     pub async fn next(&mut self) -> Result<Changes, Error> {
-        Ok(self.pass().await?.changes)
+        let changes = loop {
+            match timeout(DEPARTURE_PAUSE, self.pass()).await {
+                Ok(passed) => break passed?.changes,
+                Err(_) if self.has_passed_departure().await => {
+                    break Changes { rows: Vec::new(), to: self.place() };
+                }
+                Err(_) => {}
+            }
+        };
+        self.told = changes.to.height();
+        Ok(changes)
+    }
+
+    /// A broker that leaves frees its doors, or strands its visitors, and that writes no row.
+    async fn has_passed_departure(&self) -> bool {
+        let (client, passed) = (self.freight.client(), self.told.next()..=self.place().height());
+        // This learns of all that have left, and reads nothing unless the tip counts more than are known.
+        _ = Box::pin(client.is_expelled(self.freight.broker_id(), &client.tip())).await;
+        client
+            .known_expelled()
+            .into_iter()
+            .filter_map(|it| client.expelled_at(it))
+            .any(|at| passed.contains(&at))
     }
 
     pub(crate) fn kept_bytes(&self) -> usize {

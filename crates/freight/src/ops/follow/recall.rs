@@ -55,8 +55,12 @@ impl Recall {
             let Some(mut saves) = freight.plans_since(&placed.site, made, deadline).await else {
                 return unsure;
             };
-            // A booking or a move was allowed by the plan of its time.
-            let is_accepted = made > Height(0) && placed.changed == placed.moment.time;
+            // A booking or a move was allowed by the plan of its time, unless by other time zone rules than this program's.
+            let booked_under =
+                placed.site.published.as_ref().and_then(|it| it.earlier_clocks.proven(placed.changed));
+            let is_accepted = made > Height(0)
+                && placed.changed == placed.moment.time
+                && booked_under.is_none_or(|it| it.rules_conflict(placed.span).is_none());
             saves.retain(|saved| !is_accepted || Some(made) <= *saved);
             if let Some(first) = saves.first() {
                 by_first_plan.entry(*first).or_default().push(placed);
