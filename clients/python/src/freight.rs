@@ -268,13 +268,21 @@ impl Freight {
 
     fn visits_csv(&self, py: Python, facility: Option<&str>, which: &str) -> PyResult<String> {
         let (freight, which): (_, freight::Detention) = (&self.open(py, None)?, parse(which)?);
-        let list = |search| async move {
-            match facility {
-                Some(id) => freight.dock(id)?.visits(&search).await,
-                None => freight.search(&search).await,
+        let file = async {
+            let mut listing = match facility {
+                Some(id) => freight.dock(id)?.listing(&which.search()).await?,
+                None => freight.listing(&which.search()).await?,
+            };
+            let mut file = String::new();
+            loop {
+                let piece = listing.next().await?;
+                file += &which.csv(freight.broker_name(), &piece);
+                if piece.is_last {
+                    return Ok(file);
+                }
             }
         };
-        self.waiter.wait(py, which.csv(freight.broker_name(), list))?.map_err(raise_freight)
+        self.waiter.wait(py, file)?.map_err(raise_freight)
     }
 
     fn evict_all(

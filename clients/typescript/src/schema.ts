@@ -1567,7 +1567,10 @@ export interface components {
             cancellations: number;
             /** Format: int32 */
             completed: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description A request that was declined is not among them.
+             */
             evictions: number;
             /**
              * Format: int32
@@ -3166,17 +3169,21 @@ export interface operations {
                 to?: string;
                 /** @description Those at this facility. */
                 facility?: string;
-                /** @description Those that carry this load. Case and the spaces around it do not count. */
+                /** @description Those that carry this load, or one that a booking would take for it: `l 48` finds `L-0048`. */
                 load?: string;
                 /**
                  * @description Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
-                 *     do not count.
+                 *     do not count. Also those that it would find as a `load`.
                  */
                 q?: string;
                 /** @description Those in this state. */
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description Also those that began before `day` or `from`, and run into that day. */
+                overnight?: boolean;
+                /** @description In place of pages, all that are found in one answer, of one height. It cannot go with `limit`. */
+                all?: boolean;
                 /** @description The most in one page. Without it a page has 200, but a search by only `day`, `load` and `state` is not paged. */
                 limit?: number;
                 /** @description The `next` of the page before. */
@@ -4412,17 +4419,21 @@ export interface operations {
                 to?: string;
                 /** @description Those at this facility. */
                 facility?: string;
-                /** @description Those that carry this load. Case and the spaces around it do not count. */
+                /** @description Those that carry this load, or one that a booking would take for it: `l 48` finds `L-0048`. */
                 load?: string;
                 /**
                  * @description Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
-                 *     do not count.
+                 *     do not count. Also those that it would find as a `load`.
                  */
                 q?: string;
                 /** @description Those in this state. */
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description Also those that began before `day` or `from`, and run into that day. */
+                overnight?: boolean;
+                /** @description In place of pages, all that are found in one answer, of one height. It cannot go with `limit`. */
+                all?: boolean;
                 /** @description The most in one page. Without it a page has 200, but a search by only `day`, `load` and `state` is not paged. */
                 limit?: number;
                 /** @description The `next` of the page before. */

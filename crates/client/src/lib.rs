@@ -66,8 +66,8 @@ pub use read::registry::NoOneBroker;
 pub use read::watch::{ChangeProof, Changes, Displaced, Watch};
 pub use read::{At, Listing, Rows};
 pub use rpc::meter::{
-    REPLAY_WORDS, count_fetched, is_replay, note_retry_after, on_behalf, with_commits, with_has_sent,
-    with_replay, with_retry_after,
+    REPLAY_WORDS, Sending, count_held, in_passing, is_replay, note_held, note_retry_after, on_behalf,
+    reserve, with_commits, with_has_sent, with_replay, with_retry_after,
 };
 pub use rpc::transport::Transport;
 pub use state::host::{Host, HostView};

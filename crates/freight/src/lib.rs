@@ -45,6 +45,7 @@ pub use fetch::version_1::runs::{makers_key, trailer_in};
 pub use freight::Freight;
 pub use holding::{Details, DetailsText, Holding, State};
 pub use model::ask::Saved;
+pub use model::formulas::text_cell;
 pub use model::keyring::{Keyring, parse_recipient};
 pub use model::keys::{NAMESPACES, is_stop, lists_pages};
 pub use model::number::whole_or_none;
@@ -69,6 +70,7 @@ pub use ops::dock::{
 pub use ops::facility::PlanChanges;
 pub use ops::follow::facility::FacilityWatch;
 pub use ops::index::Index;
+pub use ops::listing::{Listing, Piece};
 pub use ops::run::{TrailerEntry, TrailerRun, TrailerRuns};
 pub use ops::site::{Facilities, Facility, FacilityEntry};
 pub use ops::synced::{Difference, Synced};

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use client::Kind;
@@ -12,8 +13,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proofs::transaction::TRANSACTION_BYTES_MAX;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use super::credential::Credential;
+use super::memory::{BODIES_BYTES_MAX, PIECE_BYTES};
 use super::once::Once;
 use super::refusal::Refusal;
 use super::shares::Share;
@@ -21,8 +24,8 @@ use super::{DOCUMENT, Gateway};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
 const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
-/// For the requests and the unread answers of all tokens together.
-pub const BODIES_BYTES_MAX: usize = 512 << 20;
+/// A sender that is silent for this long within a body has gone, and what it has sent is freed.
+const SILENCE_MAX: Duration = Duration::from_secs(120);
 /// A sender hears an answer only once it has finished sending, so a body that is too long is read this far.
 const DISCARD_BYTES_MAX: usize = 256 << 20;
 
@@ -67,7 +70,7 @@ pub fn refuse_unless_repeat<'a>(
 
 pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
     let has_key = Once::of(request.headers()).is_ok_and(|once| once.key.is_some());
-    let cut_short = |_| match has_key {
+    let cut_short = || match has_key {
         true => client::Error::unsettled("the body was cut short").into(),
         false => Refusal::bad("the body was cut short: send it again"),
     };
@@ -75,16 +78,22 @@ pub async fn read(request: Request) -> Result<Vec<u8>, Refusal> {
     let revoked =
         request.extensions().get::<Credential>().map(|grant| grant.revoked.clone()).unwrap_or_default();
     let room = request.extensions().get::<Room>().cloned();
-    let fits = |bytes| room.as_ref().is_none_or(|room| room.lock().grow(bytes, BODIES_BYTES_MAX));
+    let fits = |more, len| match room.as_ref().map(|room| room.lock()) {
+        Some(mut room) if len > PIECE_BYTES => room.grow(more, BODIES_BYTES_MAX),
+        room => {
+            room.into_iter().for_each(|mut room| room.take(more));
+            true
+        }
+    };
     let mut chunks = pin!(request.into_body().into_data_stream().take_until(revoked.cancelled()));
     let (mut bytes, mut len) = (Vec::new(), 0);
     while len <= DISCARD_BYTES_MAX
-        && let Some(chunk) = chunks.next().await
+        && let Some(chunk) = timeout(SILENCE_MAX, chunks.next()).await.map_err(|_| cut_short())?
     {
-        let chunk = chunk.map_err(cut_short)?;
+        let chunk = chunk.map_err(|_| cut_short())?;
         let is_whole = bytes.len() == len;
         len += chunk.len();
-        if is_whole && len <= BODY_BYTES_MAX && fits(chunk.len()) {
+        if is_whole && len <= BODY_BYTES_MAX && fits(chunk.len(), len) {
             bytes.extend_from_slice(&chunk);
         }
     }

@@ -1,21 +1,21 @@
 //! The broker's appointments as an iCalendar feed (RFC 5545), for calendar programs to subscribe to.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderName};
 use axum::response::{IntoResponse, Response};
-use freight::{Appointment, Error};
+use freight::{Appointment, Appointments, Error, Freight, Piece, Search};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp, ToSpan};
 use proofs::{Rule, Time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Shared;
 use super::reads::Since;
 use super::refusal::Refusal;
+use super::{Gateway, Shared, long};
 
 /// The one path that takes a token in its query, since a calendar program cannot send a header.
 pub const PATH: &str = "/v1/calendar.ics";
@@ -27,6 +27,9 @@ const PREFACE: &str = "BEGIN:VCALENDAR
 VERSION:2.0
 PRODID:-//Harborline//Appointments//EN
 X-PUBLISHED-TTL:PT15M";
+const TAIL: &str = "END:VCALENDAR";
+const MEDIA_TYPE: &str = "text/calendar; charset=utf-8";
+const NO_STORE: [(HeaderName, &str); 1] = [(CACHE_CONTROL, "no-store")];
 /// A calendar must have a component, even if it has no events.
 const ZONE: &str = "BEGIN:VTIMEZONE
 TZID:UTC
@@ -69,17 +72,46 @@ pub async fn calendar(
     let today = TimeZone::UTC.to_datetime(now).date();
     // Days are by each facility's clocks, whose date may be one before or after that of UTC.
     let days = Vec::from_iter((-DAYS_BACK - 1..=DAYS_AHEAD + 1).map(|days| today + days.days()));
-    let listed = match (wanted.facility.as_deref(), wanted.visitors) {
-        (facility, false) => freight.search_days(facility, &days, facility.is_none()).await,
+    let listing = match (wanted.facility.as_deref(), wanted.visitors) {
+        (facility, false) => freight.listing_on(facility, &days, facility.is_none()).await,
         (Some(facility), true) => {
-            async { freight.dock(facility)?.visits_on(days[0], days[days.len() - 1]).await }.await
+            let [from, to] = [days[0], days[days.len() - 1]].map(|day| Some(day.to_string()));
+            async {
+                freight.dock(facility)?.listing(&Search { from, to, all: true, ..Search::default() }).await
+            }
+            .await
         }
         (None, true) => Err(Error::NotFound("a calendar of visitors names their facility".into())),
     };
-    let listed = match listed {
+    let listing = match listing {
         Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
-        listed => listed?,
+        listing => listing?,
     };
+    let mut counts = HashMap::new();
+    let spell = move |Piece { listed, is_first, is_last }| {
+        // A modified client can give several visits one id.
+        let mut count = |whose| {
+            *counts.entry(proofs::Hash::of("visit", &whose).number()).and_modify(|it| *it += 1).or_insert(0)
+        };
+        let mut nth = |it: &Appointment| it.holder.clone().map_or(0, |holder| count((holder, it.id.clone())));
+        let nths = Vec::from_iter(listed.appointments.iter().map(&mut nth));
+        let (gateway, freight) = (gateway.clone(), freight.clone());
+        async move {
+            let head = is_first.then(|| head(&format!("{} appointments", freight.broker_name())));
+            let events = events(&gateway, &freight, (listed, nths), now).await?;
+            Ok(lines(head.into_iter().chain(events).chain(is_last.then(|| TAIL.into()))))
+        }
+    };
+    Ok((NO_STORE, long::answer(listing, MEDIA_TYPE, spell).await?))
+}
+
+/// The events of `listed`. `nths` has how many earlier visits had the id of each.
+async fn events(
+    gateway: &Gateway,
+    freight: &Freight,
+    (listed, nths): (Appointments, Vec<usize>),
+    now: Timestamp,
+) -> Result<Vec<String>, Refusal> {
     // Version 1's records have no date, and none has changed since the log switched from that version.
     let client = gateway.client().await?;
     let tip = client.tip();
@@ -88,11 +120,8 @@ pub async fn calendar(
     // A plan can strand an appointment with no revision, and a calendar then goes by the later stamp.
     let plans =
         freight.plan_dates(listed.appointments.iter().map(|it| it.facility.clone()).collect()).await?;
-    let mut counts = BTreeMap::new();
-    let events = listed.appointments.iter().filter_map(|appointment| {
-        // A modified client can give several bookings one id.
+    let events = listed.appointments.iter().zip(nths).filter_map(|(appointment, nth)| {
         let whose = (appointment.holder.clone(), appointment.id.clone());
-        let nth = *counts.entry(whose.clone()).and_modify(|it| *it += 1).or_insert(0);
         let revised = listed.changed.get(&whose).copied().or(switched).unwrap_or(tip.time);
         let (planned, is_abandoned) = plans
             .get(&appointment.facility)
@@ -107,7 +136,7 @@ pub async fn calendar(
         let title = format!("APPOINTMENTS AT {name} ARE MISSING FROM THIS CALENDAR");
         notice(&title, "That facility cannot be read now. Its appointments still stand.", now)
     });
-    Ok(feed(&format!("{} appointments", freight.broker_name()), events.chain(gaps)))
+    Ok(events.chain(gaps).collect())
 }
 
 /// What is shown in place of the appointments, if the URL has a token that can read everything else too. A calendar program
@@ -115,17 +144,17 @@ pub async fn calendar(
 pub fn for_read_token() -> Response {
     let advice = "This URL has a token of scope read, which gives away all that the firm can read. Ask whoever runs \
         Harborline to revoke that token, and to run: harborline token create NAME --scope calendar --link";
-    feed(
-        "Harborline",
-        [notice("THIS CALENDAR SHOWS NO APPOINTMENTS: SUBSCRIBE TO A NEW URL", advice, Timestamp::now())],
-    )
+    let notice =
+        notice("THIS CALENDAR SHOWS NO APPOINTMENTS: SUBSCRIBE TO A NEW URL", advice, Timestamp::now());
+    (NO_STORE, [(CONTENT_TYPE, MEDIA_TYPE)], lines([head("Harborline"), notice, TAIL.into()])).into_response()
 }
 
-fn feed(name: &str, events: impl IntoIterator<Item = String>) -> Response {
-    let (name, events) = (text(name), String::from_iter(events));
-    let feed = format!("{PREFACE}\nX-WR-CALNAME:{name}\n{ZONE}\n{events}END:VCALENDAR");
-    let feed = String::from_iter(feed.lines().map(folded));
-    ([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed).into_response()
+fn head(name: &str) -> String {
+    format!("{PREFACE}\nX-WR-CALNAME:{}\n{ZONE}\n", text(name))
+}
+
+fn lines(parts: impl IntoIterator<Item = String>) -> String {
+    String::from_iter(parts).lines().map(folded).collect()
 }
 
 /// An event on every day that the feed covers.

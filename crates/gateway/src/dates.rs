@@ -3,19 +3,21 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Query, Request};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use client::Kind;
+use futures::TryStreamExt;
 use proofs::Height;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Gateway;
 use super::guard::POSTED_READ;
+use super::long::Streamed;
 use super::refusal::Refusal;
 
 /// Every answer has this. Only one with a `height` has the date in its body too, since programs compare the others, such
@@ -121,8 +123,18 @@ async fn read(gateway: &Gateway, request: Request, next: Next) -> Result<Respons
         return Ok(Response::from_parts(parts, body));
     };
     let unread = |why: axum::Error| Refusal(Kind::Unavailable, why.to_string());
-    let bytes = to_bytes(body, usize::MAX).await.map_err(unread)?;
     let is_json = parts.headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if let Some(&Streamed(height)) = parts.extensions.get() {
+        let time = client.block_time(height).await?.0;
+        parts.headers.insert(HEADER, time.into());
+        let mut field = is_json.then(|| format!("{{\"block_time\":{time},"));
+        let date = move |text: Bytes| match field.take() {
+            Some(field) => [field.as_bytes(), &text[1..]].concat().into(),
+            None => text,
+        };
+        return Ok(Response::from_parts(parts, Body::from_stream(body.into_data_stream().map_ok(date))));
+    }
+    let bytes = to_bytes(body, usize::MAX).await.map_err(unread)?;
     let json = str::from_utf8(&bytes).ok().filter(|_| is_json);
     let named = json.and_then(height_of);
     let height = match named {

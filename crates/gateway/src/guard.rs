@@ -1,22 +1,26 @@
 //! What stands between a request and its handler: who may ask, and how much of the gateway they may hold.
 
 use std::convert::Infallible;
+use std::future::{poll_fn, ready};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Poll;
 
 use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{Query, Request};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN};
-use axum::http::{HeaderValue, Method, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode, Version};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use client::Kind;
-use futures::{StreamExt, stream};
+use client::{Kind, Sending};
+use futures::{Stream, StreamExt, stream};
 
-use super::body::{BODIES_BYTES_MAX, Room};
+use super::body::Room;
 use super::calendar::{self, UrlToken};
-use super::credential::{Scope, bearer};
+use super::credential::{Credential, Scope, bearer};
 use super::listener::Caller;
-use super::memory::{PIECE_BYTES, paid_until_sent, paid_while_made};
+use super::long::{Streamed, cut_short};
+use super::memory::{BODIES_BYTES_MAX, PIECE_BYTES, hold, paid_until_sent, paid_while_made};
 use super::refusal::Refusal;
 use super::shapes::Problem;
 use super::shares::Share;
@@ -107,8 +111,7 @@ pub async fn admit(
     let room = Room::new(gateway.body_bytes.share(&grant.body_bytes).into());
     request.extensions_mut().insert(room.clone());
     request.extensions_mut().insert(grant.clone());
-    let (is_read, is_batch) =
-        (is_read(request.method(), request.uri().path()), is_batch(request.uri().path()));
+    let (work, can_stream) = (Work::of(&request), request.version() > Version::HTTP_10);
     // The token in secrets.toml is the peer's own, and the log names the peer.
     let (authors, name) = (gateway.authors.clone(), Arc::from(token.name.as_str()));
     let is_named = grant.digest != gateway.tokens.owner.digest;
@@ -117,19 +120,19 @@ pub async fn admit(
             authors.add(position, &name)
         }
     };
-    let answer = client::with_commits(note, next.run(request));
     let share = || gateway.body_bytes.share(&grant.body_bytes);
-    let response = match (is_read, is_batch) {
-        (true, _) => Box::pin(paid_while_made(answer, share())).await?,
-        (false, true) => Box::pin(grant.revoked.run_until_cancelled(answer)).await.ok_or_else(cut_short)?,
-        // Its one transaction may have been sent, so its caller should hear the end.
-        (false, false) => answer.await,
+    let mut response = {
+        let answer = pin!(client::with_commits(note, next.run(request)));
+        in_json(while_allowed(pin!(paid_while_made(answer, share())), &grant, work).await?).await
     };
-    let response = in_json(response).await;
     if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
         let signed_out = session.map(|session| session.ended).unwrap_or_default().cancelled_owned();
+        // The stream can then be resumed.
+        let ending = |refusal: Refusal| {
+            Ok(format!("event: error\ndata: {}\n\n", serde_json::json!(refusal.in_stream())).into())
+        };
         let until_revoked = |body: axum::body::Body| {
-            paid_until_sent(body, share())
+            paid_until_sent(body, share(), ending)
                 .into_data_stream()
                 .take_until(grant.revoked.cancelled_owned())
                 .take_until(signed_out)
@@ -137,7 +140,33 @@ pub async fn admit(
         };
         return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
     }
-    paid_until_read(response, share(), is_read).await
+    if response.extensions().get::<Streamed>().is_some() {
+        let (parts, body) = response.into_parts();
+        let revoked = grant.revoked.clone();
+        let refusal =
+            stream::once(async move { revoked.is_cancelled().then(|| Err(cut_short(Refusal::revoked()))) });
+        let pieces = paid_until_sent(body, share(), |refusal| Err(cut_short(refusal))).into_data_stream();
+        let pieces =
+            pieces.take_until(grant.revoked.clone().cancelled_owned()).chain(refusal.filter_map(ready));
+        if can_stream {
+            return Ok(Response::from_parts(parts, axum::body::Body::from_stream(pieces)));
+        }
+        response = Response::from_parts(parts, Box::pin(gather(pieces, share())).await?.into());
+    }
+    paid_until_read(response, share(), work == Work::Read).await
+}
+
+/// All of a long answer, for a caller in HTTP/1.0, which could not tell a body that was cut short from a whole one.
+async fn gather(
+    pieces: impl Stream<Item = Result<Bytes, axum::Error>>,
+    mut share: Share,
+) -> Result<Vec<u8>, Refusal> {
+    let (mut pieces, mut whole) = (pin!(pieces), Vec::new());
+    while let Some(piece) = pieces.next().await {
+        whole.extend(piece.map_err(|why| Refusal(Kind::Unavailable, why.to_string()))?);
+        hold(&mut share, whole.len())?;
+    }
+    Ok(whole)
 }
 
 /// Whether a request changes nothing. One read is posted, since its keys may not fit in a URL.
@@ -145,19 +174,60 @@ pub fn is_read(method: &Method, path: &str) -> bool {
     method.is_safe() || method == Method::POST && path == POSTED_READ
 }
 
-/// Whether a write to `path` goes on sending transactions, thousands of them, for as long as it is let run.
-fn is_batch(path: &str) -> bool {
-    let mut parts = path.split('/').skip(2);
-    matches!(
-        [(); 4].map(|()| parts.next()),
-        [Some("appointment-batches"), None, ..] | [Some("facilities"), Some(_), Some("evictions"), None]
-    )
+/// How a request's work is ended, if its token is revoked or expires meanwhile.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Work {
+    /// It is ended at once.
+    Read,
+    /// Its caller hears the end of a transaction that has been sent, and no other is sent.
+    Plain,
+    /// It sends transactions, thousands of them, for as long as it is let run. It is ended at once.
+    Batch,
+    /// Its transaction is shared with other callers, so it cannot tell whether that has been sent.
+    Addition,
+    /// It changes tokens or webhooks at once, perhaps its own token, and then only waits to log that.
+    Administration,
 }
 
-fn cut_short() -> Refusal {
-    let why = "this token was revoked while its request ran, so part of the request may have been saved. To finish it, \
-        send it again with another token";
-    Refusal(Kind::Unknown, why.into())
+impl Work {
+    pub fn of(request: &Request) -> Self {
+        let mut parts = request.uri().path().split('/').skip(2);
+        match [(); 4].map(|()| parts.next()) {
+            _ if is_read(request.method(), request.uri().path()) => Self::Read,
+            [Some("appointment-batches"), None, ..]
+            | [Some("facilities"), Some(_), Some("evictions"), None] => Self::Batch,
+            [Some("additions"), None, ..] => Self::Addition,
+            [Some("tokens" | "webhooks"), ..] => Self::Administration,
+            _ => Self::Plain,
+        }
+    }
+}
+
+/// Runs `answer` for as long as `grant` allows.
+async fn while_allowed(
+    mut answer: Pin<&mut impl Future<Output = Result<Response, Refusal>>>,
+    grant: &Credential,
+    work: Work,
+) -> Result<Response, Refusal> {
+    let (mut revoked, sending) = (pin!(grant.revoked.cancelled()), Sending::present());
+    poll_fn(|context| {
+        let is_over = revoked.as_mut().poll(context).is_ready() || grant.token.has_expired();
+        if !is_over || work == Work::Administration {
+            return answer.as_mut().poll(context);
+        }
+        if sending.forbid() && work == Work::Plain {
+            let polled = answer.as_mut().poll(context);
+            if polled.is_ready() || sending.forbid() {
+                return polled;
+            }
+        }
+        let why = "this token was revoked while its request ran, so part of the request may have been saved. To finish it, \
+            send it again with another token";
+        // A read may have noted a stranding, which is no change of its caller's.
+        let is_unsure = sending.has_sent() && work != Work::Read || work == Work::Addition;
+        Poll::Ready(Err(if is_unsure { Refusal(Kind::Unknown, why.into()) } else { Refusal::revoked() }))
+    })
+    .await
 }
 
 /// Charges a long answer to `share` until its caller has taken it. A writer must hear what became of its write, so its

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use axum::extract::{Extension, MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tokio::runtime::Handle;
 
 use super::listener::Caller;
+use super::workers::Workers;
 use super::{Gateway, Shared, dates, metrics, parameters, streams, unsettled, workers};
 
 /// Around every route, and requests that match none.
 pub async fn outer(
-    State((gateway, workers)): State<(Arc<Gateway>, Handle)>,
+    State((gateway, workers)): State<(Arc<Gateway>, Workers)>,
     Extension(caller): Extension<Caller>,
     request: Request,
     next: Next,

@@ -25,6 +25,7 @@ pub mod https;
 mod layers;
 mod listener;
 mod listeners;
+mod long;
 mod memory;
 mod metrics;
 mod once;
@@ -186,7 +187,7 @@ impl Gateway {
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .route(sessions::PATH, post(sessions::sign_in).delete(sessions::sign_out))
             .route(sessions::CODES_PATH, post(sessions::make_code))
-            .layer(middleware::from_fn_with_state((gateway.clone(), workers.handle()), layers::outer))
+            .layer(middleware::from_fn_with_state((gateway.clone(), workers.clone()), layers::outer))
             .with_state(gateway.clone());
         workers.within(|| tokens::expiry::arrange_all(&gateway));
         workers.within(|| webhooks::resume(&gateway));

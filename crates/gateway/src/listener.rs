@@ -16,6 +16,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use links::files;
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
@@ -36,6 +37,11 @@ const CONNECTIONS_MAX: usize = 16_384;
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Requests without the token are answered one at a time, this far apart. The console's files are among them.
 const STRANGERS_GAP: Duration = Duration::from_millis(5);
+/// A device that sleeps or leaves the network closes nothing. This ends its idle connections after 90 s.
+const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(6);
 
 /// Comes with each request, and stands for its connection.
 #[derive(Clone)]
@@ -113,6 +119,7 @@ pub trait Call: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
 impl Call for TcpStream {
     fn take(self) -> Option<Self> {
         _ = self.set_nodelay(true);
+        _ = SockRef::from(&self).set_tcp_keepalive(&KEEP_ALIVE);
         files::spare(self).ok()
     }
 }
@@ -197,6 +204,14 @@ async fn answer(
 mod tests {
     use super::super::tokens::Tokens;
     use super::*;
+
+    #[tokio::test]
+    async fn a_caller_that_has_vanished_is_probed_for() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let call = Call::take(listener.accept().await.unwrap().0).unwrap();
+        assert!(SockRef::from(&call).keepalive().unwrap());
+    }
 
     #[test]
     fn a_token_with_too_many_connections_is_refused_without_waiting_behind_strangers() {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Kind;
 use gateway::dates;
 use gateway::shapes::{Answer, Ending};
@@ -154,6 +154,15 @@ impl Remote {
     pub fn download(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.open(path, query, None, Some(self.wait))?.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// For an answer that may take the gateway through all of a firm's appointments.
+    pub fn download_long(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<Vec<u8>> {
+        const WAIT: Duration = Duration::from_secs(30 * 60);
+        let mut bytes = Vec::new();
+        let read = self.open(path, query, None, Some(self.wait.max(WAIT)))?.read_to_end(&mut bytes);
+        read.context("the answer was cut short: ask again")?;
         Ok(bytes)
     }
 

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::client::Core;
-use crate::rpc::meter::note_fetched;
+use crate::rpc::meter::note_held;
 use crate::rpc::remote::{Remote, Reply};
 
 impl Core {
@@ -43,7 +43,7 @@ impl Core {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
         let ask = Message::Ask { id, known, query };
         let untaken = remote.queries.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
-        untaken.take().inspect(|reply| note_fetched(reply.size)).ok_or(Trouble::Cannot(Cannot::Busy))
+        untaken.take().inspect(|reply| note_held(reply.size)).ok_or(Trouble::Cannot(Cannot::Busy))
     }
 
     pub fn name(&self, remote: &Remote) -> String {

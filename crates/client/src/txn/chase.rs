@@ -25,7 +25,7 @@ use tokio::time::Instant;
 
 use crate::ask::stall::{RESEND_MAX, RESEND_MIN};
 use crate::client::Core;
-use crate::rpc::meter::note_sending;
+use crate::rpc::meter::begin_sending;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
 use crate::state::proxies::Failure;
@@ -110,7 +110,7 @@ impl Core {
         insist: bool,
         deadline: Instant,
     ) -> (Fate, Instant) {
-        note_sending();
+        begin_sending().await;
         let mut chase = Chase {
             core: self,
             signed,

@@ -13,7 +13,7 @@ use proofs::{Height, Key, PeerKey, Position, Rule, SecretKey};
 use tokio::time::{Instant, sleep};
 
 use crate::flow::admission::OVERLOADED;
-use crate::rpc::meter::note_refusal;
+use crate::rpc::meter::{note_refusal, uncounted};
 use crate::state::adds::AddQueues;
 use crate::state::stages::{Stage, Stopwatch};
 use crate::ticket::PendingTransaction;
@@ -310,7 +310,8 @@ impl<'a> Request<'a> {
             let (earlier, staleness) = ((losses >= BACKOFFS_MAX).then_some(&occupied), self.staleness());
             let body = |tx| body(tx, refused.clone());
             // Reading takes far more memory than the wait that follows, so that is given back at once.
-            let prepared = Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness)).await;
+            let prepared =
+                uncounted(Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness))).await;
             if needs_admission && let Err(refusal @ Error::Overloaded { .. }) = prepared {
                 permit.end_refused();
                 return Err(refusal);

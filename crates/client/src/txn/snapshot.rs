@@ -16,7 +16,7 @@ use proofs::{BrokerId, CertifiedHeader, Hash, Height, Key};
 use tokio::time::Instant;
 
 use crate::client::Core;
-use crate::rpc::meter::note_fetched;
+use crate::rpc::meter::note_held;
 use crate::state::bulk::{QUERIES_AT_ONCE, is_bulk};
 use crate::state::scans::Scanned;
 use crate::{At, Client, Error, Tx};
@@ -139,14 +139,34 @@ impl Snapshot {
             ));
         }
         // Rows that were cached or shared came in no answer, and the caller is about to parse them.
-        let note =
-            |all: &Vec<Scanned>| note_fetched(all.iter().map(|rows| rows.len() * PARSED_ROW_BYTES).sum());
+        let note = |all: &Vec<Scanned>| note_held(all.iter().map(|rows| rows.len() * PARSED_ROW_BYTES).sum());
         let scanned = match &mut scans[..] {
             [only] => only.await,
             _ => Box::pin(stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat()).await,
         };
         let scanned = scanned.inspect(note)?;
         Ok(unsort(sorted.iter().map(|(_, place)| *place), scanned))
+    }
+
+    /// As many of the first rows of `ranges` as one proof holds, and whether those are all. Some may be later than the snapshot. If they
+    /// are all, a scan of `ranges` that follows at once asks no keeper.
+    #[boxed]
+    pub async fn scan_start(&self, ranges: &[KeyRange]) -> Result<(Vec<Row>, bool), Error> {
+        let scan = Scan::new(ranges.iter().map(|range| (range.clone(), None)).collect());
+        let is_of_one_folder = ranges.iter().all(|range| range.folder() == ranges[0].folder());
+        let scan = &scan
+            .filter(|_| is_of_one_folder)
+            .ok_or(Error::BadRequest("name 1 to 256 ranges of one folder, in order and apart"))?;
+        let fetch = |at, deadline| async move {
+            let ((header, (proven, _)), mut found) =
+                (self.core().scan_once((scan, &[]), at, deadline).await?, Vec::new());
+            let is_whole = proven.add_to(&mut found).is_none();
+            for (range, its) in ranges.iter().zip(&found).filter(|_| is_whole) {
+                self.core().scans.put(range, header.height, &its.rows[..].into());
+            }
+            Ok((header, (found.into_iter().flat_map(|it| it.rows).collect(), is_whole)))
+        };
+        Ok(self.ask(ranges[0].folder().hash(), fetch).await?.0)
     }
 
     /// The deed of `name`, if it has one. The same proof brings the `ranges` of the owner's resource, so a scan of those that

@@ -6,15 +6,16 @@ use freight::{
     Appointment, AppointmentRequest, Error, Freight, Index, LoadChanges, PlanChanges, Ruling, Search, State,
     Stranding,
 };
+use futures::future::try_join_all;
 use proofs::Height;
 use proofs::claims::{Change, Edit, Tag};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::doors::{DAY, Dock, area, time};
+use crate::doors::{DAY, Dock, area, desk_of, time};
 
 const DAYS: [&str; 5] = ["1970-01-04", DAY, "1970-01-06", "1970-01-07", "1970-01-08"];
 
@@ -323,4 +324,58 @@ async fn a_feed_says_that_it_has_caught_up_only_after_its_last_change_and_then_k
         }
         assert!(heights[0].0 == 3 && heights[0].1 < heights[1].1, "{heights:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_just_after_megabytes_of_changes_is_answered_by_the_index() {
+    let (dock, index) = (Dock::with_two_facilities().await, Index::in_memory());
+    let (desk, mut ids) = (&dock.desks[1], Vec::new());
+    for nth in 1..48 {
+        ids.push(dock.book(1, ("A".into(), 30 * nth, 30)).await.unwrap().id);
+    }
+    until_complete(&index, desk).await;
+    for round in 0..8 {
+        let edit: LoadChanges = parse(json!({"details": {"note": format!("round {round} ").repeat(900)}}));
+        try_join_all(ids.iter().map(|id| desk.edit_load(id, &edit, None))).await.unwrap();
+        let search = json!({"q": format!("round {round}")});
+        let found = timeout(Duration::from_secs(9), pages(Some(&index), desk, &search)).await;
+        let (found, is_indexed) = found.expect("the search hangs");
+        assert_eq!((found.len(), is_indexed), (ids.len(), true));
+    }
+}
+
+/// The most that `work` holds at once.
+async fn peak_bytes(work: impl Future) -> isize {
+    let (mut work, mut held, mut peak) = (std::pin::pin!(work), 0, 0);
+    let poll = |context: &mut std::task::Context| {
+        let (polled, bytes) = harborline_client::count_held(|| work.as_mut().poll(context));
+        held += bytes;
+        peak = peak.max(held);
+        polled
+    };
+    std::future::poll_fn(poll).await;
+    peak
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_finds_nothing_holds_no_more_among_three_times_as_many_appointments() {
+    let (dock, mut peaks) = (Dock::with_two_facilities().await, Vec::new());
+    for days in [0..1, 1..3] {
+        for day in days.map(|nth| format!("{}-01-05", 1971 + 2 * nth)) {
+            let row = |nth: u32| json!({"facility": "F", "start": time(30 * nth).replace(DAY, &day), "minutes": 30, "load": format!("{day} L{nth}")});
+            let batch =
+                json!({"appointments": Vec::from_iter((0..48).map(row)), "weeks": 90, "second_door": true});
+            dock.desks[1].book_batch(&parse(batch), None).await.unwrap();
+        }
+        let (client, owners) = (dock.federation.client().0, dock.federation.client().0);
+        let (desk, gate) = (desk_of(&client, 1).await, desk_of(&owners, 0).await.dock("F").unwrap());
+        let search = &parse(json!({"state": "no_show"}));
+        peaks.push([
+            peak_bytes(async { assert_eq!(desk.search(search).await.unwrap().appointments, []) }).await,
+            peak_bytes(async { assert_eq!(gate.visits(search).await.unwrap().appointments, []) }).await,
+            peak_bytes(async { assert_eq!(desk.stranded_appointments().await.unwrap().appointments, []) })
+                .await,
+        ]);
+    }
+    assert!(peaks[0].iter().zip(&peaks[1]).all(|(few, many)| 2 * many < 3 * few), "{peaks:?}");
 }

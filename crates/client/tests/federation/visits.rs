@@ -326,7 +326,7 @@ async fn moving_a_truck_that_waits_erases_none_of_its_detention() {
     dock.marks(&id, json!({"state": "completed"})).await.unwrap();
     assert_eq!(dock.holders(&id).await.due_at, Some(time(600)));
     let (days, desk) = (parse::<freight::Detention>(json!({"from": DAY})), &dock.desks[1]);
-    let csv = days.csv("b1", |search| async move { desk.search(&search).await }).await.unwrap();
+    let csv = days.csv("b1", &desk.listing(&days.search()).await.unwrap().next().await.unwrap());
     assert!(csv.ends_with(",270\n"), "{csv}");
 }
 

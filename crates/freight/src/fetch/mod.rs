@@ -10,6 +10,7 @@ pub mod site;
 pub mod spacing;
 pub mod stops;
 pub mod stories;
+pub mod stride;
 pub mod survey;
 pub mod touched;
 pub mod upcoming;

@@ -7,6 +7,7 @@ pub mod cells;
 pub mod clocks;
 pub mod convert;
 pub mod day;
+pub mod formulas;
 pub mod keyring;
 pub mod keys;
 pub mod lineage;

@@ -84,6 +84,12 @@ fn lowered(name: &str) -> (String, String) {
     (name, whole)
 }
 
+/// See [`Load::readings`].
+pub fn readings_of(name: &str) -> BTreeSet<String> {
+    let (name, whole) = lowered(name);
+    BTreeSet::from_iter([joined(&whole), apart(&whole)].into_iter().chain(decimal(&name)))
+}
+
 /// The one form of a name by which a stop is known. It keeps apart what the [readings](Load::readings) only may join: `1-12` and
 /// `11-2`, and `7001.1` and `7001.01`. Stored keys are made from it, so it must not change.
 pub fn strictest_reading(name: &str) -> String {
@@ -132,7 +138,7 @@ pub fn by_load<T, P: Ord + Clone>(items: Vec<T>, key: impl Fn(&T) -> (P, &Load))
 }
 
 impl Load {
-    /// What a search compares of a load's `name`. Case, the spaces around it and how an accent is encoded do not count.
+    /// One spelling of a load's `name`. Case, the spaces around it and how an accent is encoded do not count.
     pub fn folded(name: &str) -> String {
         name.trim().to_lowercase().nfc().collect()
     }
@@ -148,8 +154,7 @@ impl Load {
     ///
     /// No single form would do. One that joined all of these pairs could count no zero, and would take `L10` for `L100`.
     pub fn readings(&self) -> BTreeSet<String> {
-        let (name, whole) = lowered(&self.load);
-        BTreeSet::from_iter([joined(&whole), apart(&whole)].into_iter().chain(decimal(&name)))
+        readings_of(&self.load)
     }
 
     /// A short hash of each reading.

@@ -9,18 +9,20 @@ use std::sync::Arc;
 
 use async_recursion::async_recursion as boxed;
 use client::{KeyRange, Snapshot};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::Time;
-use proofs::claims::{Copies, Entry, Kind, Label, Limits, Moment, Page, PageRows, Party, State};
-use proofs::read::Sieve;
+use proofs::claims::{Copies, Entry, Kind, Label, Limits, Page, PageRows, Party, State};
+use proofs::read::{Scan, Sieve};
 use proofs::row::Row;
 
 use crate::error::require;
-use crate::fetch::copies::{copies_in, in_brief, rests};
+use crate::fetch::copies::{in_brief, rests};
 use crate::fetch::stories::Records;
+use crate::fetch::stride::Stride;
 use crate::fetch::survey::header_of;
 use crate::model::convert::page_of;
 use crate::model::day::parse_day;
@@ -30,12 +32,13 @@ use crate::model::remark::Remark;
 use crate::model::site::{Site, no_facility};
 use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
+use crate::ops::listing::{Listing, Part, Query, Source};
 use crate::ops::unread::read_each;
 use crate::ops::wanted::Wanted;
 use crate::replay::frozen::{Era, Recorded};
-use crate::replay::story::Placed;
+use crate::replay::story::Story;
 use crate::replay::survey::counted;
-use crate::{Appointment, Appointments, Error, Freight};
+use crate::{Appointments, Error, Freight};
 
 /// So many of one facility's pages are read with its plan, which is enough for a calendar.
 const PAGES_AHEAD_MAX: usize = 128;
@@ -97,6 +100,57 @@ fn live_claims(copies: &[Arc<[Row]>], days: &BTreeSet<Date>, time: Time, has_can
     found
 }
 
+/// Finds the appointments that start on some days. Their order is by each facility's clocks, so it suits no list that has
+/// pages and several days.
+pub struct Days {
+    at: Option<Title>,
+    /// Those that are known to be wanted, and have not been read.
+    days: BTreeSet<Date>,
+    /// The pages that have not been looked at. With none, all of the days are read at once.
+    rest: Option<[Page; 2]>,
+    /// To find only those that pass this, also on whichever other days the pages show.
+    on_any_day: Option<Box<Test>>,
+}
+
+type Test = dyn Fn(&Story) -> bool + Send + Sync;
+
+impl Days {
+    pub fn only(at: Option<Title>, days: BTreeSet<Date>) -> Self {
+        Self { at, days, rest: None, on_any_day: None }
+    }
+}
+
+impl Source for Days {
+    fn read<'a>(&'a mut self, query: &'a Query) -> BoxFuture<'a, Result<Part, Error>> {
+        Box::pin(async move {
+            let (Query { freight, snapshot, wanted, .. }, at) = (query, self.at.as_ref());
+            let date = |page: Page| Minute::of_claim(page.span().start()).wall_clock(&TimeZone::UTC).date();
+            let (mut days, mut rest) = (self.days.clone(), None);
+            if let Some(pages) = self.rest {
+                let stride =
+                    Stride::first_of(snapshot, pages, &freight.copies_at(at, [pages].into_iter())).await?;
+                if self.on_any_day.is_some() {
+                    // An appointment may start a day before its page, and its facility's date may be another day behind.
+                    days.extend(around(&stride.used.into_iter().map(date).collect(), 2));
+                }
+                rest = stride.rest;
+            }
+            let later = rest.map(|[next, _]| days.split_off(&date(next).saturating_sub(2.days())));
+            let (mut stories, unread) = match days.is_empty() {
+                true => Default::default(),
+                false => Box::pin(freight.stories_near(snapshot, at, &days, wanted)).await?,
+            };
+            stories.retain(|story| self.on_any_day.as_ref().is_none_or(|test| test(story)));
+            let mut found = Vec::from_iter(stories.into_iter().map(|story| story.newest()));
+            // A gift may have the id of an appointment at another facility.
+            found.retain(|it| at.is_none_or(|title| title.id == *it.site.id()) && days.contains(&it.day()));
+            let found = query.admitted(found).await?;
+            (self.days, self.rest) = (later.unwrap_or_default(), rest);
+            Ok(Part { found, unread, is_last: rest.is_none(), is_indexed: false })
+        })
+    }
+}
+
 impl Freight {
     /// This broker's appointments that start on `day`, at every facility. Those that it has cancelled are left out, and
     /// those that an owner has evicted are not.
@@ -118,26 +172,31 @@ impl Freight {
         facility: Option<&str>,
         days: &[Date],
     ) -> Result<Appointments, Error> {
-        self.search_days(facility, days, false).await
+        self.listing_on(facility, days, false).await?.whole().await
     }
 
-    /// The same, as a list that may be [`partial`](crate::Search::partial).
+    /// The same, to be read in pieces, as a list that may be [`partial`](crate::Search::partial).
     #[boxed]
-    pub async fn search_days(
+    pub async fn listing_on(
         &self,
         facility: Option<&str>,
         days: &[Date],
         partial: bool,
-    ) -> Result<Appointments, Error> {
+    ) -> Result<Listing, Error> {
         let days = days.iter().map(|day| parse_day(&day.to_string())).collect::<Result<BTreeSet<_>, _>>()?;
         require!(!days.is_empty(), "name at least one day");
         let facility = facility.map(|id| Name::new("facility", id)).transpose()?;
-        let snapshot = &self.snapshot().await?;
+        let wanted = Wanted { days: [days.first().copied(), None], partial, ..Wanted::default() };
+        let query = self.query(wanted).await?;
         let title = match &facility {
-            Some(id) => Some(self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
+            Some(id) => Some(self.title(&query.snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
             None => None,
         };
-        self.list(snapshot, title.as_ref(), &days, &Wanted { partial, ..Wanted::default() }, |_| true).await
+        let pages = Vec::from_iter(around(&days, 1).into_iter().map(page_of));
+        let (first, last) = (pages[0], pages[pages.len() - 1]);
+        // Days that lie apart have been named one by one, and so are few.
+        let is_range = first.through(last).count() == pages.len() && pages.len() <= Scan::RANGES_MAX;
+        Ok(query.listing(Days { rest: is_range.then_some([first, last]), ..Days::only(title, days) }))
     }
 
     /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted.
@@ -149,91 +208,57 @@ impl Freight {
     /// The same, as a list that may be [`partial`](crate::Search::partial).
     #[boxed]
     pub async fn search_stranded(&self, partial: bool) -> Result<Appointments, Error> {
-        let (snapshot, now) = (&self.snapshot().await?, self.now());
-        let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
-        let copies =
-            copies_in(snapshot, vec![in_brief(Copies(self.broker_id()).own(now.page()..=Page::LAST))])
-                .await?;
-        let pages = copies.into_iter().map(|(_, entry)| entry.page);
-        let mut days = BTreeSet::from_iter(pages.map(|page| date(Minute::of_claim(page.span().start()))));
-        days.extend(
-            self.old_records(header_of(snapshot).height, |old| (old.span.end > now).then_some(old.day))
-                .await?,
-        );
-        let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
-        // An appointment may start a day before its page, and its facility's date may be another day behind.
-        self.list(snapshot, None, &around(&days, 2), &Wanted { partial, ..Wanted::default() }, is_stranded)
-            .await
+        let (query, now) = (self.query(Wanted { partial, ..Wanted::default() }).await?, self.now());
+        let rest = Some([now.page(), Page::LAST]);
+        let old = |old: Recorded| (old.span.end > now).then_some(old.day);
+        let old = BTreeSet::from_iter(self.old_records(self.at_tip().floor(), old).await?);
+        let is_stranded = move |story: &Story| {
+            let it = story.newest();
+            it.span.end > now && it.check(None, now).stranded.is_some()
+        };
+        let days = Days { at: None, days: around(&old, 2), rest, on_any_day: Some(Box::new(is_stranded)) };
+        query.listing(days).whole().await
     }
 
-    pub(crate) async fn list(
+    /// The stories of all that start on `days` and of few others, and the facilities that cannot be read.
+    async fn stories_near(
         &self,
         snapshot: &Snapshot,
         at: Option<&Title>,
         days: &BTreeSet<Date>,
         wanted: &Wanted,
-        is_wanted: impl Fn(&Placed) -> bool,
-    ) -> Result<Appointments, Error> {
-        let has_cancelled = wanted.has_cancelled();
-        let list = async {
-            let Near { claims: near, old, gifts } =
-                &self.claims_near(snapshot, at, days, has_cancelled).await?;
-            let read = |some: BTreeSet<Label>| {
-                let mut near =
-                    ByFacility::from_iter(some.into_iter().map(|it| (it.clone(), near[&it].clone())));
-                let gifts =
-                    gifts.iter().filter(|(at, _)| near.contains_key(at)).map(|(_, rest)| rest.clone());
-                let gifts = Vec::from_iter(gifts);
-                let old = Vec::from_iter(old.iter().filter(|it| near.contains_key(&it.facility.label())));
-                async move {
-                    let gifts = snapshot.scan(&gifts).await?;
-                    for (at, claims) in live_claims(&gifts, days, header_of(snapshot).time, true) {
-                        near.entry(at).or_default().extend(claims);
-                    }
-                    let ids = Vec::from_iter(self.candidates(snapshot, (near, old), days).await?);
-                    self.stories_by(snapshot, &ids, Records::KeptIfAny).await
+    ) -> Result<(Vec<Story>, Vec<String>), Error> {
+        let Near { claims: near, old, gifts } =
+            &self.claims_near(snapshot, at, days, wanted.has_cancelled()).await?;
+        let read = |some: BTreeSet<Label>| {
+            let mut near = ByFacility::from_iter(some.into_iter().map(|it| (it.clone(), near[&it].clone())));
+            let gifts = gifts.iter().filter(|(at, _)| near.contains_key(at)).map(|(_, rest)| rest.clone());
+            let gifts = Vec::from_iter(gifts);
+            let old = Vec::from_iter(old.iter().filter(|it| near.contains_key(&it.facility.label())));
+            async move {
+                let gifts = snapshot.scan(&gifts).await?;
+                for (at, claims) in live_claims(&gifts, days, header_of(snapshot).time, true) {
+                    near.entry(at).or_default().extend(claims);
                 }
-                .boxed()
-            };
-            let facilities = near.keys().filter(|it| wanted.admits_facility(it)).cloned().collect();
-            let (stories, unread) = read_each(facilities, wanted.partial, read).await?;
-            let mut found = Vec::from_iter(stories.into_iter().map(|story| story.newest()));
-            // A gift may have the id of an appointment at another facility.
-            let is_here = |it: &Placed| at.is_none_or(|title| title.id == *it.site.id());
-            found.retain(|it| is_here(it) && days.contains(&it.day()) && is_wanted(it));
-            let day = days.first().map(Date::to_string).unwrap_or_default();
-            Ok(Appointments { unread, day, ..self.choose(snapshot, wanted, found, false).await? })
+                let ids = Vec::from_iter(self.candidates(snapshot, (near, old), days).await?);
+                self.stories_by(snapshot, &ids, Records::KeptIfAny).await
+            }
+            .boxed()
         };
-        self.client().bulk_read(Box::pin(list)).await
+        let facilities = near.keys().filter(|it| wanted.admits_facility(it)).cloned().collect();
+        read_each(facilities, wanted.partial, read).await
     }
 
-    /// The newest revisions `found`, opened and in order.
-    pub(crate) async fn listing(
-        &self,
-        snapshot: &Snapshot,
-        mut found: Vec<Placed>,
-        day: Option<&Date>,
-        names_holders: bool,
-    ) -> Result<Appointments, Error> {
-        found.sort_by_cached_key(|it| (it.span.start, it.site.id().label(), it.door.label()));
-        let (height, day) = (header_of(snapshot).height, day.map(Date::to_string).unwrap_or_default());
-        let (now, mut appointments, mut changed) = (self.now(), Vec::new(), BTreeMap::new());
-        for (placed, load) in self.open_all(found, height).await? {
-            let holder = if names_holders { Some(self.name_of(placed.holder).await?) } else { None };
-            if placed.moment != Moment::default() {
-                changed.insert((holder.clone(), placed.id.to_string()), placed.moment.time);
+    /// The ranges of this broker's copies in `pages`, which are in order. Only those at one facility need a range for each page.
+    fn copies_at(&self, at: Option<&Title>, pages: impl Iterator<Item = [Page; 2]>) -> Vec<KeyRange> {
+        let copies = Copies(self.broker_id());
+        let ranges = |[first, last]: [Page; 2]| match at {
+            Some(title) => {
+                first.through(last).map(|page| copies.at(&title.resource, page)[0].clone()).collect()
             }
-            appointments.push(holder.into_iter().fold(placed.check(load, now), Appointment::into_visit_of));
-        }
-        Ok(Appointments {
-            height: height.0,
-            day,
-            changed,
-            appointments,
-            unread: Vec::new(),
-            next: None,
-            indexed: false,
-        })
+            None => vec![copies.own(first..=last)],
+        };
+        pages.flat_map(ranges).map(in_brief).collect()
     }
 
     /// The facilities of the records and of the gifts have an entry among the claims too. No facility is read.
@@ -244,17 +269,9 @@ impl Freight {
         days: &BTreeSet<Date>,
         has_cancelled: bool,
     ) -> Result<Near, Error> {
-        let (copies, pages) = (Copies(self.broker_id()), around(days, 1).into_iter().map(page_of));
-        let pages = Vec::from_iter(BTreeSet::from_iter(pages));
-        let mut ranges: Vec<_> = match at {
-            Some(title) => {
-                pages.iter().map(|page| in_brief(copies.at(&title.resource, *page)[0].clone())).collect()
-            }
-            None => {
-                let runs = pages.chunk_by(|page: &Page, next| page.day() + 1 == next.day());
-                runs.map(|run| in_brief(copies.own(run[0]..=run[run.len() - 1]))).collect()
-            }
-        };
+        let pages = Vec::from_iter(around(days, 1).into_iter().map(page_of));
+        let runs = pages.chunk_by(|page, next| page.day() + 1 == next.day());
+        let mut ranges = self.copies_at(at, runs.map(|run| [run[0], run[run.len() - 1]]));
         let of_claims = ranges.len();
         if self.era(snapshot) != Era::OnlyClaims {
             // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.

@@ -7,6 +7,7 @@ mod rounds;
 mod steps;
 mod sync;
 mod unbound;
+mod weight;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
@@ -416,6 +417,7 @@ impl Freight {
     /// each row keeps its first result, a refusal included, and other rows are refused.
     #[boxed]
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
+        client::reserve(batch.expanded_bytes()).await;
         let unpacked = batch.unpacked()?;
         let batch = unpacked.as_ref().unwrap_or(batch);
         require!(

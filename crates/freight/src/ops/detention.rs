@@ -1,19 +1,14 @@
 //! A line for each visit, with its lateness and its detention. Both firms work those out from the same marks.
 
-use std::collections::BTreeMap;
-
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
-use crate::error::require;
-use crate::{Appointment, Appointments, Error, Search};
+use crate::replay::appointment::DECLINED;
+use crate::{Appointment, Piece, Search, text_cell};
 
 /// Two hours is the custom.
 const FREE_MINUTES_DEFAULT: u32 = 120;
-const PAGE: u32 = 5000;
-/// A file is made whole in memory.
-const LINES_MAX: usize = 100_000;
 const COLUMNS: [&str; 17] = [
     "id",
     "facility",
@@ -48,13 +43,6 @@ pub struct Detention {
     pub free_minutes: Option<u32>,
 }
 
-/// `text` as a cell that no spreadsheet runs as a formula.
-fn text_cell(text: &str) -> String {
-    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
-    let printable = text.chars().map(|it| if it.is_control() { ' ' } else { it });
-    is_formula.then_some('\'').into_iter().chain(printable).collect()
-}
-
 /// Whole minutes of lateness, dwell and detention. Free time runs from the start, or from the arrival of a truck that is late.
 fn minutes_of(visit: &Appointment, free_minutes: u32) -> [Option<i64>; 3] {
     let [start, came, left] = [
@@ -69,35 +57,20 @@ fn minutes_of(visit: &Appointment, free_minutes: u32) -> [Option<i64>; 3] {
 }
 
 impl Detention {
-    /// The file, by start. `list` gives each page of a search: the holder's own, or that of a facility's owner. A line that names no
-    /// holder is that of the `broker` that asks.
-    pub async fn csv<F>(&self, broker: &str, list: impl Fn(Search) -> F) -> Result<String, Error>
-    where
-        F: Future<Output = Result<Appointments, Error>>,
-    {
+    /// The search that finds its visits: the holder's own, or those of a facility's owner.
+    pub fn search(&self) -> Search {
         let (from, to) = (Some(self.from.clone()), self.to.clone().or(Some(self.from.clone())));
-        let mut search = Search { from, to, limit: Some(PAGE), ..Search::default() };
-        // Each page is of its own height, so a visit that is moved meanwhile may come again. Its later line then counts.
-        let (mut lines, mut places) = (Vec::new(), BTreeMap::<_, usize>::new());
-        loop {
-            let page = list(search.clone()).await?;
-            for visit in &page.appointments {
-                if let Some(earlier) = places.insert((visit.holder.clone(), visit.id.clone()), lines.len()) {
-                    lines[earlier] = None;
-                }
-                lines.push(Some(self.line(visit, broker)));
-            }
-            require!(lines.len() <= LINES_MAX, "those days have over {LINES_MAX} visits: ask for fewer days");
-            search.after = page.next;
-            if search.after.is_none() {
-                break;
-            }
-        }
-        let mut csv = csv::Writer::from_writer(Vec::new());
-        for line in [COLUMNS.map(String::from)].into_iter().chain(lines.into_iter().flatten()) {
+        Search { from, to, all: true, ..Search::default() }
+    }
+
+    /// The lines of a `piece` of that search. One that names no holder is that of the `broker` that asks.
+    pub fn csv(&self, broker: &str, piece: &Piece) -> String {
+        let (mut csv, headings) = (csv::Writer::from_writer(Vec::new()), COLUMNS.map(String::from));
+        let lines = piece.listed.appointments.iter().map(|visit| self.line(visit, broker));
+        for line in piece.is_first.then_some(headings).into_iter().chain(lines) {
             csv.write_record(line).expect("a vector takes any bytes");
         }
-        Ok(String::from_utf8(csv.into_inner().expect("a vector takes any bytes")).expect("it is text"))
+        String::from_utf8(csv.into_inner().expect("a vector takes any bytes")).expect("it is text")
     }
 
     fn line(&self, visit: &Appointment, broker: &str) -> [String; COLUMNS.len()] {
@@ -112,7 +85,11 @@ impl Detention {
             text_cell(&visit.door),
             visit.start.clone(),
             visit.minutes.to_string(),
-            visit.state.to_string(),
+            if visit.stranded.as_deref() == Some(DECLINED) {
+                "declined".into()
+            } else {
+                visit.state.to_string()
+            },
             visit.moved_by_owner.to_string(),
             visit.due_at.as_ref().unwrap_or(&visit.start).clone(),
             time(&visit.arrived_at),

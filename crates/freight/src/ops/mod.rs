@@ -16,6 +16,7 @@ pub mod follow;
 pub mod handover;
 pub mod index;
 pub mod limited;
+pub mod listing;
 pub mod moving;
 pub mod namesakes;
 pub mod naming;

@@ -1,28 +1,30 @@
 //! What a search asks for, and the one test of whether an appointment is in its answer.
 //!
-//! A list, a scan and the index only propose appointments. Each proposal is read with proofs, and then chosen here.
+//! A list, a scan and the index only propose appointments. Each proposal is read with proofs, and then judged here.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
-use client::Snapshot;
+use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::claims::{Label, Page, Tag};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use unicode_normalization::UnicodeNormalization;
 use utoipa::IntoParams;
 
 use crate::error::{quoted, require};
-use crate::fetch::survey::header_of;
 use crate::model::day::parse_day;
 use crate::model::keyring::parse_recipient;
 use crate::model::keys;
 use crate::model::load::{LOAD_BYTES_MAX, Load};
 use crate::model::name::{Id, Name};
-use crate::model::time::{Minute, Span};
+use crate::model::same::readings_of;
+use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::replay::story::Placed;
 use crate::state::keyring::LACKS_KEY;
-use crate::{Appointments, Error, Freight, State};
+use crate::{Error, Freight, State};
 
 /// Loads may be large, so a search holds only this many at a time.
 pub const OPENED_AT_ONCE: usize = 2048;
@@ -48,11 +50,11 @@ pub struct Search {
     pub to: Option<String>,
     /// Those at this facility.
     pub facility: Option<String>,
-    /// Those that carry this load. Case and the spaces around it do not count.
+    /// Those that carry this load, or one that a booking would take for it: `l 48` finds `L-0048`.
     #[param(pattern = r"[^\s\x85]")]
     pub load: Option<String>,
     /// Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
-    /// do not count.
+    /// do not count. Also those that it would find as a `load`.
     #[param(pattern = r"^[^\x00]*[^\s\x00\x85][^\x00]*$", max_length = 200)]
     pub q: Option<String>,
     /// Those in this state.
@@ -62,6 +64,14 @@ pub struct Search {
     #[serde(default)]
     #[param(required = false)]
     pub cancelled: bool,
+    /// Also those that began before `day` or `from`, and run into that day.
+    #[serde(default)]
+    #[param(required = false)]
+    pub overnight: bool,
+    /// In place of pages, all that are found in one answer, of one height. It cannot go with `limit`.
+    #[serde(default)]
+    #[param(required = false)]
+    pub all: bool,
     /// The most in one page. Without it a page has 200, but a search by only `day`, `load` and `state` is not paged.
     #[param(minimum = 1, maximum = 5000)]
     pub limit: Option<u32>,
@@ -95,10 +105,9 @@ pub struct Wanted {
     /// The first day and the last.
     pub days: [Option<Date>; 2],
     pub facility: Option<Name>,
-    /// As [`Load::folded`] gives it.
-    pub load: Option<String>,
-    /// As [`searched`] gives it.
-    pub text: Option<String>,
+    pub overnight: bool,
+    pub load: Option<Sought>,
+    pub text: Option<Sought>,
     pub state: Option<State>,
     pub cancelled: bool,
     pub after: Option<Rank>,
@@ -132,13 +141,49 @@ impl fmt::Display for Rank {
     }
 }
 
-/// `text` as a search compares its parts. Greek spells a final sigma apart, and a part may end within a word.
-pub fn searched(text: &str) -> String {
-    Load::folded(text).replace('ς', "σ")
+/// `text` as a search compares its parts. By way of capitals, `ß` is `ss`, a final sigma is a sigma, and Turkish has one `i`.
+fn searched(text: &str) -> String {
+    let lowered =
+        String::from_iter(text.trim().to_lowercase().to_uppercase().chars().flat_map(char::to_lowercase));
+    lowered.replace("i\u{307}", "i").nfc().collect()
 }
 
-/// All that a search looks through: the name of `load`, and then each value of its fields, at any depth.
+/// The [readings](Load::readings) of a load's `name`, each so enclosed that it is part of no other text.
+fn names_of(name: &str) -> impl Iterator<Item = String> {
+    // Those keep apart some spellings that differ only in case.
+    let mut readings = BTreeSet::from_iter([name, &searched(name)].into_iter().flat_map(readings_of));
+    if readings.remove("") {
+        readings.insert(searched(name));
+    }
+    readings.into_iter().map(|reading| format!("{END}{END}{reading}{END}"))
+}
+
+/// A load or a text to look for.
+#[derive(Clone)]
+pub struct Sought(pub Vec<String>);
+
+impl Sought {
+    pub fn load(name: &str) -> Self {
+        Self(names_of(name).collect())
+    }
+
+    fn text(text: &str) -> Self {
+        Self(names_of(text).chain([searched(text)]).collect())
+    }
+
+    /// Whether any of its forms is part of `words`.
+    pub fn is_in(&self, words: &str) -> bool {
+        self.0.iter().any(|form| words.contains(form))
+    }
+}
+
+/// What the index keeps of `load`. Any search that finds the load has a form among these.
 pub fn words_of(load: &Load) -> String {
+    names_of(&load.load).chain([texts_of(load)]).collect()
+}
+
+/// The name of `load`, and then each value of its fields, at any depth.
+fn texts_of(load: &Load) -> String {
     let mut words = searched(&load.load);
     let mut values =
         Vec::from_iter(load.private.iter().chain([&load.details]).flat_map(|it| it.parse().into_values()));
@@ -156,10 +201,25 @@ pub fn words_of(load: &Load) -> String {
 
 impl Search {
     pub(crate) fn parse(&self) -> Result<Wanted, Error> {
-        let Self { day, from, to, facility, load, q, state, cancelled, limit, after, partial } = self;
+        let Self {
+            day,
+            from,
+            to,
+            facility,
+            load,
+            q,
+            state,
+            cancelled,
+            overnight,
+            all,
+            limit,
+            after,
+            partial,
+        } = self;
         let is_paged = [from, to, facility, q, after].iter().any(|it| it.is_some()) || limit.is_some();
+        require!(!all || limit.is_none(), "give either `all` or `limit`");
         require!(
-            is_paged || day.is_some() || load.is_some() || state.is_some(),
+            is_paged || *all || day.is_some() || load.is_some() || state.is_some(),
             "name a day, a load or a state, or else a range of days, a facility, some text or a limit"
         );
         require!(load.as_ref().is_none_or(|load| !load.trim().is_empty()), "the load to look for is blank");
@@ -185,21 +245,22 @@ impl Search {
         Ok(Wanted {
             days,
             facility: facility.as_ref().map(|id| Name::new("facility", id)).transpose()?,
-            load: load.as_deref().map(Load::folded),
-            text: q.as_deref().map(searched),
+            overnight: *overnight,
+            load: load.as_deref().map(Sought::load),
+            text: q.as_deref().map(Sought::text),
             state: *state,
             cancelled: *cancelled,
             after: after.as_ref().map(rank).transpose()?,
-            limit: is_paged.then_some(limit as usize),
+            limit: (is_paged && !all).then_some(limit as usize),
             partial: *partial,
         })
     }
 }
 
 impl Wanted {
-    /// The only day that it asks for.
+    /// The only day on which those that it asks for start.
     pub fn day(&self) -> Option<Date> {
-        self.days[0].filter(|_| self.days[0] == self.days[1])
+        self.days[0].filter(|_| self.days[0] == self.days[1] && !self.overnight)
     }
 
     pub fn has_cancelled(&self) -> bool {
@@ -216,7 +277,8 @@ impl Wanted {
         let (first, end) = (self.days[0].map(|it| day(it).start), self.days[1].map(|it| day(it).end));
         let (always, never) = (Minute::of_block(proofs::Time(0)), Minute::NEVER.plus(1));
         [
-            first.map_or(always, |it| it.minus(ahead))..end.map_or(never, |it| it.plus(behind)),
+            first.map_or(always, |it| it.minus(ahead + DAY_MINUTES * u32::from(self.overnight)))
+                ..end.map_or(never, |it| it.plus(behind)),
             first.map_or(always, |it| it.plus(behind))..end.map_or(never, |it| it.minus(ahead)),
         ]
     }
@@ -233,8 +295,10 @@ impl Wanted {
         ]
     }
 
+    /// Whether one that starts on `day` may be wanted. It lasts 24 hours at most, and a day may have only 23.
     pub fn admits_day(&self, day: Date) -> bool {
-        self.days[0].is_none_or(|first| first <= day) && self.days[1].is_none_or(|last| day <= last)
+        let reach = if self.overnight { day.saturating_add(2.days()) } else { day };
+        self.days[0].is_none_or(|first| first <= reach) && self.days[1].is_none_or(|last| day <= last)
     }
 
     pub fn admits_facility(&self, label: &Label) -> bool {
@@ -247,57 +311,23 @@ impl Wanted {
     }
 
     pub fn admits_load(&self, load: &Load) -> bool {
-        self.load.as_ref().is_none_or(|wanted| Load::folded(&load.load) == *wanted)
-            && self.text.as_ref().is_none_or(|text| words_of(load).contains(text))
+        let is_named = |Sought(forms): &Sought| names_of(&load.load).any(|name| forms.contains(&name));
+        self.load.as_ref().is_none_or(is_named)
+            && self.text.as_ref().is_none_or(|text| text.is_in(&texts_of(load)) || is_named(text))
     }
 
     /// Whether it asks for the newest revision `placed`, if that has the load.
     pub fn admits(&self, placed: &Placed) -> bool {
+        let last_day = || placed.span.end.minus(1).wall_clock(&placed.zone()).date();
         self.admits_state(placed.state, placed.is_listed())
             && self.admits_facility(&placed.site.id().label())
             && self.after.is_none_or(|after| after < Rank::of(placed))
             && self.admits_day(placed.day())
+            && self.days[0].is_none_or(|first| first <= placed.day().max(last_day()))
     }
 }
 
 impl Freight {
-    /// The first page of those among the newest revisions `found` that are `wanted`.
-    pub(crate) async fn choose(
-        &self,
-        snapshot: &Snapshot,
-        wanted: &Wanted,
-        mut found: Vec<Placed>,
-        names_holders: bool,
-    ) -> Result<Appointments, Error> {
-        found.retain(|it| wanted.admits(it));
-        if wanted.needs_loads() {
-            let (mut rest, mut has_unopened) = (std::mem::take(&mut found).into_iter(), false);
-            while rest.len() > 0 {
-                let some = rest.by_ref().take(OPENED_AT_ONCE).collect();
-                for (placed, load) in self.open_all(some, header_of(snapshot).height).await? {
-                    has_unopened |= load.is_none();
-                    // Whoever works an owner's gate must not spell out that firm's private fields.
-                    let load = load.map(|it| Load { private: it.private.filter(|_| !names_holders), ..it });
-                    found.extend(load.is_some_and(|load| wanted.admits_load(&load)).then_some(placed));
-                }
-            }
-            if has_unopened {
-                Box::pin(self.check_opens_loads()).await?;
-            }
-        }
-        let mut next = None;
-        if let Some(limit) = wanted.limit.filter(|limit| found.len() > *limit) {
-            // Two visitors may share a rank, if one has copied the other's id. They then share a page.
-            let last = *Vec::from_iter(found.iter().map(Rank::of)).select_nth_unstable(limit - 1).1;
-            next = found.iter().any(|it| Rank::of(it) > last).then(|| last.to_string());
-            found.retain(|it| Rank::of(it) <= last);
-        }
-        Ok(Appointments {
-            next,
-            ..self.listing(snapshot, found, wanted.days[0].as_ref(), names_holders).await?
-        })
-    }
-
     /// A load that this program cannot open is no match only if the broker's other programs cannot open it either.
     pub(crate) async fn check_opens_loads(&self) -> Result<(), Error> {
         let (client, keyring) = (self.client(), self.keyring());

@@ -17,6 +17,9 @@ use crate::replay::frozen::Record;
 use crate::replay::story::{ChangeKind, Placed, Remarks};
 use crate::{DetailsText, Error};
 
+/// The `stranded` of a request that was evicted while it waited for approval.
+pub const DECLINED: &str = "the facility's owner has declined the request";
+
 /// One of this broker's appointments, or a visitor's at one of its facilities.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Appointment {
@@ -178,9 +181,7 @@ impl Placed {
             sequence: self.sequence,
             version: self.version,
             stranded: match self.state {
-                State::Evicted if self.is_declined => {
-                    Some("the facility's owner has declined the request".into())
-                }
+                State::Evicted if self.is_declined => Some(DECLINED.into()),
                 State::Evicted => Some(format!("the facility's owner has taken door {} back", self.door)),
                 State::Lapsed if self.is_listed() => {
                     Some("the facility's owner did not approve it in time".into())

@@ -27,7 +27,7 @@ use crate::once::Once;
 use crate::reads::Since;
 use crate::refusal::Refusal;
 use crate::shapes::{Ending, Problem};
-use crate::{Gateway, Reply, Shared};
+use crate::{Gateway, Reply, Shared, long};
 
 #[derive(Deserialize, IntoParams)]
 pub struct WhichRevision {
@@ -189,9 +189,9 @@ pub async fn list_appointments(
     State(gateway): Shared,
     Query(since): Query<Since>,
     Query(search): Query<Search>,
-) -> Reply<Appointments> {
+) -> Result<impl IntoResponse, Refusal> {
     let freight = gateway.freight_since(since).await?;
-    Ok(Json(gateway.freight.index.search(&freight, &search).await?))
+    long::json(gateway.freight.index.listing(&freight, &search).await?).await
 }
 
 /// A line for each of this broker's appointments on some days, with its lateness and its detention.
@@ -201,9 +201,8 @@ pub async fn appointments_csv(
     Query(since): Query<Since>,
     Query(which): Query<Detention>,
 ) -> Result<impl IntoResponse, Refusal> {
-    let (freight, index) = (&gateway.freight_since(since).await?, &gateway.freight.index);
-    let csv = which.csv(freight.broker_name(), |search| async move { index.search(freight, &search).await });
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Box::pin(csv).await?))
+    let freight = gateway.freight_since(since).await?;
+    long::csv(freight.listing(&which.search()).await?, which, freight.broker_name().into()).await
 }
 
 #[derive(Deserialize, IntoParams)]

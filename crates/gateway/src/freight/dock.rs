@@ -23,7 +23,7 @@ use crate::once::Once;
 use crate::reads::Since;
 use crate::refusal::Refusal;
 use crate::shapes::Ending;
-use crate::{Reply, Shared};
+use crate::{Reply, Shared, long};
 
 #[derive(Deserialize, IntoParams)]
 pub struct Days {
@@ -43,8 +43,8 @@ pub async fn list_visits(
     Query(since): Query<Since>,
     Path(id): Path<String>,
     Query(search): Query<Search>,
-) -> Reply<Appointments> {
-    Ok(Json(gateway.freight_since(since).await?.dock(&id)?.visits(&search).await?))
+) -> Result<impl IntoResponse, Refusal> {
+    long::json(gateway.freight_since(since).await?.dock(&id)?.listing(&search).await?).await
 }
 
 /// One appointment at this broker's facility, in any state.
@@ -119,9 +119,7 @@ pub async fn visits_csv(
     Query(which): Query<Detention>,
 ) -> Result<impl IntoResponse, Refusal> {
     let freight = gateway.freight_since(since).await?;
-    let dock = &freight.dock(&id)?;
-    let csv = which.csv(freight.broker_name(), |search| async move { dock.visits(&search).await });
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Box::pin(csv).await?))
+    long::csv(freight.dock(&id)?.listing(&which.search()).await?, which, freight.broker_name().into()).await
 }
 
 /// Evict each of one broker's appointments here that has not ended or been marked.

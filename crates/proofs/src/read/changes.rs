@@ -159,7 +159,7 @@ impl ProvenChanges {
 
 impl ChangesProof {
     /// A proof ends with the run that takes it past this.
-    const ROW_BYTES: usize = 1 << 20;
+    pub const ROW_BYTES: usize = 1 << 20;
 
     /// The changes after `from`. Returns nothing if the view's runs do not reach back that far.
     pub fn prove(view: View, watched: &Watched, from: Height) -> Option<Self> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use async_recursion::async_recursion as boxed;
 use client::Snapshot;
+use futures::future::BoxFuture;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
@@ -15,14 +16,15 @@ use utoipa::{IntoParams, ToSchema};
 use crate::error::quoted;
 use crate::fetch::copies::rows_ever;
 use crate::fetch::stories::Sighted;
+use crate::fetch::stride::Stride;
 use crate::fetch::survey::Doors;
 use crate::model::ask::Ask;
 use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
 use crate::model::site::no_facility;
-use crate::model::time::{DAY_MINUTES, Span};
+use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::model::title::Title;
-use crate::ops::wanted::Wanted;
+use crate::ops::listing::{Listing, Part, Query, Source};
 use crate::replay::parts;
 use crate::replay::story::Story;
 use crate::replay::stretch::page_of;
@@ -77,6 +79,35 @@ pub fn pages_of(days: [Date; 2]) -> [Page; 2] {
     Span { start: first.start.minus(14 * 60), end: last.end.plus(12 * 60) }.pages()
 }
 
+/// Finds the visits that have had a claim in some pages.
+struct Visitors {
+    dock: Dock,
+    rest: [Page; 2],
+    is_first: bool,
+    /// Leaves out those that had ended by then.
+    since: Option<Minute>,
+}
+
+impl Source for Visitors {
+    fn read<'a>(&'a mut self, query: &'a Query) -> BoxFuture<'a, Result<Part, Error>> {
+        Box::pin(async move {
+            let (Query { snapshot, wanted, .. }, dock) = (query, &self.dock);
+            let Stride { pages, rest, .. } = dock.stride(snapshot, self.rest).await?;
+            let mut sighted = by_appointment(dock.sightings(snapshot, vec![pages]).await?.1);
+            if wanted.has_cancelled() {
+                dock.add_old_cancellations(snapshot, pages, &mut sighted).await?;
+            }
+            let found = parts::visits(&dock.stories(snapshot, sighted).await?);
+            let mut part = Part { found, is_last: rest.is_none(), ..Part::default() };
+            part.keep_starts(pages, self.is_first);
+            part.found.retain(|it| self.since.is_none_or(|since| it.span.end > since));
+            part.found = query.admitted(part.found).await?;
+            (self.rest, self.is_first) = (rest.unwrap_or(self.rest), false);
+            Ok(part)
+        })
+    }
+}
+
 impl Freight {
     /// This broker's facility `id`.
     pub fn dock(&self, id: &str) -> Result<Dock, Error> {
@@ -88,36 +119,26 @@ impl Dock {
     /// Every broker's appointments here that `search` asks for. Without a day, it looks from 24 hours ago on.
     #[boxed]
     pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
-        let wanted = search.parse()?;
+        self.listing(search).await?.whole().await
+    }
+
+    /// The same, to be read in pieces.
+    #[boxed]
+    pub async fn listing(&self, search: &Search) -> Result<Listing, Error> {
+        let (wanted, since) = (search.parse()?, self.freight.now().minus(DAY_MINUTES));
         if !wanted.admits_facility(&self.id.label()) {
             return Err(Error::Conflict(format!("this list is of {}: leave `facility` out", self.id)));
         }
-        self.list(&wanted).await
+        let ([first, last], since) = (wanted.pages(), (wanted.days == [None; 2]).then_some(since));
+        let rest = [since.map_or(first, |since| first.max(since.page()).min(last)), last];
+        let query = Query { names_holders: true, ..self.freight.query(wanted).await? };
+        Ok(query.listing(Visitors { dock: self.clone(), rest, is_first: true, since }))
     }
 
-    /// Those that start from the day `first` to the day `last`, but for the cancelled ones.
-    #[boxed]
-    pub async fn visits_on(&self, first: Date, last: Date) -> Result<Appointments, Error> {
-        let (first, last) = (parse_day(&first.to_string())?, parse_day(&last.to_string())?);
-        self.list(&Wanted { days: [Some(first), Some(last.max(first))], ..Wanted::default() }).await
-    }
-
-    async fn list(&self, wanted: &Wanted) -> Result<Appointments, Error> {
-        let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
-        let has_days = wanted.days != [None; 2];
-        let stories = async {
-            let [first, last] = wanted.pages();
-            let pages = [if has_days { first } else { first.max(since.page()).min(last) }, last];
-            let mut sighted = by_appointment(self.sightings(snapshot, vec![pages]).await?.1);
-            if wanted.has_cancelled() {
-                self.add_old_cancellations(snapshot, pages, &mut sighted).await?;
-            }
-            self.stories(snapshot, sighted).await
-        };
-        let stories = self.freight.client().bulk_read(Box::pin(stories));
-        let mut found = parts::visits(&stories.await?);
-        found.retain(|it| has_days || it.span.end > since);
-        self.freight.choose(snapshot, wanted, found, true).await
+    /// The first stride of this facility's `pages`.
+    pub(super) async fn stride(&self, snapshot: &Snapshot, pages: [Page; 2]) -> Result<Stride, Error> {
+        let range = counted(&self.owned(snapshot).await?.resource, pages, 0, Sieve::counted);
+        Box::pin(Stride::first_of(snapshot, pages, &[range])).await
     }
 
     /// Counts the requests that wait for approval. That opens no load.
@@ -137,7 +158,7 @@ impl Dock {
         let snapshot = &self.freight.snapshot().await?;
         let sighted = self.locate(snapshot, id, whereabouts.holder.as_deref(), day).await?;
         let found = vec![parts::visit(&self.story(snapshot, id, &sighted).await?, None, day)];
-        Ok(self.freight.listing(snapshot, found, None, true).await?.appointments.remove(0))
+        Ok(self.freight.opened(snapshot, found, true).await?.appointments.remove(0))
     }
 
     pub(super) fn no_visit(&self, id: &str) -> Error {
@@ -225,8 +246,16 @@ impl Dock {
             (None, None) => vec![[Page::FIRST, Page::LAST]],
         };
         for pages in ranges {
-            let (_, mut sightings) = self.sightings(snapshot, vec![pages]).await?;
-            sightings.retain(|it| it.id == id);
+            let (mut sightings, mut rest) = (Vec::new(), Some(pages));
+            while let Some(pages) = rest {
+                let step = async {
+                    let stride = self.stride(snapshot, pages).await?;
+                    let (_, all) = self.sightings(snapshot, vec![stride.pages]).await?;
+                    sightings.extend(all.into_iter().filter(|it| it.id == id));
+                    Ok::<_, Error>(stride.rest)
+                };
+                rest = client::in_passing(Box::pin(step)).await?;
+            }
             let mut sighted = by_appointment(sightings);
             if sighted.is_empty() {
                 self.add_old_cancellations(snapshot, pages, &mut sighted).await?;

@@ -11,6 +11,7 @@ use client::{At, Snapshot, Watched};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use proofs::claims::{self, Copies, Fact, Label, Page};
+use proofs::read::ChangesProof;
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Rule, Time};
 use tokio::task::spawn_blocking;
@@ -35,6 +36,8 @@ const REMAKE_PAUSE: Duration = Duration::from_secs(600);
 const SYNC_PAUSE: Duration = Duration::from_secs(30);
 /// For a keeper that lacks the newest block.
 const LAG_PAUSE: Duration = Duration::from_millis(20);
+/// A search that cannot catch up with the log in this time does without the index.
+const FOLLOW_TIME_MAX: Duration = Duration::from_secs(10);
 /// A keeper with no change to tell holds its answer, unless it is asked from over a quarter of the window back.
 pub const PROMPT_BLOCKS: u64 = proofs::transaction::WINDOW_BLOCKS / 4 + 2;
 const OWNERS_AT_ONCE: usize = 8;
@@ -85,8 +88,8 @@ impl Seen {
         }
     }
 
-    /// Adds the copies after `from`, up to `to` at least. Returns how far that is. Unless it `is_prompt`, it may wait some
-    /// seconds for a change.
+    /// Adds the copies after `from`, up to `to` at least, unless that takes too long. Returns how far it got. Unless it `is_prompt`,
+    /// it may wait some seconds for a change.
     pub async fn follow(
         &mut self,
         freight: &Freight,
@@ -95,15 +98,22 @@ impl Seen {
     ) -> Result<Height, Error> {
         let (client, holder) = (freight.client(), freight.broker_id());
         let origin = client.genesis().federation().settings.origin;
-        while from < to {
+        let mut early = if is_prompt { to.minus(PROMPT_BLOCKS).max(origin) } else { to };
+        let deadline = Instant::now() + FOLLOW_TIME_MAX;
+        while from < to && Instant::now() < deadline {
             let owners = self.owners.clone();
             let watched = match owners.may_be_anyone {
                 true => Watched::Folder(Copies(holder).folder()),
                 false => Watched::Copies { holder, owners: owners.known.iter().copied().collect() },
             };
-            let asked = if is_prompt { from.min(to.minus(PROMPT_BLOCKS).max(origin)) } else { from };
-            let changes = client.watch(watched, client.vouched_place(asked)).next_or(|_| true).await?;
+            let changes =
+                client.watch(watched, client.vouched_place(from.min(early))).next_or(|_| true).await?;
             changes.rows.iter().filter(|copy| copy.position.height > from).for_each(|copy| self.add(copy));
+            let is_full = changes.rows.iter().map(Row::bytes).sum::<usize>() > ChangesProof::ROW_BYTES;
+            // The same question would get the same full answer again.
+            if is_full {
+                early = to;
+            }
             if changes.to.height() <= from {
                 sleep(LAG_PAUSE).await;
             // A new claim's owner may have amended that claim within these very blocks.
@@ -220,7 +230,7 @@ impl Keeper {
         }
         // Another release may fold text, or replay rows, in another way.
         let purpose = format!(
-            "index {} {} {}",
+            "index 2 {} {} {}",
             env!("CARGO_PKG_VERSION"),
             client.genesis().id(),
             self.freight.broker_id().0

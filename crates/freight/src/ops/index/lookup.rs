@@ -1,10 +1,11 @@
 //! A search by the index.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use client::Snapshot;
+use futures::future::BoxFuture;
 use memchr::memmem::Finder;
 use parking_lot::Mutex;
 use proofs::claims::Label;
@@ -15,17 +16,19 @@ use super::{BEHIND_BLOCKS_MAX, Known};
 use crate::fetch::survey::header_of;
 use crate::model::keys;
 use crate::model::name::{Id, Name};
-use crate::ops::wanted::{Rank, Wanted, searched};
-use crate::replay::story::Story;
-use crate::{Appointments, Error, Freight};
+use crate::ops::listing::{Listing, Part, Query, Source};
+use crate::ops::search::Walk;
+use crate::ops::wanted::{OPENED_AT_ONCE, Rank, Wanted};
+use crate::{Error, Freight};
 
 /// An index with more appointments than this to read again is incomplete.
 const STALE_MAX: usize = 4096;
 
 /// The entries that a search has yet to look through.
+#[derive(Clone)]
 struct Scan {
     store: Arc<Store>,
-    reading: Reading,
+    reading: Arc<Reading>,
     wanted: Wanted,
     from: Option<Rank>,
 }
@@ -35,14 +38,11 @@ impl Scan {
     fn next(&mut self, count: usize) -> Result<Vec<Entry>, Damaged> {
         let Some(from) = self.from else { return Ok(Vec::new()) };
         let (wanted, [possible, certain]) = (&self.wanted, self.wanted.starts());
-        let (load, facility) =
-            (wanted.load.as_deref().map(searched), wanted.facility.as_ref().map(Name::folded));
-        let texts = Vec::from_iter([&load, &wanted.text].into_iter().flatten().map(Finder::new));
-        let facility = facility.map(Finder::new);
-        let has_words = |words: &String| {
-            load.as_ref().is_none_or(|load| words.starts_with(load))
-                && texts.iter().all(|text| text.find(words.as_bytes()).is_some())
-        };
+        let facility = wanted.facility.as_ref().map(Name::folded);
+        let (facility, sought) =
+            (facility.map(Finder::new), [&wanted.load, &wanted.text].into_iter().flatten());
+        let forms = Vec::from_iter(sought.clone().map(|it| Vec::from_iter(it.0.iter().map(Finder::new))));
+        let has_words = |words: &String| sought.clone().all(|it| it.is_in(words));
         let may_be_wanted = |it: &Entry| {
             from <= it.rank
                 && wanted.after.is_none_or(|after| after < it.rank)
@@ -55,7 +55,7 @@ impl Scan {
         let look = |summary: &Summary, block: Unparsed| {
             if summary.states.iter().any(|(state, is_listed)| wanted.admits_state(*state, *is_listed))
                 && facility.as_ref().is_none_or(|label| block.contains(label))
-                && (summary.lacks_words || texts.iter().all(|text| block.contains(text)))
+                && (summary.lacks_words || forms.iter().all(|any| any.iter().any(|it| block.contains(it))))
             {
                 for entry in block.parse()?.into_iter().filter(may_be_wanted) {
                     sure += usize::from(certain.contains(&entry.rank.start()));
@@ -90,13 +90,14 @@ async fn keep_on_days(
     Ok(())
 }
 
-/// There is no answer if the index is incomplete.
-pub async fn search(
-    freight: &Freight,
-    state: &Mutex<Option<Known>>,
-    wanted: &Wanted,
-) -> Result<Option<Appointments>, Error> {
-    let damaged = |Damaged(why)| state.lock().iter_mut().for_each(|known| known.damage = Some(why.clone()));
+type State = Arc<Mutex<Option<Known>>>;
+
+fn note_damage(state: &State, Damaged(why): Damaged) {
+    state.lock().iter_mut().for_each(|known| known.damage = Some(why.clone()));
+}
+
+/// There is none if the index is incomplete.
+pub async fn listing(freight: &Freight, state: &State, wanted: Wanted) -> Result<Option<Listing>, Error> {
     let (store, reading, progress, stale) = {
         let state = state.lock();
         let is_usable = |it: &&Known| it.damage.is_none() && !it.is_blocked && it.stale.count() <= STALE_MAX;
@@ -105,7 +106,8 @@ pub async fn search(
         };
         (store.clone(), store.read(), progress.clone(), stale.clone())
     };
-    let (Some(indexed), Ok(reading)) = (progress.height, reading.map_err(damaged)) else { return Ok(None) };
+    let reading = reading.map_err(|damage| note_damage(state, damage));
+    let (Some(indexed), Ok(reading)) = (progress.height, reading) else { return Ok(None) };
 
     // Freshness is proved first, and only then is the height raised to that of the newest entry.
     let any_key = &[keys::seal_to(freight.broker_name())];
@@ -115,75 +117,114 @@ pub async fn search(
         snapshot = freight.at_least(progress.newest).snapshot().await?;
         snapshot.rows(any_key).await?;
     }
-    let (snapshot, header) = (&snapshot, header_of(&snapshot));
+    let header = header_of(&snapshot);
     let is_young =
         header.height.since(freight.client().genesis().federation().settings.origin) < PROMPT_BLOCKS;
     if is_young || header.height.since(indexed) > BEHIND_BLOCKS_MAX {
         return Ok(None);
     }
-    let read = async {
-        let mut seen = Seen::new(progress.owners);
-        seen.follow(freight, [indexed, header.height], true).await?;
-        // A later row is of a claim that the snapshot has, or else of none that matters.
-        let mut outdated = freight.ids_touched(snapshot, seen.touched).await?;
-        outdated.merge(stale);
-        let mut unsure =
-            BTreeMap::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
-        let lapsed = progress.unsettled.into_iter().filter(|(_, (from, _))| *from <= header.time);
-        unsure.extend(lapsed.map(|(tag, (_, facility))| (Id::of_tag(tag), facility)));
-        unsure.retain(|_, facility| wanted.admits_facility(facility));
+    let mut seen = Seen::new(progress.owners);
+    if client::in_passing(seen.follow(freight, [indexed, header.height], true)).await? < header.height {
+        return Ok(None);
+    }
+    // A later row is of a claim that the snapshot has, or else of none that matters.
+    let touched = freight.client().bulk_read(Box::pin(freight.ids_touched(&snapshot, seen.touched)));
+    let mut outdated = client::in_passing(touched).await?;
+    outdated.merge(stale);
+    let mut unsure = BTreeMap::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
+    let lapsed = progress.unsettled.into_iter().filter(|(_, (from, _))| *from <= header.time);
+    unsure.extend(lapsed.map(|(tag, (_, facility))| (Id::of_tag(tag), facility)));
+    unsure.retain(|_, facility| wanted.admits_facility(facility));
 
-        let from = Rank::first_at(wanted.starts()[0].start).max(wanted.after.unwrap_or_default());
-        let scan = Scan { store, reading, wanted: wanted.clone(), from: Some(from) };
-        match propose(freight, snapshot, scan, unsure).await? {
-            Ok(found) => Ok(Some(Appointments { indexed: true, ..found })),
-            Err(damage) => {
-                damaged(damage);
-                Ok(None)
-            }
-        }
+    let from = Rank::first_at(wanted.starts()[0].start).max(wanted.after.unwrap_or_default());
+    let proposals = Proposals {
+        state: state.clone(),
+        scan: Scan { store, reading: reading.into(), wanted: wanted.clone(), from: Some(from) },
+        waiting: Vec::new(),
+        unread: unsure.clone().into_iter().collect(),
+        unsure,
+        ahead: Part::default(),
+        given: from,
+        // One more than a page shows whether there is a next.
+        count: wanted.limit.map_or(OPENED_AT_ONCE, |limit| limit + 1),
+        walk: None,
     };
-    freight.client().bulk_read(Box::pin(read)).await
+    Ok(Some(Query { freight: freight.clone(), snapshot, wanted, names_holders: false }.listing(proposals)))
 }
 
-/// Reads the appointments whose entries are `unsure`, and then those that `scan` proposes, until a page is full.
-async fn propose(
-    freight: &Freight,
-    snapshot: &Snapshot,
-    mut scan: Scan,
-    mut unsure: BTreeMap<Id, Label>,
-) -> Result<Result<Appointments, Damaged>, Error> {
-    let wanted = &scan.wanted.clone();
-    // One more than a page shows whether there is a next.
-    let mut count = wanted.limit.map_or(usize::MAX, |limit| limit + 1);
-    let (mut waiting, mut found, mut unread) = (VecDeque::new(), BTreeMap::new(), BTreeSet::new());
-    loop {
-        if waiting.is_empty() {
-            let mut entries;
-            (entries, scan) = match blocking(move || Ok((scan.next(count)?, scan))).await {
-                Ok(scanned) => scanned,
-                Err(damage) => return Ok(Err(damage)),
-            };
-            match keep_on_days(freight, snapshot, wanted, &mut entries).await {
+/// Reads the appointments whose entries are unsure, and then those that a scan proposes.
+struct Proposals {
+    state: State,
+    scan: Scan,
+    /// What the scan has proposed, and is yet to be read.
+    waiting: Vec<Entry>,
+    unsure: BTreeMap<Id, Label>,
+    /// Those of them that are yet to be read.
+    unread: Vec<(Id, Label)>,
+    /// What has been found out of its turn.
+    ahead: Part,
+    /// Every wanted appointment before this rank has been given.
+    given: Rank,
+    /// How many to read next.
+    count: usize,
+    /// Goes on from there, once the index has turned out to be damaged.
+    walk: Option<Walk>,
+}
+
+impl Source for Proposals {
+    fn read<'a>(&'a mut self, query: &'a Query) -> BoxFuture<'a, Result<Part, Error>> {
+        Box::pin(async move {
+            if self.walk.is_none() && self.waiting.is_empty() {
+                self.propose(query).await?;
+            }
+            if let Some(walk) = &mut self.walk {
+                let mut part = walk.read(query).await?;
+                part.found.retain(|it| self.given <= Rank::of(it));
+                return Ok(part);
+            }
+            // The last of the unsure are read with the first proposals, which saves their round trips.
+            let kept = self.unread.len().saturating_sub(OPENED_AT_ONCE);
+            let count = if kept > 0 { 0 } else { self.count.min(self.waiting.len()) };
+            let proposed =
+                self.waiting[..count].iter().map(|it| (Id::of_tag(it.rank.1), it.facility.clone()));
+            let proposed = proposed.filter(|(id, _)| !self.unsure.contains_key(id));
+            let ids = proposed.chain(self.unread[kept..].iter().cloned()).collect();
+            query.read_own(&ids, &mut self.ahead).await?;
+            self.unread.truncate(kept);
+            if kept > 0 {
+                return Ok(Part { is_indexed: true, ..Part::default() });
+            }
+            self.waiting.drain(..count);
+            self.count = self.count.max(OPENED_AT_ONCE.min(2 * self.count));
+
+            let frontier = self.waiting.first().map(|it| it.rank).or(self.scan.from);
+            // Those that start together are listed by facility and door, and so must be in one piece.
+            let whole =
+                |rank: Rank| if query.wanted.limit.is_some() { rank } else { Rank::first_at(rank.start()) };
+            let frontier = frontier.map(whole);
+            let found = self.ahead.found.extract_if(.., |it| frontier.is_none_or(|end| Rank::of(it) < end));
+            let (found, unread) = (found.collect(), std::mem::take(&mut self.ahead.unread));
+            self.given = frontier.unwrap_or_default().max(self.given);
+            Ok(Part { found, unread, is_last: frontier.is_none(), is_indexed: true })
+        })
+    }
+}
+
+impl Proposals {
+    async fn propose(&mut self, Query { freight, snapshot, wanted, .. }: &Query) -> Result<(), Error> {
+        let (mut scan, count) = (self.scan.clone(), self.count);
+        match blocking(move || Ok((scan.next(count)?, scan))).await {
+            Ok((mut entries, scan)) => match keep_on_days(freight, snapshot, wanted, &mut entries).await {
                 // The facility is named once its appointments cannot be read.
-                Ok(()) | Err(Error::Client(_)) => waiting = entries.into(),
+                Ok(()) | Err(Error::Client(_)) => (self.waiting, self.scan) = (entries, scan),
                 Err(trouble) => return Err(trouble),
+            },
+            Err(damage) => {
+                note_damage(&self.state, damage);
+                let [_, last] = wanted.pages();
+                self.walk = Some(Walk::new([self.given.start().page().min(last), last]));
             }
         }
-        let mut ids = BTreeSet::from_iter(std::mem::take(&mut unsure));
-        let proposed = waiting.drain(..count.min(waiting.len()));
-        ids.extend(proposed.map(|it| (Id::of_tag(it.rank.1), it.facility)));
-        let (stories, missing) = freight.stories_across(snapshot, &ids, wanted.partial).await?;
-        found.extend(stories.iter().map(Story::newest).map(|it| (it.id, it)));
-        unread.extend(missing);
-
-        // Every wanted appointment before this rank has been read.
-        let frontier = waiting.front().map(|it| it.rank).or(scan.from);
-        let complete = found.values().filter(|it| frontier.is_none_or(|end| Rank::of(it) < end));
-        let page = freight.choose(snapshot, wanted, complete.cloned().collect(), false).await?;
-        if page.next.is_some() || frontier.is_none() {
-            return Ok(Ok(Appointments { unread: unread.into_iter().collect(), ..page }));
-        }
-        count = count.saturating_mul(2);
+        Ok(())
     }
 }

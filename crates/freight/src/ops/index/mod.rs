@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use self::keeping::Owners;
 use self::store::Store;
 use crate::fetch::touched::ByPage;
-use crate::{Appointments, Error, Freight, Search};
+use crate::{Appointments, Error, Freight, Listing, Search};
 
 /// Keepers prove a folder's changes over this many blocks. An index that is further behind lists the folder again.
 const BEHIND_BLOCKS_MAX: u64 = 256;
@@ -80,14 +80,20 @@ impl Index {
     /// Gives what [`Freight::search`] does. Every call must be for the same broker.
     #[boxed]
     pub async fn search(&self, freight: &Freight, search: &Search) -> Result<Appointments, Error> {
+        self.listing(freight, search).await?.whole().await
+    }
+
+    /// The same, to be read in pieces.
+    #[boxed]
+    pub async fn listing(&self, freight: &Freight, search: &Search) -> Result<Listing, Error> {
         let wanted = search.parse()?;
         // One range of copies names all of a day's appointments.
         if wanted.day().is_none() || wanted.limit.is_some() {
             self.start(freight);
-            if let Some(found) = lookup::search(freight, &self.state, &wanted).await? {
-                return freight.check_facility(&wanted, found).await;
+            if let Some(listing) = lookup::listing(freight, &self.state, wanted).await? {
+                return Ok(listing);
             }
         }
-        freight.search(search).await
+        freight.listing(search).await
     }
 }

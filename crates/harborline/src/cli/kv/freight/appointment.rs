@@ -1,6 +1,5 @@
 //! `harborline appointment`.
 
-use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -204,7 +203,7 @@ impl Days {
                 ("to", self.to.as_deref().map(when::day_here).transpose()?),
                 ("free_minutes", self.free_minutes.map(|minutes| minutes.to_string())),
             ];
-            let csv = String::from_utf8(gateway.download(path, &query)?)?;
+            let csv = String::from_utf8(gateway.download_long(path, &query)?)?;
             self.how.show(&serde_json::json!({ "csv": csv }), csv.trim_end().into())
         })
     }
@@ -244,7 +243,7 @@ pub struct Search {
 
 impl Search {
     pub fn list(self, gateway: &Remote, path: &str, facility: Option<String>, how: &How) -> Result<ExitCode> {
-        /// So many are fetched at a time, if all are to be printed.
+        /// Most lists have fewer.
         const PAGE: u32 = 2000;
         let is_open = [&self.from, &self.to, &self.load, &self.find, &self.state, &self.after];
         let today = is_open.iter().all(|it| it.is_none()).then_some("today");
@@ -258,23 +257,26 @@ impl Search {
             ("to", to?),
             ("facility", facility),
             ("q", self.find),
-            ("limit", self.limit.or(is_paged.then_some(PAGE)).map(|limit| limit.to_string())),
+            ("after", self.after),
             ("partial", Some("true".into())),
             ("load", self.load),
             // `facility mark` spells it `no-show`.
             ("state", self.state.map(|state| state.to_lowercase().replace('-', "_"))),
             ("cancelled", self.cancelled.then(|| "true".into())),
         ];
-        let page = |after| gateway.get::<Appointments>(path, &[&query[..], &[("after", after)]].concat());
-        let mut all = page(self.after)?;
-        while self.limit.is_none() && all.next.is_some() {
-            let more = page(all.next)?;
-            // Each page is of its own height, so one that has been moved meanwhile may come again.
-            let again = BTreeSet::from_iter(more.appointments.iter().map(|it| (&it.holder, &it.id)));
-            all.appointments.retain(|it| !again.contains(&(&it.holder, &it.id)));
-            all.appointments.extend(more.appointments);
-            all.unread = BTreeSet::from_iter(all.unread.into_iter().chain(more.unread)).into_iter().collect();
-            all.next = more.next;
+        let ask = |more| {
+            let query = &[&query[..], &[more]].concat();
+            let answer = if day.is_some() {
+                gateway.download(path, query)
+            } else {
+                gateway.download_long(path, query)
+            };
+            anyhow::Ok(serde_json::from_slice::<Appointments>(&answer?)?)
+        };
+        let mut all = ask(("limit", self.limit.or(is_paged.then_some(PAGE)).map(|limit| limit.to_string())))?;
+        // Later pages would be of other heights, and could miss one that is moved meanwhile.
+        if self.limit.is_none() && all.next.is_some() {
+            all = ask(("all", Some("true".into())))?;
         }
         if let Some(next) = all.next.as_ref().filter(|_| !how.json) {
             warn!("There are more: add --after {next}");

@@ -120,8 +120,9 @@ pub fn exit_code(worst: Verdict, has_booked: bool) -> ExitCode {
 
 /// `text` as a cell that no spreadsheet runs as a formula. A key such as `@acme/loads/1` calls nothing, and is left alone.
 pub fn text_cell(text: &str) -> String {
-    let is_formula = text.starts_with(['=', '+', '-']) || text.starts_with('@') && text.contains(['(', '|']);
-    format!("{}{}", if is_formula { "'" } else { "" }, printable(text))
+    let text = printable(text);
+    let is_key = text.starts_with('@') && !text.contains(['(', '|', ';']);
+    if is_key { text } else { freight::text_cell(&text) }
 }
 
 fn rights(dir: &Path, broker: &str, gateway: &Remote) -> Result<Rights> {
