@@ -30,7 +30,7 @@ use crate::model::name::{Id, Name};
 use crate::model::old_keys;
 use crate::model::remark::Remark;
 use crate::model::site::{Site, no_facility};
-use crate::model::time::{Minute, Span};
+use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::model::title::Title;
 use crate::ops::listing::{Listing, Part, Query, Source};
 use crate::ops::unread::read_each;
@@ -43,6 +43,8 @@ use crate::{Appointments, Error, Freight};
 /// So many of one facility's pages are read with its plan, which is enough for a calendar.
 const PAGES_AHEAD_MAX: usize = 128;
 const DEEDS_AT_ONCE: usize = 16;
+/// An owner may move a visit to a time that is over long before its holder's truck is due. It is looked for so far back.
+const UNASKED_DAYS_BACK: u32 = 7;
 
 /// Some of this broker's claims at each facility.
 type ByFacility = BTreeMap<Label, Vec<(Id, Span)>>;
@@ -208,15 +210,29 @@ impl Freight {
     /// The same, as a list that may be [`partial`](crate::Search::partial).
     #[boxed]
     pub async fn search_stranded(&self, partial: bool) -> Result<Appointments, Error> {
-        let (query, now) = (self.query(Wanted { partial, ..Wanted::default() }).await?, self.now());
-        let rest = Some([now.page(), Page::LAST]);
+        self.search_upsets(partial, false).await
+    }
+
+    /// The same. With `unasked`, also those that an owner has moved or marked as no-shows, and holds that have lapsed, until
+    /// every time at which their holder may still expect them is over.
+    #[boxed]
+    pub async fn search_upsets(&self, partial: bool, unasked: bool) -> Result<Appointments, Error> {
+        let query = self.query(Wanted { partial, cancelled: unasked, ..Wanted::default() }).await?;
+        let (now, days_back) = (self.now(), if unasked { UNASKED_DAYS_BACK + 1 } else { 0 });
+        let rest = Some([now.minus(days_back * DAY_MINUTES).page(), Page::LAST]);
         let old = |old: Recorded| (old.span.end > now).then_some(old.day);
         let old = BTreeSet::from_iter(self.old_records(self.at_tip().floor(), old).await?);
-        let is_stranded = move |story: &Story| {
+        let is_upset = move |story: &Story| {
             let it = story.newest();
+            let is_unasked = match it.state {
+                crate::State::Lapsed | crate::State::NoShow => true,
+                crate::State::Booked | crate::State::Held => it.remarks.is_moved_by_owner,
+                _ => false,
+            };
             it.span.end > now && it.check(None, now).stranded.is_some()
+                || unasked && is_unasked && story.places_since_holder().iter().any(|at| at.span.end > now)
         };
-        let days = Days { at: None, days: around(&old, 2), rest, on_any_day: Some(Box::new(is_stranded)) };
+        let days = Days { at: None, days: around(&old, 2), rest, on_any_day: Some(Box::new(is_upset)) };
         query.listing(days).whole().await
     }
 
