@@ -203,6 +203,36 @@ def test_a_workbook_is_known_by_its_contents(facility, sheet):
     expect(sheet.totals).to_have_text(["1 Free"])
 
 
+def test_a_row_with_another_private_field_is_not_called_already_booked(federation, facility, sheet):
+    batch = {"csv": sheet.text("8:00,New", "9:00,New").replace("2300", "2100", 1), "private": ["Rate"]}
+    federation.ask("b0", "POST /v1/appointment-batches", batch)
+    page = sheet.page
+    page.get_by_text("Mapping of columns:").press("Enter")
+    retype(page.get_by_label("for our firm alone"), "Rate")
+    button(page, "Save this mapping").press("Space")
+    sheet.choose("8:00,New", "9:00,New")
+    expect(sheet.totals).to_have_text(["1 Booked, but not as in this row", "1 Already booked"])
+    expect(page.locator(".batch")).to_contain_text("Rate (private): 2100 → 2300")
+
+
+def test_a_synced_row_that_the_owner_has_moved_needs_a_dispatcher(federation, facility, sheet):
+    synced = federation.ask("b0", "POST /v1/appointment-batches", {"csv": sheet.text("8:00,New"), "sync": True})
+    owner_does(federation, facility, synced["rows"][0]["appointment"]["id"], "move", start=at("11:00"))
+    sheet.keep_in_step()
+    sheet.choose("8:00,New")
+    expect(sheet.totals).to_have_text(["1 Needs a dispatcher"])
+
+
+def test_a_visit_that_runs_past_midnight_is_among_the_next_days_visitors(federation, desk, facility):
+    federation.add_facility("b3", facility, hours={day: ["00:00", "24:00"] for day in ["mon", "tue"]})
+    federation.book("b1", facility, at("23:00"), "NIGHT", 180)
+    page = desk("b3")
+    go(page, "Our dock")
+    expect(page.locator("#view .line")).to_contain_text("3 h")
+    page.keyboard.press("]")
+    expect(page.locator("#view .line")).to_contain_text(f"23:00 {DAY} NIGHT")
+
+
 def test_the_count_of_requests_is_that_of_their_list(federation, desk, facility):
     federation.add_facility("b3", facility, requires_approval=True)
     page = desk("b3")

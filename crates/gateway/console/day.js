@@ -89,10 +89,10 @@ export function showStranded(signal) {
   follow(signal, { read: (signal) => get("/v1/stranded-appointments?partial=true&unasked=true", signal), draw, everyMs: 60_000 });
 }
 
-/** Asks for the address's load on any day and in any state, or else for its day. */
+/** Asks for the address's load on any day and in any state, or else for all that are at a door on its day. */
 export function searchQuery() {
   const { day, load, cancelled } = place();
-  return new URLSearchParams(load ? { load, cancelled: true } : { day, ...(cancelled && { cancelled: true }) });
+  return new URLSearchParams(load ? { load, cancelled: true } : { day, overnight: true, ...(cancelled && { cancelled: true }) });
 }
 
 /** Says what `searchQuery` found. `reach` tells where a search for a load does not look. */
