@@ -19,6 +19,7 @@ use crate::model::name::{Id, Name};
 use crate::ops::listing::{Listing, Part, Query, Source};
 use crate::ops::search::Walk;
 use crate::ops::wanted::{OPENED_AT_ONCE, Rank, Wanted};
+use crate::replay::story::Placed;
 use crate::{Error, Freight};
 
 /// An index with more appointments than this to read again is incomplete.
@@ -131,19 +132,20 @@ pub async fn listing(freight: &Freight, state: &State, wanted: Wanted) -> Result
     let touched = freight.client().bulk_read(Box::pin(freight.ids_touched(&snapshot, seen.touched)));
     let mut outdated = client::in_passing(touched).await?;
     outdated.merge(stale);
-    let mut unsure = BTreeMap::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
+    // An owner can write rows about the id of an appointment at another facility.
+    let mut unsure = BTreeSet::from_iter(outdated.iter().map(|((_, facility), id)| (id, facility.clone())));
     let lapsed = progress.unsettled.into_iter().filter(|(_, (from, _))| *from <= header.time);
     unsure.extend(lapsed.map(|(tag, (_, facility))| (Id::of_tag(tag), facility)));
-    unsure.retain(|_, facility| wanted.admits_facility(facility));
+    unsure.retain(|(_, facility)| wanted.admits_facility(facility));
 
     let from = Rank::first_at(wanted.starts()[0].start).max(wanted.after.unwrap_or_default());
     let proposals = Proposals {
         state: state.clone(),
         scan: Scan { store, reading: reading.into(), wanted: wanted.clone(), from: Some(from) },
         waiting: Vec::new(),
-        unread: unsure.clone().into_iter().collect(),
-        unsure,
-        ahead: Part::default(),
+        unsure: unsure.iter().map(|(id, _)| (*id, false)).collect(),
+        unread: unsure.into_iter().collect(),
+        ahead: Vec::new(),
         given: from,
         // One more than a page shows whether there is a next.
         count: wanted.limit.map_or(OPENED_AT_ONCE, |limit| limit + 1),
@@ -158,11 +160,12 @@ struct Proposals {
     scan: Scan,
     /// What the scan has proposed, and is yet to be read.
     waiting: Vec<Entry>,
-    unsure: BTreeMap<Id, Label>,
+    /// Whether each has been found. The scan may propose it too.
+    unsure: BTreeMap<Id, bool>,
     /// Those of them that are yet to be read.
     unread: Vec<(Id, Label)>,
     /// What has been found out of its turn.
-    ahead: Part,
+    ahead: Vec<Placed>,
     /// Every wanted appointment before this rank has been given.
     given: Rank,
     /// How many to read next.
@@ -187,12 +190,16 @@ impl Source for Proposals {
             let count = if kept > 0 { 0 } else { self.count.min(self.waiting.len()) };
             let proposed =
                 self.waiting[..count].iter().map(|it| (Id::of_tag(it.rank.1), it.facility.clone()));
-            let proposed = proposed.filter(|(id, _)| !self.unsure.contains_key(id));
             let ids = proposed.chain(self.unread[kept..].iter().cloned()).collect();
-            query.read_own(&ids, &mut self.ahead).await?;
+            let mut read = Part::default();
+            query.read_own(&ids, &mut read).await?;
+            read.found
+                .retain(|it| self.unsure.get_mut(&it.id).is_none_or(|was| !std::mem::replace(was, true)));
+            self.ahead.extend(read.found);
             self.unread.truncate(kept);
+            let unread = read.unread;
             if kept > 0 {
-                return Ok(Part { is_indexed: true, ..Part::default() });
+                return Ok(Part { unread, is_indexed: true, ..Part::default() });
             }
             self.waiting.drain(..count);
             self.count = self.count.max(OPENED_AT_ONCE.min(2 * self.count));
@@ -202,8 +209,8 @@ impl Source for Proposals {
             let whole =
                 |rank: Rank| if query.wanted.limit.is_some() { rank } else { Rank::first_at(rank.start()) };
             let frontier = frontier.map(whole);
-            let found = self.ahead.found.extract_if(.., |it| frontier.is_none_or(|end| Rank::of(it) < end));
-            let (found, unread) = (found.collect(), std::mem::take(&mut self.ahead.unread));
+            let found = self.ahead.extract_if(.., |it| frontier.is_none_or(|end| Rank::of(it) < end));
+            let found = found.collect();
             self.given = frontier.unwrap_or_default().max(self.given);
             Ok(Part { found, unread, is_last: frontier.is_none(), is_indexed: true })
         })
