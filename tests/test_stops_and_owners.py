@@ -182,3 +182,11 @@ def test_only_what_writes_is_counted_as_a_write(here):
     for _ in range(2):
         ask(here.federation, f"DELETE {here.path()}", None)
     assert {result: count - before[result] for result, count in counts().items() if count > before[result]} == {"booked": 2, "done": 2}
+
+
+def test_an_import_does_not_call_a_changed_private_field_booked(here):
+    def run(rate):
+        return batch(here.federation, here.export(f"1,1,8:00,9:00,New,Sam,{rate}"), **MAPPING)["rows"][0]
+
+    assert [run(rate)["result"] for rate in (2300, 2300, 2400, "")] == ["booked", "already", "invalid", "invalid"]
+    assert ("other private fields" in run(2400)["message"], here.doors()) == (True, ["08:00"])

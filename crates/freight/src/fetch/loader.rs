@@ -189,6 +189,7 @@ impl Loader<'_> {
                 let names = freight.former_names(&stop, freight.present_key(tx, ask).await?).await?;
                 facts.former_names.insert(stop, names);
             }
+            Need::Bar(owner) => _ = facts.bars.insert(owner, freight.is_barred_by(owner).await?),
             Need::Deeds(id, run) => {
                 if let Some(which) = &run {
                     freight.check_old_runs(tx, ask, which).await?;

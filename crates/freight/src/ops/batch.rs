@@ -40,7 +40,7 @@ use crate::ops::limited::{AT_ONCE, Limited, Outcome, outwait_overload};
 use crate::rules::order::{Doubt, DryRunSays, Order, Source, ask_of_row, introduce};
 use crate::rules::turns::{limited_reach, neighbours, rank, whole_pages};
 use crate::rules::twin::other_appointment;
-use crate::sheet::columns::Choices;
+use crate::sheet::columns::{Choices, folded};
 use crate::sheet::dates::DateOrder;
 use crate::sheet::reader::{Sheet, read_sheet};
 use crate::sheet::row::{BOOKINGS_MAX, Row, Typed, key_of_row};
@@ -491,8 +491,10 @@ impl Freight {
         let (must_be_first, searching) =
             (!batch.second_door && source != Source::DryRunAlone, self.searching());
         let freight = if must_be_first { &searching } else { self };
+        let private_columns = Arc::new(folded(&columns.private));
         for order in orders.iter_mut().flat_map(|(_, order)| order) {
             (order.source, order.must_be_first) = (source, must_be_first);
+            order.private_columns = Some(private_columns.clone());
             let plan = site_of(&sites, order).and_then(|site| site.published.as_ref());
             if let Some(wanted) =
                 plan.filter(|_| batch.csv.is_some()).and_then(|plan| order.wanted.with_door_of(plan))

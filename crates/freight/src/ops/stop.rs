@@ -3,7 +3,8 @@
 use async_recursion::async_recursion as boxed;
 use client::Tx;
 use proofs::Height;
-use proofs::outcome::Receipt;
+use proofs::claims::Awards;
+use proofs::outcome::{Receipt, Verdict};
 
 use crate::error::quoted;
 use crate::fetch::loader::Loader;
@@ -133,7 +134,7 @@ impl Freight {
             Ok(Decision::storing(decided, &stored))
         };
         match turns.ended(self.write(ask, &BY_CLAIMS, body).await)? {
-            Written::Now(decided, receipt) => self.synced(stop, &decided, (receipt.as_deref(), 0)),
+            Written::Now(decided, receipt) => Ok(self.synced(stop, &decided, (receipt.as_deref(), 0))),
             Written::Earlier(stored, marker) => {
                 let stored = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;
                 Box::pin(self.synced_earlier(ask, stored, marker.height))
@@ -147,15 +148,16 @@ impl Freight {
     pub(crate) fn synced(
         &self,
         stop: &StopOrder,
-        (intent, after): &(Intent, After),
+        decided: &(Intent, After),
         (receipt, nth): (Option<&Receipt>, usize),
-    ) -> Result<Saved<Synced>, Error> {
-        let after = match after {
-            After::Placing(it) => Some(it.saved(receipt, nth, intent.load().cloned())?.value),
-            After::Standing(it) => Some(it.check(intent.load().cloned(), self.now())),
-            After::Gone => receipt.and_then(|it| intent.cancelled(it.header().time)),
+    ) -> Saved<Synced> {
+        let grants = if let Some(Verdict::Claimed(grants)) = receipt.map(Receipt::verdict) {
+            grants
+        } else {
+            Awards::default()
         };
-        Ok(Saved::now(Synced::new(stop, intent, after, self.now()), receipt))
+        let header = receipt.map_or_else(|| self.client().tip(), |it| it.header().clone());
+        Saved::now(Synced::new(stop, decided, (grants, nth), (header.time, header.protocol)), receipt)
     }
 
     /// The answer to a request that was saved at `height`, with what has become of its appointment since.
@@ -167,7 +169,8 @@ impl Freight {
     ) -> Result<Saved<Synced>, Error> {
         let synced = |appointment| Synced::bare(change, appointment, adopted);
         let Some((id, nth)) = revision else { return Ok(Saved::earlier(synced(None), height)) };
-        let snapshot = &self.at_least(height).snapshot().await?;
+        // The marker may have been read under a lease, and the answer says what has become of the appointment since.
+        let snapshot = &self.snapshot().await?;
         let story = self.story(snapshot, Id::parse(&id).ok_or_else(|| ask.planted())?).await?;
         if nth > story.last() {
             return Err(ask.planted());

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use proofs::claims::Awards;
+use proofs::{Protocol, Time};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -12,7 +14,7 @@ use crate::model::load::Load;
 use crate::model::same::in_one_spelling;
 use crate::model::time::Minute;
 use crate::rules::adoption::Found;
-use crate::rules::stop::{Act, Intent, StopChange};
+use crate::rules::stop::{Act, After, Intent, StopChange};
 use crate::rules::stop_order::StopOrder;
 
 /// What was done to make a stop match.
@@ -99,8 +101,20 @@ impl Synced {
         Self { change, appointment, differences: Vec::new(), adopted, notice, is_out_of_step }
     }
 
-    /// Of a request for `stop` that has carried out its `intent`, and left the stop with the appointment `after`.
-    pub(crate) fn new(stop: &StopOrder, intent: &Intent, after: Option<Appointment>, now: Minute) -> Self {
+    /// Of a request for `stop` that is carried out as `decided`, in a block of that `time` and `protocol`. Its first take is number
+    /// `nth` among the `grants`.
+    pub(crate) fn new(
+        stop: &StopOrder,
+        (intent, after): &(Intent, After),
+        (grants, nth): (Awards, usize),
+        (time, protocol): (Time, Protocol),
+    ) -> Self {
+        let now = Minute::of_block(time);
+        let after = match after {
+            After::Placing(it) => Some(it.granted(grants, protocol, nth, intent.load().cloned())),
+            After::Standing(it) => Some(it.check(intent.load().cloned(), now)),
+            After::Gone => intent.cancelled(time),
+        };
         let before = intent.before.as_ref().map(|it| it.placed.check(Some(it.load.clone()), now));
         let mut synced = Self::bare(intent.change(), after, intent.is_adopting);
         let mut notices = Vec::from_iter(synced.notice.take());

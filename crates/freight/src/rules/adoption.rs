@@ -35,7 +35,8 @@ pub struct Found {
 
 fn owners_moves(story: &Story) -> Vec<[(Name, Span); 2]> {
     let mut moves = Vec::new();
-    for [from, to] in story.revisions().array_windows() {
+    let all = story.revisions();
+    for (from, to) in all.iter().zip(&all[1..]) {
         let there = Wanted::waiving(Waiver::Owner, &to.door, to.span, Some(to.door.clone()));
         moves.retain(|it| !there.undoes(it));
         if to.change == ChangeKind::Moved && to.remarks.is_moved_by_owner {
@@ -174,7 +175,8 @@ impl Attempt<'_> {
     /// the load has a door at that facility that may be the stop's, and is not surely so.
     pub fn adoptable(&self, stop: &StopOrder, order: &Order, had: Option<Id>) -> Result<Option<Found>, Stop> {
         let mut all = self.doors_beside(order, had)?;
-        all.retain(|it| !stop.name.is_other_than(&it.load));
+        let is_spoken_for = |id| stop.sheet.as_ref().is_some_and(|it| it.spoken_for.contains(&id));
+        all.retain(|it| !stop.name.is_other_than(&it.load) && !is_spoken_for(it.placed.id));
         if let Some(id) = stop.adopt {
             let named = all.into_iter().find(|it| it.placed.id == id && stop.may_have(&it.load));
             let why = || {

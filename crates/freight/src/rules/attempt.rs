@@ -70,6 +70,7 @@ pub struct Facts {
     pub carriers: BTreeMap<LoadAt, (Page, BTreeSet<Id>)>,
     pub other_doors: BTreeMap<LoadAt, Arc<OtherDoors>>,
     pub former_names: BTreeMap<StopName, Vec<Id>>,
+    pub bars: BTreeMap<BrokerId, bool>,
     pub deeds: Option<List<claims::Name, PUBLICATIONS_MAX>>,
     pub sealed: Option<Value>,
     pub random_ids: Vec<Id>,
@@ -106,6 +107,8 @@ pub enum Need {
     OtherDoors(LoadAt, Taker),
     /// The names that a stop's row has under the broker's earlier sealing keys.
     FormerNames(StopName),
+    /// Whether this owner has barred the broker.
+    Bar(BrokerId),
     /// The deeds with which the facility is made, or else the trailer of this run.
     Deeds(Name, Option<Which>),
     /// A load that is sealed for this key, to the broker and to the owner of a facility.
@@ -257,6 +260,10 @@ impl Attempt<'_> {
 
     pub fn name_of(&self, broker: BrokerId) -> Result<String, Stop> {
         or_need(self.facts.names.get(&broker).cloned(), || Need::Names(vec![broker]))
+    }
+
+    pub fn is_barred_by(&self, owner: BrokerId) -> Result<bool, Stop> {
+        or_need(self.facts.bars.get(&owner).copied(), || Need::Bar(owner))
     }
 
     pub fn parties(&self, title: &Title) -> Result<[String; 2], Stop> {

@@ -123,17 +123,6 @@ impl Attempt<'_> {
         planned: &[Spot],
         guards: Vec<Guard>,
     ) -> Result<Placing, Stop> {
-        self.place_without(survey, (id, order), (planned, &[]), guards)
-    }
-
-    /// The same, as if the claims that are `ended` were gone.
-    pub fn place_without(
-        &self,
-        survey: &Survey,
-        (id, order): (Id, &Order),
-        (planned, ended): (&[Spot], &[Claim]),
-        guards: Vec<Guard>,
-    ) -> Result<Placing, Stop> {
         self.check_storable(&order.load)?;
         let (survey, candidates) = self.candidates_for(survey, (id, &order.wanted), planned)?;
         require!(
@@ -141,7 +130,7 @@ impl Attempt<'_> {
             "{} approves each booking, and a request keeps its door meanwhile. Leave out hold_seconds",
             survey.site.id()
         );
-        let space = self.free_space(survey.pages_read(), candidates.reach(), ended)?;
+        let space = self.free_space(survey.pages_read(), candidates.reach(), &[])?;
         let mut claims = self.take_door(survey, space, &candidates, id)?;
         claims.guards = list(claims.guards.into_iter().chain(guards))?;
         let lapse = |seconds| Time((self.log_time.0.div_ceil(1000) + u64::from(seconds)) * 1000);

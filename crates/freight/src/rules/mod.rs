@@ -36,6 +36,7 @@ pub mod taking;
 pub mod trip;
 pub mod turns;
 pub mod twin;
+pub mod unsaved;
 pub mod visit;
 
 #[cfg(test)]

@@ -240,6 +240,7 @@ impl Attempt<'_> {
 
         // The load is read now, so that nothing can fail once the move is saved.
         let (_, load) = self.opened(&[(story, story.last())])?[0];
+        self.check_still_its_stops(&old, load.as_ref())?;
         let placing = self.relocate(story, (wanted, to.give_up_approval), Revising::default())?;
         Ok(Decision::storing((placing, load.clone()), &revision))
     }

@@ -80,6 +80,8 @@ pub struct Order {
     pub misread: Option<Arc<str>>,
     /// The folded names of the columns that its sheet leaves out. A twin may have these details, or not.
     pub withheld: Arc<BTreeSet<String>>,
+    /// The folded names of its sheet's private columns.
+    pub private_columns: Option<Arc<BTreeSet<String>>>,
     /// Whether it is a row that may take no second door.
     pub must_be_first: bool,
     pub doubt: Option<Doubt>,
@@ -158,6 +160,7 @@ impl Order {
             siblings: None,
             misread: None,
             withheld: Arc::default(),
+            private_columns: None,
             must_be_first: false,
             doubt: None,
             forecast: None,

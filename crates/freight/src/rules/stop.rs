@@ -8,17 +8,21 @@
 //! What the facility's owner has done stays done for as long as the record asks for what it did before.
 
 use proofs::Time;
-use proofs::claims::{Claim, Claims};
+use proofs::claims::Claims;
+use proofs::row::Row;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::json::from_row;
+use crate::model::keys;
 use crate::model::load::Load;
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
-use crate::model::stop::StopRow;
-use crate::model::time::{Minute, Span};
+use crate::model::stop::{StopName, StopRow};
+use crate::model::time::Minute;
 use crate::replay::moves::LATE_MINUTES_MAX;
 use crate::replay::story::Placed;
+use crate::replay::survey::Survey;
 use crate::rules::adoption::Found;
 use crate::rules::attempt::{Attempt, Stop};
 use crate::rules::doors::{Placing, Spot, Wanted};
@@ -54,7 +58,7 @@ pub struct Intent {
     /// An appointment that is to be cancelled.
     pub ending: Option<Placed>,
     /// An appointment that is over, and must not be moved once its stop has left it.
-    replaced: Option<Id>,
+    replaced: Option<Placed>,
     pub is_adopting: bool,
     /// An appointment that the request describes, and leaves alone since it is not the stop's.
     pub beside: Option<Found>,
@@ -137,6 +141,28 @@ impl Intent {
         if let Act::Keep(it) = &self.act { Some(&it.found.placed) } else { self.ending.as_ref() }
     }
 
+    /// Its [subject](Self::subject), if that is not the stop's yet.
+    pub fn adopted(&self) -> Option<&Placed> {
+        self.subject().filter(|it| self.row.and_then(|row| row.appointment) != Some(it.id.tag()))
+    }
+
+    /// Each appointment that it may write beside.
+    pub fn amended(&self) -> impl Iterator<Item = &Placed> {
+        let kept = if let Act::Keep(it) = &self.act { Some(&it.found.placed) } else { None };
+        kept.into_iter().chain(&self.ending).chain(&self.replaced)
+    }
+
+    /// The appointments whose time it gives up.
+    pub fn leaves(&self) -> impl Iterator<Item = &Placed> {
+        let moved = if let Act::Keep(it) = &self.act { it.moves.then_some(&it.found.placed) } else { None };
+        self.ending.iter().chain(moved)
+    }
+
+    /// The stop's appointment, if it [writes](Self::writes) nothing.
+    pub fn unchanged(&self) -> After {
+        self.subject().map_or(After::Gone, |it| After::Standing(it.clone().into()))
+    }
+
     /// What a cancellation in a block of that `time` leaves of the stop's appointment.
     pub fn cancelled(&self, time: Time) -> Option<Appointment> {
         let before = self.before.as_ref().filter(|_| self.change() == StopChange::Cancelled)?;
@@ -200,12 +226,15 @@ impl Attempt<'_> {
         }
         let row = self.stop_row(&stop.name)?;
         let last = self.last_of(stop, row)?;
-        let left = last.as_ref().map(|it| &it.placed).filter(|it| self.may_come_back(it)).map(|it| it.id);
+        let left = last.as_ref().map(|it| &it.placed).filter(|it| self.may_come_back(it)).cloned();
         let mut intent = match &stop.order {
             Some(order) if !stop.is_cancelled => self.intend_door(stop, order, row, last)?,
             _ => self.intend_none(stop, row, last.filter(|it| it.placed.is_listed()))?,
         };
-        intent.replaced = left.filter(|id| intent.subject().is_none_or(|kept| kept.id != *id));
+        // Seats deny a barred broker the note, and that owner's bar must not keep the stop from another facility.
+        if let Some(left) = left.filter(|it| intent.subject().is_none_or(|kept| kept.id != it.id)) {
+            intent.replaced = (!self.is_barred_by(left.site.resource().owner)?).then_some(left);
+        }
         if let Some(order) = stop.order.as_ref().filter(|_| intent.takes_time() && !stop.consent.second_door)
         {
             intent.beside = self.under_another_name(stop, order)?;
@@ -399,43 +428,56 @@ impl Attempt<'_> {
     /// Makes `stop` match. The bookings that are `planned` count as made. The caller must store the record of a new appointment.
     pub fn sync(&self, stop: &StopOrder, planned: &[Spot]) -> Result<(Intent, After), Stop> {
         let intent = self.intend(stop)?;
-        let mut claims = Vec::new();
-        if let Some(old) = &intent.ending {
-            self.cancel(old.id, None)?;
-            claims.extend(self.draft.borrow_mut().claims.take());
-        }
-        if let Some(id) = intent.replaced {
-            let story = self.story(id)?;
-            let amendments = list([story.newest().note(Remark::replaced())])?;
-            claims.push(story.survey.admit(self.broker, Claims { amendments, ..Claims::default() })?.into());
-        }
-        let (id, after) = match (&intent.act, &stop.order) {
-            (Act::Book(_), Some(order)) => {
-                let placing = self.book_stop(&intent.asking(order), planned)?;
-                (Some(placing.id), After::Placing(placing.into()))
-            }
-            (Act::Keep(kept), Some(order)) => {
-                (Some(kept.found.placed.id), self.change_stop(stop, order, kept)?)
-            }
-            (Act::Drop, _) | (_, None) => (None, After::Gone),
+        let after = self.carry_out(stop, &intent, &|survey, order| self.book_stop(survey, order, planned))?;
+        let id = match &after {
+            After::Placing(it) => Some(it.id),
+            After::Standing(it) => Some(it.id),
+            After::Gone => None,
         };
-        if !claims.is_empty() {
-            claims.extend(self.draft.borrow_mut().claims.take());
-            self.claim(joined(&claims)?);
-        }
         if id.map(Id::tag) != intent.row.and_then(|row| row.appointment) || intent.ending.is_some() {
             self.point_stop(&stop.name, intent.row, id)?;
         }
         Ok((intent, after))
     }
 
-    fn book_stop(&self, order: &Order, planned: &[Spot]) -> Result<Placing, Stop> {
-        let survey = self.survey(&order.facility, order.wanted.span())?;
+    /// Drafts the claims of `intent`, where `book` places any new appointment.
+    pub fn carry_out(
+        &self,
+        stop: &StopOrder,
+        intent: &Intent,
+        book: &dyn Fn(&Survey, &Order) -> Result<Placing, Stop>,
+    ) -> Result<After, Stop> {
+        let mut claims = Vec::new();
+        if let Some(old) = &intent.ending {
+            self.cancel(old.id, None)?;
+            claims.extend(self.draft.borrow_mut().claims.take());
+        }
+        if let Some(old) = &intent.replaced {
+            let replaced = Claims { amendments: list([old.note(Remark::replaced())])?, ..Claims::default() };
+            claims.push(self.story(old.id)?.survey.admit(self.broker, replaced)?.into());
+        }
+        let after = match (&intent.act, &stop.order) {
+            (Act::Book(_), Some(order)) => {
+                let placing =
+                    book(self.survey(&order.facility, order.wanted.span())?, &intent.asking(order))?;
+                self.claim(placing.claims.clone());
+                After::Placing(placing.into())
+            }
+            (Act::Keep(kept), Some(order)) => self.change_stop(stop, order, kept)?,
+            (Act::Drop, _) | (_, None) => After::Gone,
+        };
+        if !claims.is_empty() {
+            claims.extend(self.draft.borrow_mut().claims.take());
+            self.claim(joined(&claims)?);
+        }
+        Ok(after)
+    }
+
+    fn book_stop(&self, survey: &Survey, order: &Order, planned: &[Spot]) -> Result<Placing, Stop> {
         let id = self.unused_id(survey, self.ask, &Vec::from_iter(planned.iter().map(|it| it.id)))?;
         let placing = self.place_as_forecast(survey, (id, order), planned)?;
         let lock = &Lock { attempt: self, resource: survey.site.resource(), load: &order.load };
         lock.take(order.reach(&survey.site), Some(&self.doors_of_load(lock)?.search))?;
-        self.claim(placing.claims.clone());
         Ok(placing)
     }
 
@@ -474,24 +516,27 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Where a stop with this `intent` would go for `order`, after those that are `planned`, once the `freed` claims have ended.
-    pub fn foresee_stop(
-        &self,
-        (order, intent): (&Order, &Intent),
-        planned: &[Spot],
-        freed: &[Claim],
-    ) -> Result<Placing, Stop> {
+    /// Refuses its holder's move of `old`, which is over, if the stop of its `load` has left it. A barred broker could not note that.
+    pub fn check_still_its_stops(&self, old: &Placed, load: Option<&Load>) -> Result<(), Stop> {
+        let Some((load, stop)) =
+            load.and_then(|it| Some((&it.load, it.stop.as_ref()?))).filter(|_| old.span.end <= self.now)
+        else {
+            return Ok(());
+        };
         self.require_fresh()?;
-        let (mut order, mut id, mut ended) = (intent.asking(order), Id::stand_in(planned.len()), Vec::new());
-        if let Act::Keep(kept) = &intent.act {
-            let Placed { door, span, site, claims, .. } = &kept.found.placed;
-            order.wanted =
-                order.wanted.moving((door, span.minutes()), Some(kept.load()), site.published.as_ref());
-            (order.hold_seconds, id, ended) = (None, kept.found.placed.id, claims.clone());
-        }
-        let survey = self.survey(&order.facility, order.wanted.span())?;
-        let (window, _) = order.reach(&survey.site);
-        ended.extend(freed.iter().filter(|it| Span::of_claim(it.area.span).overlaps(window)).cloned());
-        self.place_without(survey, (id, &order), (planned, &ended), Vec::new())
+        let present = self.stop_row(&StopName::new(load, stop)?)?.and_then(|row| row.appointment);
+        Ok(Placed { is_replaced: present != Some(old.id.tag()), ..old.clone() }
+            .check_not_too_late(self.now)?)
+    }
+
+    /// The same for the owner's move. Only the holder can read its stops, so this refuses if the holder may have been barred since
+    /// the visit last changed.
+    pub fn check_holder_could_note(&self, old: &Placed) -> Result<(), Stop> {
+        let bar = if old.span.end <= self.now { self.row(keys::bar(self.name, old.holder))? } else { None };
+        let is_since =
+            |row: &&Row| from_row(row) == Some(true) || Some(row.position.height) >= old.height(self.lineage);
+        let why = "has ended, and its holder has been barred, so it may have been replaced. Have its holder book a new one";
+        bar.filter(is_since)
+            .map_or(Ok(()), |_| Err(Error::Conflict(format!("appointment {} {why}", old.id)).into()))
     }
 }

@@ -91,6 +91,8 @@ pub struct InSheet {
     pub slip: Option<Error>,
     /// Whether its load has a row that cannot be read, and that may be for the same facility.
     pub is_beside_unread: bool,
+    /// The appointments of its load that other rows are about to adopt or cancel.
+    pub spoken_for: Vec<Id>,
 }
 
 impl StopOrder {

@@ -232,6 +232,10 @@ impl World {
                     let names = keys.iter().rev().skip(1).map(|key| stop.hidden_by(key)).collect();
                     facts.former_names.insert(stop, names);
                 }
+                Need::Bar(owner) => {
+                    let account = self.log.tip.registry.account(owner).unwrap();
+                    facts.bars.insert(owner, account.bars(BrokerId(broker)));
+                }
                 Need::RandomId => facts.random_ids.push(Id::random()),
                 Need::NoOtherMaker(..) => facts.has_no_other_maker = true,
                 _ => panic!("no request here needs that"),

@@ -16,9 +16,11 @@ use std::sync::Arc;
 
 use proofs::Hash;
 use proofs::claims::{Area, Claim, Limits, Page, PageRows, Party, Position, Resource, Tag, Target};
+use serde_json::Value;
 
 use crate::model::load::Load;
 use crate::model::name::Id;
+use crate::model::same::{folded_column, in_one_spelling};
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
@@ -146,6 +148,21 @@ impl Revision {
     /// Whether its load may be `load` as another dispatcher typed that. This can bar a request, and makes no twin.
     fn has_same(&self, load: &Load) -> bool {
         self.load.as_ref().is_some_and(|its| its.is_same(load))
+    }
+
+    /// Whether it has the private fields of `order`, and none whose cell is blank. Any others may be a dispatcher's.
+    fn has_private_of(&self, order: &Order) -> bool {
+        let fields = |load: &Load| {
+            let Some(Value::Object(fields)) = load.private.as_ref().map(in_one_spelling) else {
+                return BTreeMap::new();
+            };
+            fields.into_iter().map(|(name, value)| (folded_column(&name), value)).collect()
+        };
+        let (its, asked) = (self.load.as_ref().map(fields).unwrap_or_default(), fields(&order.load));
+        asked
+            .keys()
+            .chain(order.private_columns.iter().flat_map(|it| it.iter()))
+            .all(|name| its.get(name) == asked.get(name))
     }
 
     fn names_load_of(&self, order: &Order) -> bool {
@@ -400,6 +417,11 @@ impl Attempt<'_> {
         let shift = || is_shifted.then(|| "was booked for this time by the facility's earlier clocks".into());
         if let Some(flaw) = twin.flaw(now).or_else(shift) {
             return Err(twin.is_no_use(&flaw).into());
+        }
+        if !order.source.is_alone() && !first.has_private_of(order) && !newest.has_private_of(order) {
+            let why =
+                "which has other private fields. Edit that one, or keep the sheet in step (`sync`, `--sync`)";
+            return Err(newest.placed.is_in_the_way(why).into());
         }
         let saved =
             |value, placed: &Placed| Saved::earlier(value, placed.height(self.lineage).unwrap_or_default());

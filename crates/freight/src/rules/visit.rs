@@ -103,6 +103,7 @@ impl Attempt<'_> {
             }
             _ => old.check_not_too_late(self.now)?,
         }
+        self.check_holder_could_note(old)?;
         self.check_standing(story, old, true)?;
         self.check_no_other_maker(old.site.id(), None, format!("facility {}", old.site.id()))?;
 

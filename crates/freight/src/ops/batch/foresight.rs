@@ -18,7 +18,7 @@ use crate::rules::order::{DryRunSays, Order, Source};
 use crate::{Appointment, Error, Freight, Saved};
 
 /// So many rows of one day are placed on one read of that day.
-pub const PLACED_AT_ONCE: usize = 512;
+const PLACED_AT_ONCE: usize = 512;
 
 /// Which step of a batch a row belongs to.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,12 +1,12 @@
-//! Making each row of a sheet match its stop. Every row is looked at first, and most need no write. The rest go in [rounds](super::rounds),
-//! and each is decided again in its own transaction, just as a single stop is.
+//! Making each row of a sheet match its stop. Every row is looked at first, and most need no write. The rest are
+//! [rehearsed](super::rounds), and each that fits is then decided again in its own transaction, just as a single stop is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{Ending, Tx};
 use futures::{FutureExt, StreamExt, stream};
-use proofs::claims::{Refusal, TAKES_MAX};
+use proofs::claims::TAKES_MAX;
 
 use crate::error::require;
 use crate::json::json;
@@ -16,15 +16,14 @@ use crate::model::same::strictest_reading;
 use crate::model::stop::StopName;
 use crate::model::time::Minute;
 use crate::ops::batch::foresight::unstored;
-use crate::ops::batch::rounds::{Change, Execution, Foreseen, in_parallel};
+use crate::ops::batch::rounds::{Change, Execution, in_parallel};
 use crate::ops::batch::{Facilities, Sites, conflicting, present_zone, site_of};
 use crate::ops::limited::{AT_ONCE, outwait_overload};
 use crate::ops::synced::Synced;
 use crate::ops::write::{BY_CLAIMS, Written};
 use crate::rules::attempt::Decide;
-use crate::rules::doors::Placing;
 use crate::rules::order::{DryRunSays, Order, introduce};
-use crate::rules::stop::{Act, After, Intent, StopChange};
+use crate::rules::stop::{After, Intent, StopChange};
 use crate::rules::stop_order::{Consent, InSheet, StopOrder};
 use crate::rules::taking::joined;
 use crate::rules::turns::rank;
@@ -32,7 +31,7 @@ use crate::sheet::reader::Sheet;
 use crate::sheet::row::Row;
 use crate::state::stop_turns::Arrival;
 use crate::typed::Reading;
-use crate::{Appointment, Batch, BatchRequest, BatchRow, Error, Freight, RowResult, State};
+use crate::{Appointment, Batch, BatchRequest, BatchRow, Error, Freight, RowResult};
 
 /// A write waits for a block, so more are under way than reads.
 const WRITES_AT_ONCE: usize = 1024;
@@ -78,6 +77,7 @@ fn stops_of(
         let sheet = Some(InSheet {
             columns: sheet.columns.all.clone(),
             stops: names.clone(),
+            spoken_for: Vec::new(),
             slip: order.as_ref().err().filter(|_| row.has_place).cloned(),
             is_beside_unread: places
                 .into_iter()
@@ -116,31 +116,6 @@ fn stops_of(
     stops
 }
 
-/// What `stop` would come to by its `intent`, if it got the place of any `placing`.
-fn foresee(stop: &StopOrder, intent: &Intent, placing: Option<&Placing>, now: Minute) -> Synced {
-    let after = match (&intent.act, placing) {
-        (Act::Book(load), Some(placing)) => {
-            Some(Appointment { id: String::new(), ..placing.foreseen(load.clone()) })
-        }
-        (Act::Keep(kept), _) => {
-            let mut after = kept.found.placed.check(Some(kept.load().clone()), now);
-            let stays_held = after.state == State::Held && !kept.confirms;
-            if let Some(Appointment { door, start, minutes, state, lapses_at, .. }) =
-                placing.map(|it| it.foreseen(kept.load().clone()))
-            {
-                let (state, lapses_at) =
-                    if stays_held { (after.state, after.lapses_at) } else { (state, lapses_at) };
-                after = Appointment { door, start, minutes, state, lapses_at, stranded: None, ..after };
-            } else if kept.confirms {
-                (after.state, after.lapses_at) = (State::Booked, None);
-            }
-            Some(after)
-        }
-        _ => intent.cancelled(now.time()),
-    };
-    Synced::new(stop, intent, after, now)
-}
-
 impl BatchRow {
     fn of_stop(row: &Row, outcome: Outcome, is_dry_run: bool) -> Self {
         let stop = Some(row.stop.chars().take(Name::BYTES_MAX).collect());
@@ -155,7 +130,11 @@ impl BatchRow {
             StopChange::Cancelled => RowResult::Done,
             StopChange::Booked | StopChange::Moved | StopChange::Edited => RowResult::Booked,
         };
-        let Synced { change, appointment, differences, adopted, notice, is_out_of_step } = synced;
+        let Synced { change, mut appointment, differences, adopted, notice, is_out_of_step } = synced;
+        appointment
+            .iter_mut()
+            .filter(|_| is_dry_run && change == StopChange::Booked)
+            .for_each(|it| it.id.clear());
         let adoption = adopted.then(|| "It adopts an appointment that its load had already.".to_owned());
         let is_blind = row.is_cancelled && !row.has_place && change == StopChange::None && notice.is_none();
         let blindness = is_blind.then(|| {
@@ -208,39 +187,23 @@ impl Freight {
             &facilities,
             &sites,
         );
-        let run = Execution { freight, arrival: arrival.into(), gives_up_at };
+        let run = Execution { freight, arrival: arrival.into(), sites: sites.into(), gives_up_at };
 
-        let looks = Vec::from_iter(stops.into_iter().map(|stop| run.clone().look(stop).boxed()));
-        let (mut outcomes, mut changes) = (BTreeMap::new(), Vec::new());
-        for (nth, looked) in in_parallel(looks, AT_ONCE).await.into_iter().enumerate() {
-            match looked {
-                Ok((stop, intent)) if intent.writes() => changes.push(Arc::new(Change { nth, stop, intent })),
-                looked => {
-                    _ = outcomes
-                        .insert(nth, looked.map(|(stop, intent)| foresee(&stop, &intent, None, self.now())))
-                }
+        let (mut changes, mut outcomes) = run.look_at_all(stops).boxed().await;
+        // Cancellations go first, and a load that has a door already goes before one that has none.
+        changes.sort_by_cached_key(|it| {
+            let rank = it.order().map(|order| rank(order, site_of(&run.sites, order)));
+            (it.intent.change() != StopChange::Cancelled, it.intent.only_books(), rank)
+        });
+        let mut rounds = BTreeMap::<_, Vec<_>>::new();
+        for (change, foreseen) in run.rehearse(changes).boxed().await {
+            match foreseen {
+                Ok((round, synced)) if !dry_run => rounds.entry(round).or_default().push((change, synced)),
+                foreseen => _ = outcomes.insert(change.nth, foreseen.map(|(_, synced)| synced)),
             }
         }
-        let mut takers = BTreeMap::<_, usize>::new();
-        changes
-            .iter()
-            .filter_map(|it| it.intent.subject())
-            .for_each(|it| *takers.entry(it.id).or_default() += 1);
-        changes.retain(|change| {
-            let contested = change.intent.subject().filter(|it| takers[&it.id] > 1);
-            let why = "which several rows may be for. Give one of them its present time, or sync that one by itself";
-            outcomes.extend(contested.map(|it| (change.nth, Err(it.is_in_the_way(why)))));
-            contested.is_none()
-        });
-        // A load that has a door already goes before one that has none.
-        changes.sort_by_cached_key(|it| {
-            (it.intent.only_books(), it.order().map(|order| rank(order, site_of(&sites, order))))
-        });
-        for round in run.rounds(changes).boxed().await {
-            outcomes.extend(match dry_run {
-                true => run.freight.report(round, &sites).boxed().await?,
-                false => run.save(round, &sites).boxed().await,
-            });
+        for round in rounds.into_values() {
+            outcomes.extend(run.save(round).boxed().await);
         }
         // A library that has made up a key repeats the sheet under that, so an earlier try may have saved any row.
         let doubted = |why: Error| match why.kind().ending() {
@@ -257,25 +220,6 @@ impl Freight {
             private: columns.private,
             left_out: columns.left_out,
         })
-    }
-
-    /// What would become of each change of a `round`.
-    async fn report(&self, round: Vec<Foreseen>, sites: &Sites) -> Result<Vec<(usize, Outcome)>, Error> {
-        let (denial, mut outcomes) = (self.denial_of_any_write().await?, Vec::new());
-        for (change, place) in round {
-            let mut denial = denial.clone();
-            if let Some(site) = change.order().and_then(|order| site_of(sites, order))
-                && self.is_barred_by(site.resource().owner).boxed().await?
-            {
-                denial.get_or_insert(client::Error::ClaimDenied(Refusal::Barred));
-            }
-            let outcome = place.transpose().and_then(|placing| match denial {
-                Some(denial) => Err(denial.into()),
-                None => Ok(foresee(&change.stop, &change.intent, placing.as_ref(), self.now())),
-            });
-            outcomes.push((change.nth, outcome));
-        }
-        Ok(outcomes)
     }
 
     /// One transaction, with those of `rows` that still only book. It is refused if there are none.
@@ -321,35 +265,83 @@ impl Freight {
             unreachable!("a request with no key has no marker")
         };
         let saved = decided.iter().enumerate().map(|(take, ((nth, stop, _), one))| {
-            (*nth, self.synced(stop, one, (receipt.as_deref(), take)).map(|it| it.value))
+            (*nth, Ok(self.synced(stop, one, (receipt.as_deref(), take)).value))
         });
         Ok(saved.collect())
     }
 }
 
 impl Execution {
-    async fn look(self, stop: Result<StopOrder, Error>) -> Result<(StopOrder, Intent), Error> {
-        let stop = stop?;
+    async fn look(self, (nth, stop): (usize, StopOrder)) -> (usize, StopOrder, Result<Intent, Error>) {
         let rule: Decide<_> = &|it| it.intend(&stop);
-        let intent =
-            outwait_overload(&self.gives_up_at, || self.freight.look_at(&stop, rule).boxed()).await?;
-        Ok((stop, intent))
+        let intent = outwait_overload(&self.gives_up_at, || self.freight.look_at(&stop, rule).boxed()).await;
+        (nth, stop, intent)
     }
 
-    /// Saves the changes of a `round`. Those that would conflict with each other go in turn.
-    async fn save(&self, round: Vec<Foreseen>, sites: &Sites) -> Vec<(usize, Outcome)> {
+    /// The rows that need a write, and what the others come to. What one row adopts may have been in another's way, so a load's
+    /// other rows are then looked at again, and not left for the next sync to change.
+    async fn look_at_all(
+        &self,
+        stops: Vec<Result<StopOrder, Error>>,
+    ) -> (Vec<Change>, BTreeMap<usize, Outcome>) {
+        let (mut changes, mut outcomes, mut unseen, mut idle) =
+            (Vec::new(), BTreeMap::new(), Vec::new(), Vec::new());
+        for (nth, stop) in stops.into_iter().enumerate() {
+            match stop {
+                Ok(stop) => unseen.push((nth, stop)),
+                Err(why) => _ = outcomes.insert(nth, Err(why)),
+            }
+        }
+        while !unseen.is_empty() {
+            let looks = unseen.into_iter().map(|row| self.clone().look(row).boxed());
+            let looked = in_parallel(looks.collect(), AT_ONCE).await;
+            let (mut takers, mut spoken_for) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, Vec<_>>::new());
+            let adopted = looked.iter().filter_map(|(.., intent)| intent.as_ref().ok()?.adopted());
+            adopted.for_each(|it| *takers.entry(it.id).or_default() += 1);
+            for (nth, stop, intent) in looked {
+                let why = "which several rows may be for. Give one of them its present time, or sync that one by itself";
+                let contested = intent.iter().filter_map(Intent::adopted).find(|it| takers[&it.id] > 1);
+                let outcome = match contested.map(|it| it.is_in_the_way(why)).map_or(intent, Err) {
+                    Ok(intent) if intent.writes() => {
+                        let load = || strictest_reading(&stop.load);
+                        intent.adopted().inspect(|it| spoken_for.entry(load()).or_default().push(it.id));
+                        changes.push(Change { nth, stop, intent });
+                        continue;
+                    }
+                    Ok(intent) => {
+                        let after = intent.unchanged();
+                        Ok(self.freight.synced(&stop, &(intent, after), (None, 0)).value)
+                    }
+                    Err(why) => Err(why),
+                };
+                outcomes.insert(nth, outcome);
+                idle.push((nth, stop));
+            }
+            let is_affected = |(_, stop): &mut (usize, StopOrder)| {
+                let ids = spoken_for.get(&strictest_reading(&stop.load));
+                ids.zip(stop.sheet.as_mut()).map(|(ids, sheet)| sheet.spoken_for.extend(ids)).is_some()
+            };
+            unseen = idle.extract_if(.., is_affected).collect();
+        }
+        (changes, outcomes)
+    }
+
+    /// Saves the changes of a `round`, each at the place that has been foreseen. Those that would conflict with each other go in turn.
+    async fn save(&self, round: Vec<(Change, Synced)>) -> Vec<(usize, Outcome)> {
         let (takers, others): (Vec<_>, Vec<_>) =
             round.iter().partition(|(change, _)| change.order().is_some());
-        let turn = |(change, place): &Foreseen| {
+        let turn = |(change, foreseen): &(Change, Synced)| {
             let mut stop = change.stop.clone();
-            if let (Some(order), Some(Ok(placing))) = (&mut stop.order, place) {
-                let (start, door) = placing.start_and_door();
+            if let Some((order, Appointment { start, door, .. })) =
+                stop.order.as_mut().zip(foreseen.appointment.as_ref())
+                && let (Ok(start), Ok(door)) = (Minute::parse(start), Name::new("door", door))
+            {
                 order.forecast = Some(DryRunSays::Gets(order.wanted.exactly(start, Some(door)).into()));
             }
-            (change.nth, stop, change.intent.only_books() && matches!(place, Some(Ok(_))))
+            (change.nth, stop, change.intent.only_books())
         };
         let orders = Vec::from_iter(takers.iter().filter_map(|(change, _)| change.order()));
-        let groups = conflicting(&orders, sites)
+        let groups = conflicting(&orders, &self.sites)
             .into_iter()
             .map(|group| Vec::from_iter(group.iter().map(|(at, _)| turn(takers[*at]))));
         let groups = groups.chain(others.into_iter().map(|it| vec![turn(it)]));
@@ -359,7 +351,7 @@ impl Execution {
     }
 
     async fn save_in_turn(self, group: Vec<QueuedRow>) -> Vec<(usize, Outcome)> {
-        let (Self { freight, arrival, gives_up_at }, mut outcomes) = (&self, BTreeMap::new());
+        let (Self { freight, arrival, gives_up_at, .. }, mut outcomes) = (&self, BTreeMap::new());
         let sharing =
             Vec::from_iter(group.iter().filter(|(.., can_share)| *can_share && group.len() > 1).cloned());
         for rows in sharing.chunks(TAKES_MAX) {

@@ -1,23 +1,30 @@
 //! The same histories at two facilities, with stops that are synced, trips, and new sealing keys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use fixtures::Log;
 use proofs::BrokerId;
+use proofs::registry::Action;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
-use super::{FACILITIES, FORMS_LOADS, Proved, Sent, World, gist, opened, record, start, utc};
+use super::{FACILITIES, FORMS_LOADS, OWNER, Proved, Sent, World, gist, opened, record, start, utc};
 use crate::model::ask::{Ask, Parsing};
+use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::stop::StopName;
+use crate::model::time::Minute;
 use crate::replay::story::Placed;
+use crate::rules::doors::Wanted;
 use crate::rules::order::Order;
 use crate::rules::stop::{Act, After, Intent};
 use crate::rules::stop_order::StopOrder;
 use crate::rules::trip::{Decided, Legs};
-use crate::{AppointmentRequest, ChangeKind, StopChange, StopRequest};
+use crate::rules::visit::Destination;
+use crate::{AppointmentRequest, ChangeKind, MoveRequest, StopChange, StopRequest};
 
 /// Trips book these too, so that stops find appointments to adopt.
 const LOADS: [&str; 3] = ["S1", "s-01", "S2"];
@@ -159,14 +166,13 @@ impl Asked {
             let earlier = Vec::from_iter((0..=index).map(|index| story(id).revision(index)));
             let last_own = earlier.iter().rposition(|it| !it.remarks.is_moved_by_owner).unwrap_or(0);
             let moves = || {
-                earlier
-                    .array_windows()
-                    .filter(|[_, to]| to.change == ChangeKind::Moved && to.remarks.is_moved_by_owner)
+                let all = earlier.iter().zip(&earlier[1..]).map(|(from, to)| [from, to]);
+                all.filter(|[_, to]| to.change == ChangeKind::Moved && to.remarks.is_moved_by_owner)
             };
             let is_overruled = !intent.takes_time()
                 && !stop.consent.rebook
                 && moves().any(|[_, to]| to.span.start == placed.span.start)
-                && moves().any(|it| order.wanted.undoes(&it.clone().map(|it| (it.door, it.span))));
+                && moves().any(|it| order.wanted.undoes(&it.map(|it| (it.door.clone(), it.span))));
             assert!(
                 order.describes(&placed, &load)
                     || is_overruled
@@ -277,5 +283,56 @@ fn stops_that_race_have_one_door_each_and_undo_nothing_that_an_owner_has_done() 
             met.get(case) >= Some(&3) && conflicts > 100,
             "few of {case}: {met:?}, and {conflicts} conflicts"
         );
+    }
+}
+
+#[test]
+fn a_barred_brokers_stop_can_leave_a_visit_that_has_ended_and_no_one_brings_that_back() {
+    let at = |clock| format!("2027-02-01T{clock}:00Z");
+    let time = Minute::parse(&at("21:29")).unwrap().time() + Duration::from_secs(55);
+    let founding = proofs::genesis::Founding { time, ..Log::default().genesis.founding().clone() };
+    let mut world = World::on(Log::new(proofs::Genesis::new(founding).unwrap().into()), 1);
+    let proved = &mut world.proved();
+    let sync = |world: &mut World, proved: &mut Proved, stop| {
+        let (sent, asked) = world.sync(proved, 1, stop).unwrap();
+        assert_eq!(world.run(proved, vec![sent], 0), [true]);
+        asked.id
+    };
+    let request =
+        StopRequest { facility: "ord".into(), start: at("22:00"), minutes: 30, ..StopRequest::default() };
+    let id = sync(&mut world, proved, StopOrder::parse(("S1", "1"), &request).unwrap()).unwrap();
+    let owners_move = |world: &World, proved: &Proved, clock| {
+        let to = &Destination { start: Minute::parse(&at(clock)).ok(), minutes: None, door: None };
+        world
+            .submit(proved, OWNER, &|it| it.move_visit(&proved.stories[&(BrokerId(1), id)], to, (None, None)))
+    };
+    let sent = owners_move(&world, proved, "21:00").unwrap();
+    world.run(proved, vec![sent], 0);
+    world.log.idle(30);
+    *proved = world.proved();
+    let holders_move = |world: &World, proved: &Proved| {
+        let to = &MoveRequest {
+            start: at("23:00"),
+            door: None,
+            minutes: None,
+            replaces: None,
+            give_up_approval: true,
+        };
+        let wanted = &Wanted::parse(&mut Parsing::under(None), &to.start, None, None).unwrap();
+        world.submit(proved, 1, &|it| it.move_to(id, wanted, to))
+    };
+    let can_come_back = |world: &World, proved: &Proved| {
+        [owners_move(world, proved, "23:00"), holders_move(world, proved)].map(|it| it.is_some())
+    };
+    assert_eq!(can_come_back(&world, proved), [true; 2]);
+
+    for is_barred in [true, false] {
+        let noted = world.log.sign(OWNER, &format!("{}={is_barred}", keys::bar("b0", BrokerId(1))));
+        world.log.add(&[noted, world.log.act("b0.0", Action::Bar { broker: BrokerId(1), is_barred })]);
+        *proved = world.proved();
+        if is_barred {
+            sync(&mut world, proved, StopOrder::cancelling(("S1", "1")).unwrap());
+        }
+        assert_eq!(can_come_back(&world, proved), [false; 2], "barred: {is_barred}");
     }
 }

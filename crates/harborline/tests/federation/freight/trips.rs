@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use client::{Booking, Client};
-use freight::{AppointmentRequest, MoveRequest, SpaceRequest};
+use freight::{AppointmentRequest, MoveRequest, SpaceRequest, StopRequest};
 use futures::future::try_join_all;
 use proofs::Height;
 use proofs::codec::encode;
@@ -273,6 +273,11 @@ async fn every_booking_proves_freshness_unless_both_brokers_allow_leases() {
     };
     assert!(!proves_freshness(&sent, programs[1].move_to(&id, &to, Some("move"))).await);
     assert!(!proves_freshness(&sent, programs[1].cancel(&id, None, Some("cancel"))).await);
+    let stop =
+        StopRequest { facility: "F0".into(), start: at("11:00"), minutes: 60, ..StopRequest::default() };
+    let put = || programs[1].put_stop(("S", "1"), &stop, Some("stop"));
+    put().await.unwrap();
+    assert!(proves_freshness(&sent, put()).await, "a repeat says what has become of its appointment");
 
     // The choice outlasts a later change of key.
     for (flag, is_demanded) in [("--fresh-proofs true", true), ("", true), ("--fresh-proofs false", false)] {
