@@ -1358,7 +1358,7 @@ export interface components {
         };
         /** @description Which of this firm's peers made a change. */
         Author: {
-            /** @description The name of the peer that signed, or its number once it has been revoked or has retired. */
+            /** @description The name of the peer that signed, or words with its number if it has since left or had its key replaced. */
             peer: string;
             /** @description The named token that asked for the change. Only the gateway that was asked knows this. */
             token?: string | null;
@@ -6094,6 +6094,8 @@ export interface operations {
             query?: {
                 /** @description Name the facilities that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
                 partial?: boolean;
+                /** @description Also list what else has changed unasked: an owner's moves, no-shows, and holds that have lapsed. */
+                unasked?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
                 min_height?: number;
                 /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */

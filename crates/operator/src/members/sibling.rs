@@ -2,14 +2,14 @@
 //!
 //! The newcomer asks in a row of the broker's namespace, and the sibling answers in that row, sealed to the newcomer's
 //! own key. Neither trusts the row. The sibling answers only a key that a fresh registry shows to be enrolled with the
-//! right to write, and that is not in [`Doubt`]. The newcomer takes only the key that the root key has announced. The root
+//! right to write, and that is neither in [`Doubt`] nor flagged. The newcomer takes only the key that the root key has announced. The root
 //! key's grant to that key holds the earlier ones.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use client::{Broker, Client, Tx, Watched};
 use freight::{SealingKey, Secret, parse_recipient};
 use futures::future::join_all;
@@ -18,7 +18,7 @@ use proofs::registry::Topic;
 use proofs::{BrokerId, Folder, Key, SecretKey, Time, Value, codec};
 use tokio::time::sleep;
 
-use super::doubt::Doubt;
+use super::doubt::{Doubt, Flag};
 
 /// What a row holds until it is answered.
 const WANTED: &[u8] = b"wanted";
@@ -54,7 +54,7 @@ pub fn expect_newcomer(home: &Home, until: Time) -> Result<()> {
     home::write_private(&note(home), &codec::encode(&until))
 }
 
-/// Undoes [`expect_newcomer`]. This also stops a peer of release 0.2.0, which knows of no [`Doubt`].
+/// Undoes [`expect_newcomer`]. This also stops a peer of an earlier release, which knows of no [`Doubt`] or [`Flag`].
 pub fn expect_no_one(home: &Home) -> Result<()> {
     home::remove_if_present(&note(home))
 }
@@ -95,20 +95,24 @@ async fn answer_all(home: &Home, config: client::Config) -> Result<Infallible> {
         let is_wanted = |row: &&client::Row| row.value.as_ref().is_some_and(|it| it.as_bytes() == WANTED);
         let asked = Vec::from_iter(listing.rows.iter().filter(is_wanted).map(|row| row.key.clone()));
         if !asked.is_empty() {
+            // Whoever runs this looks at the folder only now and then.
+            ensure!(inviting_until(home).is_some(), "this peer no longer expects newcomers");
             let announced = SealingKey::announced(&client, broker).await?;
             let key = secrets.for_freight().keyring(&client, &name).await?.find(announced);
             // The key is read first. So a peer that is revoked after this proof gets a key that `revoke` replaces.
             let registry = client.registry(Topic::Broker(broker)).await?;
             let doubt = Doubt::read(&client, &registry, broker).await?;
-            let answer = |place: Key| {
-                let is_entitled = |key: &_| {
-                    registry.writer(key).is_some_and(|it| it.broker == broker && !doubt.covers(it.peer))
-                };
-                let newcomer = parse_recipient(place.name()).filter(is_entitled)?;
-                let wrapped = key.as_ref()?.wrap(&place, newcomer).ok()?;
+            let is_entitled = |key: &_| {
+                registry.writer(key).is_some_and(|it| it.broker == broker && !doubt.covers(it.peer))
+            };
+            let entitled = |place: Key| Some((parse_recipient(place.name()).filter(is_entitled)?, place));
+            let (newcomers, places): (Vec<_>, Vec<_>) = asked.into_iter().filter_map(entitled).unzip();
+            let flags = Flag::read(&client, &name, &newcomers).await?;
+            let answer = |((newcomer, place), flag): (_, Option<Flag>)| {
+                let wrapped = key.as_ref().filter(|_| flag.is_none())?.wrap(&place, newcomer).ok()?;
                 Some((place, wrapped))
             };
-            let answers = Vec::from_iter(asked.into_iter().filter_map(answer));
+            let answers = Vec::from_iter(newcomers.into_iter().zip(places).zip(flags).filter_map(answer));
             let sent = join_all(answers.chunks(ANSWERS_MAX).map(|some| replace_requests(&own, some))).await;
             sent.into_iter().collect::<Result<()>>()?;
         }
@@ -129,6 +133,14 @@ async fn replace_requests(own: &Broker, answers: &[(Key, Value)]) -> Result<()> 
     Ok(own.transact(replace).await.map(drop)?)
 }
 
+/// Has the peer in `home` find out at its next start whether it must ask. A backup does not say whether it was waiting.
+pub fn ask_if_keyless(home: &Home) -> Result<()> {
+    match home.secrets()?.sealing {
+        Some(_) => Ok(()),
+        None => home::write_private(&home.dir().join(ASKING_FILE), &[]),
+    }
+}
+
 /// Runs beside `peer`. If `join` left off waiting for the key, this goes on, and gives it to `secret` when it comes.
 pub async fn keep_asking(
     home: &Home,
@@ -140,6 +152,11 @@ pub async fn keep_asking(
     let attempt = async || {
         let client = Client::connect(config.clone())?;
         let broker = BrokerId(home.settings()?.broker);
+        let key = home.secrets()?.key();
+        if client.known_registry(Topic::Peer(key)).await?.find(&key).is_some_and(|(_, own)| !own.may_write) {
+            // A kiosk cannot ask, and is given the keys only by `grant`.
+            return home::remove_if_present(&asking);
+        }
         let announced = SealingKey::announced(&client, broker).await?;
         match secret.keyring(&client, &client.broker_name(broker).await?).await {
             // The root key has granted it meanwhile.
