@@ -20,7 +20,7 @@ use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
 use crate::model::stop::{StopName, StopRow};
 use crate::model::time::Minute;
-use crate::replay::moves::LATE_MINUTES_MAX;
+use crate::replay::judge::LATE_MINUTES_MAX;
 use crate::replay::story::Placed;
 use crate::replay::survey::Survey;
 use crate::rules::adoption::Found;
