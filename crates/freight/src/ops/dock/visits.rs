@@ -9,6 +9,7 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
 use proofs::claims::{Page, PageRows, Target, View};
+use proofs::read::Sieve;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -27,7 +28,7 @@ use crate::ops::listing::{Listing, Part, Query, Source};
 use crate::replay::parts;
 use crate::replay::story::Story;
 use crate::replay::stretch::page_of;
-use crate::replay::survey::Survey;
+use crate::replay::survey::{Survey, counted};
 use crate::{Appointment, Appointments, Error, Freight, Search, State};
 
 /// One facility, as its owner works with it. Every method fails with [`Error::NotOwner`] for any other broker.
