@@ -160,8 +160,20 @@ impl World {
         };
         let mut all = Vec::from_iter(self.booked.iter().map(file));
         for survey in &surveys {
-            let filed = all.extract_if(.., |(_, it)| it.facility == *survey.site.id()).collect();
+            let mut filed =
+                BTreeMap::from_iter(all.extract_if(.., |(_, it)| it.facility == *survey.site.id()));
             let (retold, pages) = (BTreeMap::new(), survey.views.iter().map(|it| (it.page(), it)).collect());
+            // Each round of a reader's follows one more link.
+            let mut has_more = true;
+            while std::mem::take(&mut has_more) {
+                for (whose, rows) in filing::rows_of(survey, &filed, &retold) {
+                    let its = &mut filed.get_mut(&whose).unwrap().pages;
+                    rows.leads(&pages, BrokerId(OWNER))
+                        .pages
+                        .into_iter()
+                        .for_each(|it| has_more |= its.insert(it));
+                }
+            }
             let judge =
                 |(whose, rows): (Whose, _)| (whose, survey.judge(whose.0, rows, Scope::Whole(&pages)));
             let mut claims =
