@@ -26,6 +26,13 @@ A receipt may not name marks to leave out, or a holder could drop its no-show. I
 
 With release 0.3.0's readers, 5 of 33 seeds gave a door twice with no warning: 100, 201, 600, 602 and 900. An earlier generator had missed that in 6,966 steps. This one puts a random mark beside every claim of each transaction, and ends each episode with a sweep. Its first run with the judge found one more fault, which was the receipt's false mark across midnight.
 
+## What a separate try at breaking it found
+
+| how it showed | the cause | the fix | the test |
+| --- | --- | --- | --- |
+| An owner revived a visit that its stop had replaced | The owner made it 288 claims. The honest holder's extension was the 289th, which counted as putting it in pieces | A stretch is whole with any number of claims up to its minutes. Nor is a holder blamed for pieces that follow an owner's cut | `a_holder_that_extends_a_visit_of_many_claims_waives_no_rule` |
+| A move was answered `booked`, and was `queued` | The revision of a gift that did not count was an owner's move, which forgot an earlier cut | That revision changes nothing else. The generated histories now check answers too | `a_gift_that_does_not_count_hides_no_earlier_loss` |
+
 ## Cost
 
 An ordinary booking does nothing more. With a daily limit, it judges its broker's own claims of that day, where it joined them before. A look-up of an appointment that its owner has moved checks the gift against the earlier claims of that page, and takes one more range if the page has a bulk eviction.

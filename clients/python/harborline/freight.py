@@ -137,6 +137,8 @@ class Appointment(Dated):
     """Whether the facility's owner made its last move."""
     due_at: datetime | None = None
     """The `start` when the truck arrived, if the owner has moved that since."""
+    doubt: str | None = field(default=None, kw_only=True)
+    """Why it may be stranded, though `stranded` is None: the plan that it was booked under cannot be read."""
     repeat: bool = field(default=False, compare=False, repr=False)
     """Whether an earlier request had done what this answers."""
     current: "Appointment | None" = field(default=None, compare=False)

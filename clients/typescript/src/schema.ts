@@ -1157,6 +1157,8 @@ export interface components {
                 [key: string]: unknown;
             } | null;
             door: string;
+            /** @description Why it may be stranded, though `stranded` is null: the plan that it was booked under cannot be read. */
+            doubt?: string | null;
             /** @description The `start` when the truck arrived, if the owner has moved that since. Lateness and detention count from it. */
             due_at?: string | null;
             facility: string;

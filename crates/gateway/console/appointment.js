@@ -16,7 +16,7 @@ import { capital, condition, holdsDoor, isLive, remedy, stateTag } from "./state
 import { story } from "./story.js";
 import { dayInWords, dayOf, exactClock, length, today, when } from "./time.js";
 
-const SHOWN = ["state", "start", "minutes", "door", "stranded", "load", "details", "private", "stop", "load_type", "reason", "lapses_at", "arrived_at", "completed_at", "freed_from", "moved_by_owner"];
+const SHOWN = ["state", "start", "minutes", "door", "stranded", "doubt", "load", "details", "private", "stop", "load_type", "reason", "lapses_at", "arrived_at", "completed_at", "freed_from", "moved_by_owner"];
 
 export const looksAlike = (one, other) => SHOWN.every((name) => JSON.stringify(one[name]) === JSON.stringify(other[name]));
 
@@ -61,6 +61,7 @@ function describe(appointment, version, signal) {
       ["Id", h("code", id)],
     ]),
     stranded && h("p.note.bad", h("span", `This appointment no longer stands: ${remedy(appointment)}`, rebooking(appointment, signal))),
+    appointment.doubt && h("p.note.wary", `Check its time with the facility: ${appointment.doubt}.`),
     condition(appointment) && h("p.note.wary", condition(appointment)),
     !holdsDoor(appointment) && palletsBox(appointment),
     isLive(appointment) && session.mayWrite && actions(appointment, version),

@@ -15,4 +15,4 @@ If an id has more pages than its story, the sequence is counted over them all. T
 
 **Rejected.** To tell the whole story would show only its earliest stretch, and so hide the new booking. To trust a record that was written once fails, since the visitor also writes the list of pages that it has moved to.
 
-**Left.** Visits that are over eight days past are not counted. To count them, a feed would have to read all of a facility's past. `an_id_that_is_used_again_ten_days_after_its_visit_has_a_higher_sequence` is expected to fail.
+**Left.** Visits that are over eight days past are not counted. To count them, a feed would have to read all of a facility's past. No row is filed by id but the visitor's own, and a visitor that wrote no record for its first visit can write a sound one for its second, which then looks just like an honest booking. So a search that only suspect bookings set off is evaded, and any bound on the search is a horizon that a visitor can wait out. Only seats could refuse a used id, in a later protocol version. `an_id_that_is_used_again_ten_days_after_its_visit_has_a_higher_sequence` is expected to fail.

@@ -14,6 +14,10 @@
 
 **Rejected.** To strand such a booking, which would strand every older booking at an honest facility too.
 
-## What is left
+## Look-ups and lists
 
-Look-ups and lists show the appointment by the new clocks, and not as stranded. The forgotten heights are kept only as a hash, and keepers prove no history as of an old height, so finding the plan would take a search of the archive's blocks. That was not tried.
+**How it showed.** They had the appointment by the new clocks, with nothing to say that it might be stranded. A reading of the journal found that the same held whenever the plan's block took over 4 s.
+
+**Fix.** The gateway cannot know, so it says that: such an appointment has a `doubt`, which the command line and the console show too. The forgotten heights are kept only as a hash, and keepers prove no history as of an old height, so to find the plan would take a search of the archive's blocks. That was not tried.
+
+**Tests.** The one above, and `only_one_view_waits_for_the_lost_block_of_a_former_plan_which_counts_once_it_is_back`.

@@ -298,6 +298,40 @@ async fn a_visitor_hides_no_moved_visit_by_deleting_its_list_of_pages() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_does_not_count_hides_no_earlier_loss() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    let claim = &dock.live(&id).await[0];
+    dock.does(Deed::default().edit(claim, Edit::Release(Some(area(1, 620, 10))))).await;
+    dock.does(Deed::default().give(&id, area(0, 60, 30)).link(claim)).await;
+    assert!(dock.history(&id).await.pop().unwrap().stranded.is_some());
+    let to = parse(json!({"start": time(600), "minutes": 120}));
+    assert_eq!(dock.desks[1].move_to(&id, &to, None).await.unwrap().value, dock.holders(&id).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_extends_a_visit_of_many_claims_waives_no_rule() {
+    let (dock, id, _) = Dock::with_an_appointment().await;
+    for minutes in Vec::from_iter(660..947).chunks(10) {
+        let live = dock.live(&id).await;
+        let deed = minutes.iter().fold(Deed::default(), |deed, minute| {
+            deed.give(&id, area(1, *minute, if *minute == 946 { 14 } else { 1 }))
+        });
+        dock.does(live.iter().fold(deed.link(&live[0]), |deed, claim| deed.edit(claim, note(&[])))).await;
+    }
+    assert_eq!((dock.live(&id).await.len(), dock.holders(&id).await.minutes), (288, 360));
+    dock.desks[1].move_to(&id, &parse(json!({"start": time(600), "minutes": 390})), None).await.unwrap();
+    let (before, first) = (dock.live(&id).await, area(0, 60, 30));
+    dock.does(
+        before
+            .iter()
+            .fold(Deed::default().give(&id, first).link(&before[0]), |deed, it| deed.edit(it, note(&[]))),
+    )
+    .await;
+    let now = dock.holders(&id).await;
+    assert_eq!((&*now.door, now.minutes), ("B", 390));
+}
+
 /// Every reader's work grows with a claim's pieces.
 #[tokio::test(start_paused = true)]
 async fn releases_that_free_nothing_cut_no_claim_into_pieces() {

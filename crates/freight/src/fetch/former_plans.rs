@@ -126,7 +126,7 @@ impl Freight {
                 Some([]) => continue,
                 _ => None,
             };
-            clocks.lacks_proof |= plan.is_none();
+            clocks.unproven.extend(plan.is_none().then_some(time));
             plan.flatten().into_iter().for_each(|plan| clocks.prove(&plan.schedule, time));
         }
         let published = Some(Published::clone(published).with_clocks(clocks));

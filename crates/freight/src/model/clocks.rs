@@ -1,7 +1,7 @@
 //! The clocks that a facility used to have. An appointment is an instant, so a change of time zone, or of that zone's
 //! rules, moves it to another local time than its holder was told. That strands it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
@@ -24,9 +24,9 @@ pub struct EarlierClocks {
     /// The plan that the log shows to have been in force at each time when this broker booked or moved something.
     #[serde(skip)]
     proven: BTreeMap<Time, Arc<Schedule>>,
-    /// Whether any such plan could not be read.
+    /// The times whose plans could not be read.
     #[serde(skip)]
-    pub lacks_proof: bool,
+    pub unproven: BTreeSet<Time>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

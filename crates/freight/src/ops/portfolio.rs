@@ -359,8 +359,10 @@ impl Portfolio {
                 self.doubt(resource.clone());
                 continue;
             };
-            let lacks_clocks =
-                found.iter().flat_map(|it| &it.site.published).any(|plan| plan.earlier_clocks.lacks_proof);
+            let lacks_clocks = found
+                .iter()
+                .flat_map(|it| &it.site.published)
+                .any(|plan| !plan.earlier_clocks.unproven.is_empty());
             if lacks_clocks {
                 let retry = Some(Instant::now() + RETRY_PAUSE);
                 self.facilities.lock().entry(resource.clone()).and_modify(|held| held.retry = retry);

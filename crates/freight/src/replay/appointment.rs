@@ -13,6 +13,7 @@ use crate::model::time::Minute;
 use crate::model::version;
 use crate::replay::frozen::Record;
 use crate::replay::story::{ChangeKind, Placed, Remarks};
+use crate::replay::stranding::Verdict;
 use crate::{DetailsText, Error};
 
 /// The `stranded` of a request that was evicted while it waited for approval.
@@ -49,6 +50,9 @@ pub struct Appointment {
     pub version: u64,
     /// Why the appointment cannot be kept: its facility's plan no longer allows it, or it lacks some or all of its time.
     pub stranded: Option<String>,
+    /// Why it may be stranded, though `stranded` is null: the plan that it was booked under cannot be read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     /// The broker that booked it. Only the views of its facility's owner have this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holder: Option<String>,
@@ -209,11 +213,9 @@ impl Placed {
         if !self.state.holds_door() {
             return self.show(load);
         }
-        let is_to_come = self.span.end > now;
-        Appointment {
-            stranded: is_to_come.then(|| self.loss.clone().or_else(|| self.verdict(now).shown)).flatten(),
-            ..self.show(load)
-        }
+        let Verdict { shown, doubt, .. } = self.verdict(now);
+        let stranded = self.loss.clone().or(shown).filter(|_| self.span.end > now);
+        Appointment { doubt: doubt.filter(|_| stranded.is_none()), stranded, ..self.show(load) }
     }
 }
 

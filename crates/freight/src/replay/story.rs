@@ -368,10 +368,7 @@ impl Story {
             let is_known = story.steps.last().is_some_and(|last| says_stranded(last) == says_stranded(&step));
             let freed = story.steps.last().and_then(|last| last.freed);
             let is_overruled = story.judged.overruled() == Some(moment);
-            // A gift that does not count, and frees nothing, leaves the appointment where it was.
-            let is_void =
-                (is_overruled && !step.has_moved && !step.vacates && freed.is_none()).then_some(true);
-            if let Some(is_move) = story.judged.placing(moment).or(is_void) {
+            if let Some(is_move) = story.judged.placing(moment) {
                 (step.is_placed, step.is_owners_move) = (true, is_move);
             }
             let has_time = step.has_moved || step.is_placed || step.vacates || is_overruled;
@@ -652,6 +649,8 @@ impl Story {
                 }
             }
             _ if cut.is_some() || notice.is_some() => ChangeKind::Stranded,
+            // A move that does not count, and frees nothing, leaves it where it was.
+            _ if self.judged.overruled() == Some(step.moment) => ChangeKind::Moved,
             _ => ChangeKind::Restored,
         };
         let version = match self.old.as_ref().filter(|_| index == 0) {

@@ -33,6 +33,8 @@ pub struct Verdict {
     /// What a note may say. That leaves out a conflict of time zone rules which no edit has brought, since the holder's other
     /// programs may not see it, and would undo the note.
     pub noted: Option<String>,
+    /// Why it may be stranded all the same.
+    pub doubt: Option<String>,
     /// Whether it rests only on clocks that the plan has dropped, which are left for the holder to judge.
     is_guess: bool,
 }
@@ -67,7 +69,11 @@ impl SiteRules {
             |_: &String| earlier_clocks.proven(accepted).is_some_and(|it| it.rules_conflict(rest).is_none());
         let is_guess = by_plan.is_none() && earlier_clocks.lacks(accepted);
         let noted = by_plan.or(shift.flatten()).or_else(|| conflict.clone().filter(is_new));
-        Verdict { shown: conflict.or_else(|| noted.clone()), noted, is_guess }
+        let doubt = (now <= before && earlier_clocks.unproven.contains(&accepted)).then(|| {
+            let id = &schedule.id;
+            format!("the plan that it was booked under cannot be read, so a change of time zone that {id} has hidden would not show")
+        });
+        Verdict { shown: conflict.or_else(|| noted.clone()), noted, doubt, is_guess }
     }
 
     /// A time with the clocks that the holder of `claims` went by when it last `changed` them. Once a plan has dropped those, only
@@ -166,6 +172,6 @@ impl Placed {
 
 impl Verdict {
     fn of(why: String) -> Self {
-        Self { shown: Some(why.clone()), noted: Some(why), is_guess: false }
+        Self { shown: Some(why.clone()), noted: Some(why), ..Self::default() }
     }
 }

@@ -163,14 +163,23 @@ impl History {
         }
         let (dock, desks) = (&self.dock, &self.dock.desks);
         let ask = async |(kind, id, mut place): (u32, &String, serde_json::Value)| match kind {
-            0 => _ = desks[1].move_to(id, &parse(place), None).await,
+            0 => desks[1].move_to(id, &parse(place), None).await.ok().map(|it| it.value),
             _ => {
                 (place["facility"], place["load"]) = ("F".into(), id.as_str().into());
                 _ = desks[2].book(&parse(place), None).await;
+                None
             }
         };
         join_all(signed.into_iter().map(|it| dock.sign(0, it))).await.into_iter().for_each(Result::unwrap);
-        join_all(honest.into_iter().map(ask)).await;
+        for answer in join_all(honest.into_iter().map(ask)).await.into_iter().flatten() {
+            let own = self.dock.holders(&answer.id).await;
+            self.require(
+                own == answer,
+                "a move's answer differs from the look-up",
+                &own.id,
+                &(&answer, &own),
+            );
+        }
     }
 
     /// The owner sweeps broker 1 from today's page, or the rival.

@@ -57,7 +57,8 @@ async fn only_one_view_waits_for_the_lost_block_of_a_former_plan_which_counts_on
     let (client, wire) = dock.federation.client();
     let desk = desk_of(&client, 1).await.at_least(dock.brokers[0].client().tip().height);
     lose_blocks(&wire);
-    desk.appointment(&id).await.unwrap();
+    assert!(desk.appointment(&id).await.unwrap().doubt.is_some(), "it looks sound");
+    assert!(desk.appointments(DAY).await.unwrap().appointments[0].doubt.is_some(), "it looks sound");
     for _ in 0..4 {
         let began = Instant::now();
         desk.appointment(&id).await.unwrap();
@@ -71,7 +72,8 @@ async fn only_one_view_waits_for_the_lost_block_of_a_former_plan_which_counts_on
         desk.appointment(&id).await.unwrap();
         sleep(Duration::from_secs(20)).await;
     }
-    assert!(desk.appointment(&id).await.unwrap().stranded.unwrap().contains("540 minutes later"));
+    let shown = desk.appointment(&id).await.unwrap();
+    assert!(shown.stranded.unwrap().contains("540 minutes later") && shown.doubt.is_none());
 }
 
 #[tokio::test(start_paused = true)]
@@ -263,7 +265,7 @@ async fn a_feed_tells_of_a_conflict_of_zone_rules_that_the_holders_own_upgrade_b
 
 #[tokio::test(start_paused = true)]
 async fn a_feed_names_former_plans_as_unread_once_a_bookings_plan_has_left_the_history() {
-    let (dock, _, _) = Dock::with_an_appointment().await;
+    let (dock, id, _) = Dock::with_an_appointment().await;
     let plan = r#"{"id": "F", "plan": {"name": "F", "time_zone": "Asia/Tokyo", "slot_minutes": 30, "doors": ["A", "B"], "hours": {"mon": ["00:00", "24:00"]}}}"#;
     let (client, key) = (dock.brokers[0].client(), resource().plan_key(None));
     let save = async |lane: u64| {
@@ -278,6 +280,7 @@ async fn a_feed_names_former_plans_as_unread_once_a_bookings_plan_has_left_the_h
     let mut feed = dock.new_desk(1).await.changes(client.tip().height);
     let told = tokio::time::timeout(Duration::from_secs(60), feed.next()).await;
     assert_eq!(told.expect("the feed is silent").unwrap().unread, ["the former plans of facility f"]);
+    assert!(dock.new_desk(1).await.appointment(&id).await.unwrap().doubt.is_some(), "it looks sound");
 }
 
 async fn change_zones(dock: &Dock, zones: &[&str]) {

@@ -6,7 +6,7 @@
 //! - leaves the id one stretch of up to a day at one door, which stands and is not in the past;
 //! - neither revives a visit that is long over or replaced, nor adds a hold.
 //!
-//! Those rules protect a holder. One that has put its id in pieces has waived them, or it could void a move by claims that the
+//! Those rules protect a holder. One that has put its id in pieces, with no help from the owner, has waived them, or it could void a move by claims that the
 //! owner never saw.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,6 +70,8 @@ pub struct Course<'a> {
     place: Option<Place>,
     /// Whether it is too late for the owner to move it.
     is_closed: bool,
+    /// Whether the owner has taken back a part of it since either party placed it.
+    is_cut: bool,
     /// By the last ruling that was no eviction.
     mark: State,
     pub findings: Findings,
@@ -129,9 +131,9 @@ fn events<'a>(rows: &'a Rows, owner: BrokerId) -> Vec<Dated<'a>> {
 impl<'a> Course<'a> {
     pub fn of(rows: &'a Rows<'a>, scope: Scope<'a>, owner: BrokerId) -> Self {
         let (live, vacated, findings, leads, forfeits) = Default::default();
-        let (place, is_closed, mark) = Default::default();
+        let (place, is_closed, is_cut, mark) = Default::default();
         let mut course =
-            Self { rows, scope, live, vacated, place, is_closed, mark, findings, leads, forfeits };
+            Self { rows, scope, live, vacated, place, is_closed, is_cut, mark, findings, leads, forfeits };
         events(rows, owner).chunk_by(|one, next| one.0 == next.0).for_each(|it| course.follow(it));
         course.findings.span = course.place.map(|it| it.span);
         course
@@ -208,7 +210,10 @@ impl<'a> Course<'a> {
         }
         if is_by_holder {
             (self.is_closed, self.findings.is_moved_by_owner) = (false, false);
-            self.findings.is_waived |= !self.live.is_empty() && self.place.is_none_or(|it| !it.is_whole);
+            self.findings.is_waived |=
+                !std::mem::take(&mut self.is_cut) && self.place.is_some_and(|it| !it.is_whole);
+        } else if self.place != before {
+            self.is_cut = self.place.is_some() && !self.findings.placings.contains_key(&moment);
         }
         if let Some((_, state)) = ruled.pop() {
             self.findings.rulings.insert(moment, state);
@@ -282,7 +287,9 @@ impl<'a> Course<'a> {
                 || matches!(self.scope, Scope::Days(_))
                 || !self.is_closed && moment.time <= it.span.end.time()
         };
-        let is_sound = |it: Place| it.is_whole && it.span.minutes() <= DAY_MINUTES && is_in_time(it);
+        let is_sound = |it: Place| {
+            it.is_whole && self.live.len() <= CLAIMS_MAX && it.span.minutes() <= DAY_MINUTES && is_in_time(it)
+        };
         !self.live.is_empty()
             && (self.findings.is_waived || self.vacated.is_empty() && self.place.is_some_and(is_sound))
     }
@@ -337,16 +344,19 @@ impl<'a> Course<'a> {
             }
         }
         self.place = self.first_stretch();
+        self.is_cut = self.place.is_some();
         self.findings.overruled.get_or_insert(moment);
     }
 
     fn first_stretch(&self) -> Option<Place> {
-        let parts = self.live.values().take(CLAIMS_MAX);
+        // However an owner has made up a stretch, it has no more pieces than minutes.
+        let most = if self.findings.is_waived { CLAIMS_MAX } else { DAY_MINUTES as usize };
+        let parts = self.live.values().take(most);
         let pieces = parts.flat_map(|part| part.left.0.iter().map(|span| (part.lane, *span)));
-        let mut pieces = Vec::from_iter(pieces.take(CLAIMS_MAX + 1));
+        let mut pieces = Vec::from_iter(pieces.take(most + 1));
         pieces.sort_by_key(|piece| piece.1.start());
         let (lane, span) = first_of(pieces.iter().copied())?;
-        let is_whole = pieces.len().max(self.live.len()) <= CLAIMS_MAX
+        let is_whole = pieces.len().max(self.live.len()) <= most
             && self.live.keys().all(|nth| self.rows.claims[*nth].area.lanes.len() == 1)
             && pieces.is_sorted_by(|one, next| one.0 == next.0 && one.1.end() == next.1.start());
         Some(Place { lane, span, is_whole })

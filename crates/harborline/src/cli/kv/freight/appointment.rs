@@ -534,6 +534,7 @@ pub fn in_words(appointment: &Appointment) -> String {
         ("moved by", appointment.moved_by_owner.then(|| "the facility".into())),
         ("arrived at", appointment.arrived_at.clone()),
         ("completed at", appointment.completed_at.clone()),
+        ("IN DOUBT:", appointment.doubt.clone()),
         ("reason:", reason.as_ref().map(|it| format!("{it:?}"))),
     ];
     let more =
