@@ -27,5 +27,5 @@ A check of the operator's tools also found that `evict-all` counted an imported 
 
 - [Bytes of rubbish](bytes-of-rubbish.md#what-is-left) other than long notes and listings.
 - A story of a swept page reads all of its bulk evictions, which seats do not cap.
-- An owner's feed shows only the earliest stretch of an id, and its calendar gives all stretches one UID.
-- `breaks` is only in the facility's day. It covers neither types of doors nor a request that lapses after its start.
+- An owner's feed shows only the earliest stretch of an id. A change for each stretch would give several one id and sequence, which programs drop as repeats, and a visitor could multiply thousands of stretches by as many revisions. `an_owners_feed_tells_of_every_stretch_under_one_id` is expected to fail.
+- `breaks` is only in the facility's day. It covers neither types of doors nor a request that lapses after its start. A plan does not keep since when its types have held, so an honest booking from before them would be accused.

@@ -8,7 +8,8 @@ use proofs::claims::{Claim, Party, Target, View};
 use crate::model::lineage::Lineage;
 use crate::model::site::{Published, Rule, SavedAt};
 use crate::model::time::{Minute, Span};
-use crate::replay::stretch::{Stretch, is_confirmation, last_changed};
+use crate::replay::claim::is_confirmation;
+use crate::replay::stretch::{Stretch, last_changed};
 use crate::replay::survey::Survey;
 use crate::{Error, Plan};
 

@@ -17,7 +17,7 @@ use self::course::Course;
 use crate::State;
 use crate::model::remark::Remark;
 use crate::model::time::Span;
-use crate::replay::stretch::are_scattered;
+use crate::replay::claim::are_scattered;
 
 /// Only so many of one appointment's links are followed, since each may cost its readers another round of reads.
 pub const LINKS_MAX: usize = 32;

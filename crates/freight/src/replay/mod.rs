@@ -6,6 +6,7 @@
 pub mod appointment;
 pub mod breaches;
 pub mod by_tag;
+pub mod claim;
 pub mod filing;
 pub mod frozen;
 pub mod generation;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use proofs::claims::Claim;
 
+use crate::replay::claim::are_scattered;
 use crate::replay::story::{Placed, Remarks, Story, version};
-use crate::replay::stretch::are_scattered;
 
 /// The visits that `stories` stand for. Those of one id come in order of start.
 pub fn visits(stories: &[Story]) -> Vec<Placed> {

@@ -22,10 +22,10 @@ use crate::model::remark::Remark;
 use crate::model::site::Site;
 use crate::model::time::{Minute, Span};
 use crate::model::version;
+use crate::replay::claim::{is_confirmation, is_holders, page_of};
 use crate::replay::frozen::Recorded;
 use crate::replay::generation::Generation;
 use crate::replay::judge::{EARLY_MINUTES_MAX, Judged, vacated};
-use crate::replay::stretch::{is_confirmation, is_holders, page_of};
 use crate::replay::survey::Survey;
 use crate::replay::timeline::{self, Waits, ended, lapse, made};
 

@@ -1,16 +1,15 @@
 //! Whether a plan still allows an appointment. Look-ups, lists, days, feeds and both parties' notes all ask [`SiteRules::verdict`].
 
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
 
-use proofs::claims::{Claim, Edit, Entry, Party};
+use proofs::claims::{Claim, Edit};
 use proofs::{BrokerId, Time};
 
 use crate::model::name::Name;
 use crate::model::notice::Notice;
-use crate::model::remark::Remark;
 use crate::model::site::{Published, SiteRules};
 use crate::model::time::{Minute, Span};
+use crate::replay::claim::word_on_clocks;
 use crate::replay::story::Placed;
 use crate::replay::stretch::{Stretch, last_changed};
 
@@ -37,18 +36,6 @@ pub struct Verdict {
     pub doubt: Option<String>,
     /// Whether it rests only on clocks that the plan has dropped, which are left for the holder to judge.
     is_guess: bool,
-}
-
-/// The last notice that bears on the clocks by which `claims` were booked. One that the appointment is restored says that those
-/// were back, unless it came with a mark. Only the holder can deny that.
-pub fn word_on_clocks(claims: &[impl Borrow<Claim>], owner: BrokerId) -> Option<(&Entry, Notice)> {
-    let entries = || claims.iter().flat_map(|claim| &claim.borrow().amendments);
-    let is_mark = |it: &&Entry| matches!(Remark::valid_in(it, owner), Some(Remark::Ruling(state, _)) if state.is_mark());
-    let marks = BTreeSet::from_iter(entries().filter(is_mark).map(Entry::moment));
-    Notice::last_in(entries().filter(|it| {
-        it.party() == Party::Holder
-            || Notice::in_entry(it) == Some(Notice::Restored) && !marks.contains(&it.moment())
-    }))
 }
 
 impl SiteRules {

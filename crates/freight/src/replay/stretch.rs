@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, PageRows, Party, Tag, Target};
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, PageRows, Party, Tag};
 use proofs::{BrokerId, Time};
 
 use crate::State;
@@ -13,8 +13,9 @@ use crate::model::notice::Notice;
 use crate::model::remark::Remark;
 use crate::model::site::SiteRules;
 use crate::model::time::{Minute, Span};
+pub use crate::replay::claim::{are_scattered, outside, page_of};
+use crate::replay::claim::{is_confirmation, is_holders, word_on_clocks};
 use crate::replay::judge::Judged;
-use crate::replay::stranding::word_on_clocks;
 use crate::replay::survey::Survey;
 
 /// One holder's claims in a page are shown at this many doors besides the first of each piece. An honest claim has one door,
@@ -35,25 +36,8 @@ pub struct Stretch {
     pub claims: Vec<Arc<Claim>>,
 }
 
-/// A claim lies within one page.
-pub fn page_of(claim: &Claim) -> Page {
-    Page::of(claim.area.span.start())
-}
-
-pub fn is_confirmation(entry: &Entry) -> bool {
-    matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. })
-}
-
 fn is_ruling(entry: &Entry, owner: BrokerId) -> bool {
     matches!(Remark::valid_in(entry, owner), Some(Remark::Ruling(..)))
-}
-
-/// Whether `entry` is part of its holder's own booking, move or cancellation.
-pub fn is_holders(entry: &Entry) -> bool {
-    entry.party() == Party::Holder
-        && Notice::in_entry(entry).is_none()
-        && Remark::in_entry(entry).is_none()
-        && !is_confirmation(entry)
 }
 
 /// Whether `entry` is part of either party's move, or of the holder's booking or cancellation.
@@ -70,40 +54,6 @@ pub fn last_changed(claims: &[Arc<Claim>]) -> Time {
         .chain(claims.iter().filter_map(|claim| claim.time))
         .max()
         .unwrap_or_default()
-}
-
-/// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.
-pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a Entry>) -> Vec<Area> {
-    let retargeted = |entry: &Entry| match &entry.fact {
-        Fact::Amendment { by, edit: edit @ Edit::Release(_), .. } => {
-            let fact = Fact::Amendment { by: *by, target: Target::Old(claim.tag), edit: edit.clone() };
-            Some(Entry { fact, ..*entry })
-        }
-        fact => (*fact == Fact::Eviction).then(|| entry.clone()),
-    };
-    let releases = Vec::from_iter(amendments.into_iter().filter_map(retargeted));
-    if releases.is_empty() {
-        return vec![claim.area.clone()];
-    }
-    let alone = Old { holder: claim.holder, tag: claim.tag, area: claim.area.clone(), is_inherited: false };
-    PageRows::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
-}
-
-/// Whether one id's live `claims` hold anything but one stretch of time at one door, in one state. Version 1's are held to their record.
-pub fn are_scattered<'a>(claims: impl IntoIterator<Item = &'a Claim> + Clone) -> bool {
-    let mut areas = Vec::from_iter(claims.clone().into_iter().flat_map(|claim| &claim.live));
-    areas.sort_by_key(|area| area.span.start());
-    let states = BTreeSet::from_iter(claims.clone().into_iter().map(State::of));
-    let is_whole = states.len() == 1
-        && areas.iter().all(|area| area.lanes.len() == 1)
-        && areas.is_sorted_by(|one, next| one.lanes == next.lanes && one.span.end() == next.span.start());
-    !is_whole && claims.into_iter().any(|claim| claim.time.is_some())
-}
-
-/// The parts of `span` before and after `other`.
-pub fn outside(span: claims::Span, other: claims::Span) -> impl Iterator<Item = claims::Span> {
-    let before = claims::Span::between(span.start(), other.start().min(span.end()));
-    before.into_iter().chain(claims::Span::between(other.end().max(span.start()), span.end()))
 }
 
 /// The releases by which the holder has freed any time at the first lane of `claim`, each with that time.

@@ -12,7 +12,7 @@ use proofs::claims::{
 
 use crate::State;
 use crate::model::time::Span;
-use crate::replay::stretch::{is_confirmation, outside};
+use crate::replay::claim::{is_confirmation, outside};
 
 /// An earlier revision joins at most this many pieces of time. An honest one has at most one for each five minutes of a day.
 const PIECES_JOINED_MAX: usize = 512;

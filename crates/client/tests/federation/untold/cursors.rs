@@ -205,6 +205,17 @@ async fn an_id_that_is_used_again_ten_days_after_its_visit_has_a_higher_sequence
     assert_ne!(names[0], names[1], "two bookings have one id and sequence");
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the feed lacks a stretch")]
+async fn an_owners_feed_tells_of_every_stretch_under_one_id() {
+    let (dock, id, from) = Dock::with_an_appointment().await;
+    let mut feed = dock.desks[0].feed(Some("F"), from.into()).await.unwrap();
+    dock.take(1, crate::views::tag(&id), crate::doors::area(0, 900, 30)).await;
+    assert_eq!(dock.visits(DAY).await.len(), 2);
+    let told = told(&mut feed, 5000).await;
+    assert!(told.iter().any(|it| it.appointment.start == time(900)), "the feed lacks a stretch");
+}
+
 /// A webhook posts `made` as the height.
 #[tokio::test(start_paused = true)]
 async fn feeds_that_find_at_different_times_that_an_owner_has_left_give_that_one_height() {

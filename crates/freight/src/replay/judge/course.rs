@@ -20,7 +20,7 @@ use super::{CLAIMS_MAX, Findings, LATE_MINUTES_MAX, LINKS_MAX, Leads, Rows, Scop
 use crate::State;
 use crate::model::remark::Remark;
 use crate::model::time::{DAY_MINUTES, Span};
-use crate::replay::stretch::{outside, page_of};
+use crate::replay::claim::{outside, page_of};
 use crate::replay::timeline::{cuts, ended, first_of, made};
 
 /// Some spans, in order, none of which overlap.

@@ -9,7 +9,7 @@ use super::{last_mark, mark_beside};
 use crate::State;
 use crate::model::remark::Remark;
 use crate::model::time::Span;
-use crate::replay::stretch::{are_scattered, left_after, page_of};
+use crate::replay::claim::{are_scattered, left_after, page_of};
 
 /// `claim` as it stood before `sweep`.
 fn before(claim: &Claim, sweep: &Entry) -> Claim {
