@@ -55,6 +55,8 @@ pub struct Config {
     pub contacts: Vec<Contact>,
     /// The operator's own peer, whose word alone seconds a checkpoint. It should be the first of the contacts too.
     pub own_peer: Option<Contact>,
+    /// Where that peer listens, if it runs on this machine. It is dialled there first.
+    pub own_peer_listens: Option<std::net::SocketAddr>,
     /// A peer in this same process, from which the client takes headers, pools and the registry.
     pub host: Option<Arc<dyn Host>>,
     /// A closing header to start from, which an invitation vouched for.
@@ -129,6 +131,7 @@ impl Config {
             patience: Duration::from_secs(60),
             contacts: Vec::new(),
             own_peer: None,
+            own_peer_listens: None,
             host: None,
             pin: None,
             reader: None,

@@ -82,13 +82,17 @@ pub struct Network {
 
 impl Network {
     pub fn start(
-        crate::Config { genesis, contacts, upload, .. }: &crate::Config,
+        crate::Config { genesis, contacts, upload, own_peer, own_peer_listens, .. }: &crate::Config,
         inbox: Inbox,
         reader: Arc<Reader>,
     ) -> Arc<Self> {
         // One key is one process, and a signing key may be in use in several.
         let config = links::Config {
             contacts: contacts.clone(),
+            neighbour: own_peer
+                .clone()
+                .zip(*own_peer_listens)
+                .map(|(own, at)| links::Neighbour::new(own, at)),
             rest: LINK_REST,
             limit: upload.clone(),
             ..links::Config::new(SecretKey::from_seed(links::entropy()), genesis.id())

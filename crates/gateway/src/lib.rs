@@ -30,6 +30,7 @@ mod memory;
 mod metrics;
 mod once;
 mod parameters;
+mod raced;
 pub mod range;
 mod reads;
 mod refusal;

@@ -22,11 +22,21 @@ use super::long::Streamed;
 
 /// Many times what a booking computes.
 const QUICK_TIME_MAX: Duration = Duration::from_millis(20);
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(60);
 
 /// A runtime that ends only with the process. Tasks await timers that other runtimes have made, and one whose runtime has been
 /// shut down panics. Nor does a peer that stops wait for a long replay.
+///
+/// It always has a thread for blocking work. With none, a task that needs one panics while the system allows no new thread.
 pub fn lasting(builder: &mut Builder) -> io::Result<&'static Runtime> {
-    Ok(Box::leak(Box::new(builder.enable_all().build()?)))
+    let runtime = builder.enable_all().thread_keep_alive(IDLE_THREAD_LIFE).build()?;
+    runtime.spawn(async {
+        loop {
+            _ = tokio::task::spawn_blocking(|| {}).await;
+            tokio::time::sleep(IDLE_THREAD_LIFE / 3).await;
+        }
+    });
+    Ok(Box::leak(Box::new(runtime)))
 }
 
 #[derive(Clone)]

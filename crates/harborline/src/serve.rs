@@ -176,6 +176,7 @@ async fn serve(
         patience: settings.patience(),
         contacts: home.contacts()?,
         own_peer: home.contact()?,
+        own_peer_listens: settings.listen.parse().ok(),
         pin: options.pin,
         upload,
         reader: Some(secret.clone()),

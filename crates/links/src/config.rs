@@ -1,5 +1,6 @@
 //! The settings of one key's links.
 
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use proofs::{Address, Contact, FederationId, SecretKey};
@@ -15,6 +16,8 @@ pub struct Config {
     pub address: Option<Address>,
     /// Where the operator says that some peers are. Each is dialled there whenever the address book's address fails.
     pub contacts: Vec<Contact>,
+    /// The peer on this machine, which is dialled there first.
+    pub neighbour: Option<Neighbour>,
     /// Whether its listener also relays for peers behind NAT, who must name it by that address.
     pub relay: bool,
     /// How many keys outside the address book may be connected, if the limit on files allows. One more displaces the
@@ -31,6 +34,28 @@ pub struct Config {
     pub drops_repeats: bool,
 }
 
+/// A peer on this machine. Calling it there needs no name server, no relay, and no router that loops calls back.
+#[derive(Clone, Debug)]
+pub struct Neighbour {
+    /// What others dial.
+    pub(crate) contact: Contact,
+    pub(crate) local: SocketAddr,
+}
+
+impl Neighbour {
+    /// The peer of `contact`, which listens on `listen`.
+    pub fn new(contact: Contact, mut listen: SocketAddr) -> Self {
+        if listen.ip().is_unspecified() {
+            listen.set_ip(if listen.is_ipv4() {
+                Ipv4Addr::LOCALHOST.into()
+            } else {
+                Ipv6Addr::LOCALHOST.into()
+            });
+        }
+        Self { contact, local: listen }
+    }
+}
+
 impl Config {
     pub fn new(secret: SecretKey, federation: FederationId) -> Self {
         Self {
@@ -39,6 +64,7 @@ impl Config {
             listener: None,
             address: None,
             contacts: Vec::new(),
+            neighbour: None,
             relay: false,
             strangers_max: 4096,
             introduced_bytes_max: STRANGER_MESSAGE_BYTES_MAX,

@@ -11,6 +11,8 @@ pub enum Fault {
     NoAddress,
     #[error("that peer cannot be reached ({0}): check that it is running and that its port is open")]
     Unreachable(String),
+    #[error("the name in {0} cannot be looked up: check its spelling, and this machine's name servers")]
+    NoSuchName(String),
     #[error("that peer is behind NAT, and does not answer through {0}: check that both are running")]
     NotAtRelay(String),
     #[error(

@@ -19,6 +19,7 @@ mod handshakes;
 mod knock;
 mod limit;
 mod links;
+mod names;
 mod nat;
 mod owner;
 mod packets;
@@ -42,7 +43,7 @@ use proofs::PeerKey;
 use rand::TryRng;
 use rand::rngs::SysRng;
 
-pub use config::Config;
+pub use config::{Config, Neighbour};
 pub use fault::Fault;
 pub use frame::{Incoming, TURN_BYTES, shares};
 pub use limit::Limit;
@@ -52,7 +53,7 @@ pub use relay::check_relay;
 pub use relay_address::{RELAYS_MAX, relays_of, via};
 pub use sites::Sites;
 pub use table::Counters;
-pub use tcp::{CannotListen, Listener};
+pub use tcp::{CannotListen, Listener, race};
 
 /// The most that a message from a key in the address book may hold.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;

@@ -58,6 +58,8 @@ pub(crate) struct Nat {
     federation: FederationId,
     /// The relays that this key's own address names.
     pub homes: Vec<String>,
+    /// The relay on this machine, by the name that others give it. The library takes a relay's port from that name.
+    own_relay: Option<crate::Neighbour>,
     /// By relay. Whoever holds one's lock is checking that relay, or binding its endpoint.
     relays: parking_lot::Mutex<HashMap<String, Arc<Mutex<Known>>>>,
     /// Relays that never answer wait for each other, and not in front of the rest.
@@ -91,6 +93,10 @@ impl Nat {
             secret: config.secret.clone(),
             federation: config.federation,
             homes: homes.into_iter().map(str::to_owned).collect(),
+            own_relay: config
+                .neighbour
+                .clone()
+                .filter(|it| port_of(&it.contact.address) == Some(it.local.port())),
             relays: Default::default(),
             checks: [(); 2].map(|()| Permits::shared(CHECKS_MAX)),
             abroad: RelaySlots::default(),
@@ -115,7 +121,11 @@ impl Nat {
             return Ok(opened);
         }
         // All that its owner must wait for comes first, so that no one can keep another's relay locked by waiting.
-        let resolved = Resolved::look_up(relay, owner).await?;
+        let own = self.own_relay.as_ref().filter(|it| *it.contact.address == *relay);
+        let resolved = match own.map(|it| Resolved::at(it.local)) {
+            Some(local) if local.probe(relay).await.is_ok() => local,
+            _ => Resolved::look_up(relay, owner).await?,
+        };
         let turn = owner.checks.acquire(&self.checks[usize::from(is_silent)]).await;
         let mut known = entry.lock().await;
         if let Some(opened) = known.opened() {

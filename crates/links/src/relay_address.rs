@@ -50,7 +50,11 @@ type Found<T> = BoxFuture<'static, Result<BoxIter<T>, DnsError>>;
 
 impl Resolved {
     pub async fn look_up(relay: &str, owner: &Owner) -> Result<Self, Fault> {
-        tcp::reach(relay, tcp::resolve(relay, owner)).await.map(Self)
+        crate::names::resolve(relay, owner).await.map(Self)
+    }
+
+    pub fn at(address: SocketAddr) -> Self {
+        Self(vec![address])
     }
 
     /// Whether anything takes calls there.

@@ -10,7 +10,7 @@ use socket2::{Domain, SockRef, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::owner::Owner;
-use crate::{Fault, files};
+use crate::{Fault, files, names};
 
 /// TCP doubles its pauses between tries, so after a long partition a new connection is far quicker than the old.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -67,8 +67,9 @@ impl Listener {
 /// Within one machine, a caller that listens on `own` calls from there too, as it would if it had a machine to
 /// itself. That lets a firewall, or a fault test, tell callers apart.
 pub async fn connect(address: &str, own: Option<IpAddr>, owner: &Owner) -> Result<TcpStream, Fault> {
+    let found = names::resolve(address, owner).await?;
     let call = async {
-        match (own, &resolve(address, owner).await?[..]) {
+        match (own, &found[..]) {
             (Some(IpAddr::V4(own)), &[SocketAddr::V4(far)]) if is_alias(own) && far.ip().is_loopback() => {
                 let socket = TcpSocket::new_v4()?;
                 socket.bind((own, 0).into())?;
@@ -121,15 +122,6 @@ pub async fn reach<T>(address: &str, step: impl Future<Output = io::Result<T>>) 
             None => Fault::Unreachable(format!("{address}: {}", error.kind())),
         }
     })
-}
-
-/// A name is looked up at `owner`'s expense.
-pub async fn resolve(address: &str, owner: &Owner) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(address) = address.parse() {
-        return Ok(vec![address]);
-    }
-    let address = address.to_owned();
-    owner.look_up(move || address.to_socket_addrs().map(Vec::from_iter)).await?
 }
 
 /// A loopback address that the system would not choose by itself.

@@ -861,3 +861,24 @@ async fn a_members_call_overtakes_a_flood_of_calls() {
     let ahead = flood.iter().filter(|&(mut socket)| socket.read(&mut [0]).is_ok_and(|len| len > 0)).count();
     assert!(ahead < flood.len() / 2, "{ahead} calls were answered before the member's");
 }
+
+#[tokio::test]
+async fn a_peer_on_this_machine_is_reached_though_its_address_leads_nowhere() {
+    let (mut peer, other) = (End::start(listening(1)), End::start(listening(2)));
+    let at = |end: &End| end.address.as_ref().unwrap().parse().unwrap();
+    // The last is of a folder that was copied from another machine.
+    let wrong = other.contact().address;
+    let cases = [
+        ("via/127.0.0.1:1".parse().unwrap(), at(&peer)),
+        (wrong, at(&peer)),
+        (peer.contact().address, at(&other)),
+    ];
+    for (seed, (address, local)) in (3..).zip(cases) {
+        let contact = Contact { key: peer.key, address };
+        let client =
+            End::start(Config { neighbour: Some(Neighbour::new(contact.clone(), local)), ..config(seed) });
+        client.links.learn(contact);
+        client.send(&peer, "hello");
+        assert_eq!(peer.receive(client.key).await, "hello");
+    }
+}

@@ -30,6 +30,7 @@ pub fn client_config(dir: &Path) -> Result<client::Config> {
     Ok(client::Config {
         contacts,
         own_peer: if home.exists() { home.contact()? } else { None },
+        own_peer_listens: if home.exists() { home.settings()?.listen.parse().ok() } else { None },
         pin,
         reader: reader.ok(),
         ..client::Config::new(genesis)

@@ -144,7 +144,10 @@ impl Post {
             Event::Up(_) | Event::Down(_, Fault::Idle) => {}
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
             Event::Down(peer, fault) => {
-                if !matches!(fault, Fault::Unreachable(_) | Fault::NotAtRelay(_) | Fault::Broken(_)) {
+                if !matches!(
+                    fault,
+                    Fault::Unreachable(_) | Fault::NoSuchName(_) | Fault::NotAtRelay(_) | Fault::Broken(_)
+                ) {
                     post.warn(peer, &fault);
                 }
                 post.enrolment.iter().for_each(|enrolment| enrolment.answered(peer, None));

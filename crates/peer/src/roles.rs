@@ -120,7 +120,13 @@ impl Roles {
         let keeper = |index| {
             Keeper::new(genesis, config.secret.peer_key(), keeper::Worker { index, count }, rows.clone())
         };
+        let own = config
+            .options
+            .address
+            .clone()
+            .map(|address| proofs::Contact { key: config.secret.peer_key(), address });
         let links = links::Config {
+            neighbour: own.zip(listener.as_ref()).map(|(own, at)| links::Neighbour::new(own, at.address())),
             listener,
             address: config.options.address.clone(),
             contacts: config.options.contacts.clone(),

@@ -84,7 +84,7 @@ impl Chain {
         wal_floor: Height,
         out: &mut Effects<impl Host>,
     ) -> Self {
-        let tip = stored.tip(wal_floor);
+        let (tip, pool) = stored.tip_and_pool(wal_floor);
         let mut chain = Self {
             recent: Recent::new(tip.clone()),
             me,
@@ -110,7 +110,7 @@ impl Chain {
             unknown_ahead: None,
             stored,
         };
-        let pools = [tip.epoch, tip.epoch.next()].map(|epoch| chain.stored.pool(epoch));
+        let pools = [pool, chain.stored.pool(tip.epoch.next())];
         pools.into_iter().flatten().for_each(|pool| chain.note(pool, out));
         chain
     }
@@ -467,5 +467,68 @@ impl Chain {
             self.poll_at = now + if is_patient { quiet.clamp(ASK_AGAIN, ASK_AGAIN_MAX) } else { ASK_AGAIN };
         }
         self.poll_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use fixtures::{Log, secret};
+    use proofs::pieces::Share;
+    use proofs::pool::Roster;
+    use proofs::{BlockId, Leaf};
+
+    use super::*;
+    use crate::Node;
+    use crate::storage::{BlockStore, archive};
+
+    /// Twelve blocks of two epochs, on a disk whose one read fails.
+    struct Sick {
+        headers: Vec<CertifiedHeader>,
+        roster: Roster,
+        reads: AtomicU32,
+        failing: u32,
+    }
+
+    impl Sick {
+        fn read<T>(&self, found: Option<T>) -> Option<T> {
+            found.filter(|_| self.reads.fetch_add(1, Relaxed) != self.failing)
+        }
+    }
+
+    impl BlockStore for Sick {
+        fn tip(&self) -> Height {
+            Height(12)
+        }
+
+        fn certified(&self, height: Height) -> Option<CertifiedHeader> {
+            self.read(self.headers.iter().find(|it| it.height == height).cloned())
+        }
+
+        fn roster(&self, epoch: Epoch) -> Option<Roster> {
+            self.read(Some(self.roster.clone()).filter(|it| it.epoch == epoch))
+        }
+
+        fn share(&self, _: BlockId) -> Option<(Leaf, Share)> {
+            None
+        }
+
+        fn archive(&self) -> &dyn archive::Disk {
+            unreachable!("every header that is asked for is in the block store")
+        }
+    }
+
+    #[test]
+    fn a_chain_knows_its_tips_pool_whichever_read_fails_as_it_starts() {
+        let log = Log::busy(12);
+        for failing in 0..8 {
+            let headers = (1..=12).map(|height| CertifiedHeader::trust(log.sealed(height))).collect();
+            let disk = Sick { headers, roster: log.pool(9).roster().clone(), reads: 0.into(), failing };
+            let (stored, out) = (Stored::new(&log.genesis, Arc::new(disk)), &mut Effects::<Node>::default());
+            let chain = Chain::start(Tick::default(), secret("b0.0").peer_key(), stored, Height(0), out);
+            assert!(chain.tip().height >= Height(11));
+            assert_eq!(chain.latest_pool().roster().epoch, Epoch(2), "read {failing} failed");
+        }
     }
 }

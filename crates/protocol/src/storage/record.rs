@@ -150,8 +150,15 @@ impl Stored {
     /// A checkpoint sync that was cut short leaves a header that nothing can start from, far above the rest, so the
     /// heights between are passed over. The one at the `journal_floor` is the last to be tried.
     pub fn tip(&self, wal_floor: Height) -> CertifiedHeader {
-        let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
-        let readable = |height| self.header(height).filter(is_fit);
+        self.tip_and_pool(wal_floor).0
+    }
+
+    /// The same with the pool of its epoch, which a second read might not give. The genesis may be of no epoch.
+    pub fn tip_and_pool(&self, wal_floor: Height) -> (CertifiedHeader, Option<Arc<Pool>>) {
+        let readable = |height| {
+            let tip = self.header(height).filter(|tip| tip.unchecked().is_none())?;
+            self.pool(tip.epoch).map(|pool| (tip, Some(pool)))
+        };
         let last = self.block_store.tip();
         let stretches = self.block_store.stretches().into_iter();
         let persisted = stretches.flat_map(|each| each.start().through(*each.end())).rev();
@@ -160,7 +167,7 @@ impl Stored {
             .take(DAMAGED_MAX)
             .chain(Some(wal_floor).filter(|floor| *floor < last))
             .find_map(readable)
-            .unwrap_or_else(|| self.genesis.clone())
+            .unwrap_or_else(|| (self.genesis.clone(), self.pool(self.genesis.epoch)))
     }
 
     pub fn pool(&self, epoch: Epoch) -> Option<Arc<Pool>> {
