@@ -40,6 +40,12 @@ pub enum Error {
          another federation's. Read afresh, and go on from the place of that read, rather than from its height."
     )]
     LostPlace { height: Height },
+    #[error(
+        "Nothing changed: a recovery lost block {height}, and no peer that answers has brought it back, so the changes in it \
+         cannot be told. Read afresh, and go on from the place of that read. For a webhook, add it again and then list the \
+         appointments."
+    )]
+    LostBlock { height: Height },
     #[error("Nothing changed: the federation is overloaded. Try again in {:.1} s.", retry_after.as_secs_f32())]
     Overloaded { retry_after: Duration },
     #[error(
@@ -164,9 +170,11 @@ impl Error {
             | Self::Held { .. }
             | Self::ClaimDenied(_)
             | Self::Refused(_) => Kind::Denied,
-            Self::BadKey(_) | Self::BadTransaction(_) | Self::BadRequest(_) | Self::LostPlace { .. } => {
-                Kind::Malformed
-            }
+            Self::BadKey(_)
+            | Self::BadTransaction(_)
+            | Self::BadRequest(_)
+            | Self::LostPlace { .. }
+            | Self::LostBlock { .. } => Kind::Malformed,
             Self::Declined(_) => Kind::Declined,
             Self::TooNew { .. } | Self::NotACounter { .. } => Kind::Mismatch,
             Self::KeyReused { .. } => Kind::KeyReused,

@@ -166,10 +166,7 @@ pub fn draft(
         say!(
             "Block {kept}, of {time}, is the last that is kept. Each broker should check what it was told was saved after that."
         );
-        remains
-            .lost_blocks
-            .iter()
-            .for_each(|block| say!("{}", describe(block, kept, &remains.kept.registry)));
+        describe(&remains.lost_blocks, kept, &remains.kept.registry).for_each(|line| say!("{line}"));
     }
     let (accepted, refused): (Vec<_>, Vec<_>) =
         losses.iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
@@ -211,28 +208,37 @@ pub fn draft(
     Ok(genesis)
 }
 
-/// Says whose bookings may go with `block`, as far as that can be seen.
-fn describe(
-    LostBlock { height, time, transactions, commits }: &LostBlock,
-    kept: Height,
-    registry: &Registry,
-) -> String {
-    let fate = match *height <= kept {
-        true => "was confirmed, and only its keepers have its rows",
-        false => "is dropped, and may have been confirmed",
+/// Says whose bookings may go with `blocks`, as far as that can be seen. Those that show nothing share a line.
+fn describe(blocks: &[LostBlock], kept: Height, registry: &Registry) -> impl Iterator<Item = String> {
+    let is_alike = move |one: &LostBlock, next: &LostBlock| {
+        one.commits.is_none() && next.commits.is_none() && (one.height <= kept) == (next.height <= kept)
     };
-    let whose = match commits {
-        None => {
-            format!("It has {transactions} transactions, and too few of its pieces are here to tell whose")
-        }
-        Some(commits) if commits.is_empty() => "It has no broker's booking or write".into(),
-        Some(commits) => {
-            let each =
-                commits.iter().map(|(id, count)| format!("{count} of {}", home::broker_name(registry, *id)));
-            format!("Its bookings and writes: {}", Vec::from_iter(each).join(", "))
-        }
-    };
-    format!("Block {height}, of {}, {fate}. {whose}.", home::date(*time))
+    blocks.chunk_by(is_alike).map(move |blocks| {
+        let (first, last) = (&blocks[0], &blocks[blocks.len() - 1]);
+        let dated = |block: &LostBlock| format!("{} ({})", block.height, home::date(block.time));
+        let which = match blocks {
+            [only] => format!("Block {}", dated(only)),
+            _ => format!("{} blocks from {} to {}", blocks.len(), dated(first), dated(last)),
+        };
+        let fate = match first.height <= kept {
+            true => "confirmed, but only keepers have the rows",
+            false => "dropped, and perhaps confirmed",
+        };
+        let whose = match &first.commits {
+            None => {
+                let count: u64 = blocks.iter().map(|block| u64::from(block.transactions)).sum();
+                format!("Transactions: {count}, with too few pieces here to tell whose")
+            }
+            Some(commits) if commits.is_empty() => "It has no broker's booking or write".into(),
+            Some(commits) => {
+                let each = commits
+                    .iter()
+                    .map(|(id, count)| format!("{count} of {}", home::broker_name(registry, *id)));
+                format!("Bookings and writes: {}", Vec::from_iter(each).join(", "))
+            }
+        };
+        format!("{which}: {fate}. {whose}.")
+    })
 }
 
 fn explain(loss: &Loss) -> (LossKind, String) {
@@ -410,16 +416,19 @@ mod tests {
     #[test]
     fn a_dropped_block_is_described_by_whose_bookings_it_has() {
         let registry = fixtures::Log::default().tip.registry.clone();
-        let words = |commits| {
-            let block = LostBlock { height: Height(10), time: proofs::Time(0), transactions: 4, commits };
-            describe(&block, Height(9), &registry)
-        };
-        let known = words(Some([(proofs::BrokerId(1), 3), (proofs::BrokerId(2), 1)].into()));
+        let known = [(proofs::BrokerId(1), 3), (proofs::BrokerId(2), 1)].into();
+        let blocks = [(7, None), (9, None), (10, Some(known))].map(|(height, commits)| LostBlock {
+            height: Height(height),
+            time: proofs::Time(0),
+            transactions: 4,
+            commits,
+        });
+        let [unseen, seen] = &Vec::from_iter(describe(&blocks, Height(9), &registry))[..] else { panic!() };
         assert!(
-            known.ends_with("may have been confirmed. Its bookings and writes: 3 of b1, 1 of b2."),
-            "{known}"
+            unseen.starts_with("2 blocks from 7 (") && unseen.contains("Transactions: 8, with too few"),
+            "{unseen}"
         );
-        assert!(words(None).contains("4 transactions, and too few of its pieces"));
+        assert!(seen.ends_with("perhaps confirmed. Bookings and writes: 3 of b1, 1 of b2."), "{seen}");
     }
 
     #[test]

@@ -23,7 +23,7 @@ Nothing remembered a theft. The registry forgets a revoked key, and does not rec
 - **The root key notes a theft beside itself,** before the order leaves, and takes the note back if the order is refused. `sign` refuses a genesis that enrols a noted key.
 - **The root key flags keys in the log,** before it replaces the sealing key: the stolen one, and every writer that joined after it and that the operator has never named. Siblings and every grant pass those over, and `enrol` refuses the stolen one.
 - **A note with no flag is an unfinished revocation.** `grant`, `revoke` and `rekey` finish it. That covers a command that was cut short, a recovery that lost it, and a `revoke` in a closed log.
-- `--reinstate` is the one way back. `enrol` also wants it for a key that has a grant and has left, since release 0.3.0 flagged nothing.
+- `--reinstate` is the one way back. `join` has it too, since `enrol` reads rows, and a dropped peer may have the last copy of those. `enrol` also wants it for a key that has a grant and has left, since release 0.3.0 flagged nothing.
 
 | option | why not |
 | --- | --- |

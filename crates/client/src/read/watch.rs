@@ -240,7 +240,16 @@ impl Core {
         while bytes <= REBUILT_ROW_BYTES {
             let (header, body) = match bodies.try_next().await {
                 Ok(Some(block)) => block,
-                Err(error) if reached == unchanged_to => return Err(error),
+                Err(error) if reached == unchanged_to => {
+                    let height = reached.next();
+                    let is_lost =
+                        !self.config.genesis.pre_recovery_epochs().lost(&(height..=height)).is_empty();
+                    return Err(if is_lost && error.may_pass() {
+                        Error::LostBlock { height }
+                    } else {
+                        error
+                    });
+                }
                 // What has been rebuilt is kept, or blocks that come slowly would be asked for again without end.
                 Ok(None) | Err(_) => break,
             };

@@ -17,7 +17,7 @@ use futures::future::{Either, maybe_done, pending, select, try_join};
 use parking_lot::Mutex;
 use proofs::body::Body;
 use proofs::read::{ProvenHistory, ProvenRow};
-use proofs::registry::Topic;
+use proofs::registry::{Handed, Topic};
 use proofs::row::Row;
 use proofs::transaction::BadTransaction::{TooLarge, TooManyKeys};
 use proofs::{Hash, Height, Key, PeerKey, Position, Rule, Value, codec};
@@ -333,14 +333,13 @@ impl Broker {
     async fn enrolled(&self, Row { writer, position, .. }: &Row) -> Result<Option<(PeerKey, bool)>, Error> {
         let registry = self.client.known_registry(Topic::Writer(*writer)).await?;
         let Some(entry) = registry.entry(writer.peer) else { return Ok(None) };
-        // Every heartbeat changes a peer's entry. The account is read second, and so is no older than that entry.
+        // Every heartbeat changes a peer's entry. The account is read second, and so is no older than that entry. A recovery
+        // carries its dates over.
         let is_same = entry.changed < position.height
-            || position.height > self.client.core.settings().origin
-                && registry.protocol().has(Rule::DatedRotations)
-                && {
-                    let accounts = self.client.known_registry(Topic::Account(writer.broker)).await?;
-                    accounts.keys_unchanged_since(writer.broker).is_some_and(|since| since < position.height)
-                };
+            || registry.protocol().has(Rule::DatedRotations) && {
+                let accounts = self.client.known_registry(Topic::Account(writer.broker)).await?;
+                accounts.keys_unchanged_since(writer.broker).is_some_and(|since| since < position.height)
+            };
         Ok(Some((entry.peer.key, is_same)))
     }
 
@@ -417,7 +416,12 @@ impl Client {
     #[boxed]
     pub async fn any_body(&self, height: Height) -> Result<Body, Error> {
         Ok(match self.genesis().predecessor() {
-            Some(old) if old.last_blocks.iter().any(|(block, _)| block.height == height) => {
+            Some(old)
+                if old
+                    .last_blocks
+                    .iter()
+                    .any(|(block, it)| block.height == height && *it != Handed::Lost) =>
+            {
                 self.core.inherited(height, self.core.deadline()).await?.ok_or(Error::NotHeld)?.2
             }
             _ => self.unreported_block(height).await?.1,

@@ -29,6 +29,7 @@ mod keepers;
 mod laptops;
 mod last_copies;
 mod long_answers;
+mod lost_blocks;
 mod lost_journals;
 mod office;
 mod old_copies;

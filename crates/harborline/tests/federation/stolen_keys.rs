@@ -75,8 +75,11 @@ fn a_retired_laptop_does_not_come_back_as_a_kiosk_that_has_the_sealing_key() {
     federation
         .run(&format!("{} --kiosk --reinstate", federation.apply_in("bob")))
         .says(1, "which a kiosk must not");
+    federation.run(&format!("join {code} --dir bob --reinstate")).says(1, "which a kiosk must not");
     federation.run(&format!("enrol {card} --read-only")).says(1, "still has the sealing keys");
     assert!(!federation.enrols("ann") && !federation.enrols("bob"));
+    drop(federation.serving(&format!("join {} --dir bob --reinstate", federation.out("invite"))));
+    assert!(federation.enrols("bob"));
 }
 
 #[test]

@@ -47,7 +47,8 @@ pub async fn keep_handing_over(peer: &Peer, key: PeerKey, config: client::Config
         };
         let weakest = node.archive.health.weakest;
         if !vaults.is_empty()
-            && weakest.is_none_or(|places| usize::from(places) < QUORUM)
+            // The archive counts as sound without the blocks that the recovery gave up.
+            && (is_left_out || weakest.is_none_or(|places| usize::from(places) < QUORUM))
             && let Ok(client) = Client::connect(config.clone())
             && client.latest().await.is_ok()
         {

@@ -47,6 +47,10 @@ pub struct Args {
     /// As `harborline invite` printed it. Other users of the machine can see an argument, and not the environment
     #[arg(env = "HARBORLINE_CODE", hide_env_values = true)]
     code: String,
+    /// Enrol the peer in --dir again, though it has been revoked, retired or dropped by a recovery. Whoever has a copy of
+    /// that folder is enrolled with it
+    #[arg(long)]
+    reinstate: bool,
     #[command(flatten)]
     new: Newcomer,
 }
@@ -184,7 +188,15 @@ pub async fn run(mut args: Args) -> Result<()> {
         args.new.settle_relays(code.federation, &code.contacts).await?;
     }
     let settings = args.new.settings(code.invitation.terms.broker, &code.contacts)?;
-    let client = redeem(&code, &home, &settings).await?;
+    ensure!(
+        code.invitation.terms.may_write
+            || !args.reinstate
+            || !home.exists()
+            || home.secrets()?.sealing.is_none(),
+        "{}",
+        unfit_for_a_kiosk(&home)
+    );
+    let client = redeem(&code, &home, &settings, args.reinstate).await?;
     if code.invitation.terms.may_write
         && let Err(why) = get_sealing_key(&code, &home, &client).await
     {
@@ -218,17 +230,9 @@ pub async fn apply(mut args: Apply) -> Result<()> {
         create(&home, &genesis, &settings, None)?;
     }
     if !args.reinstate && Enrolment::has_begun(&home)? {
-        ensure!(
-            enrolled_as(&home, &client).await?.is_some(),
-            "{}. Only if no one else ever had this folder, give --reinstate",
-            used_keys(&home)
-        );
+        enrolled_as(&home, &client).await?.with_context(|| used_keys(&home))?;
     }
-    ensure!(
-        !args.kiosk || home.secrets()?.sealing.is_none(),
-        "nothing changed: {} has its broker's sealing key, which a kiosk must not. Choose another --dir",
-        home.dir().display()
-    );
+    ensure!(!args.kiosk || home.secrets()?.sealing.is_none(), "{}", unfit_for_a_kiosk(&home));
     if args.trust_contact {
         ensure!(
             home::read_front(home.dir())?.id() == genesis.id(),
@@ -311,8 +315,8 @@ async fn fetch_archived(genesis: &Genesis, block: BlockId, guide: &Contact) -> O
 }
 
 /// Leaves `home` ready to run, with `settings` unless it has its own already. It enrols only keys that it has made itself,
-/// and only once, since a thief may have any other.
-pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Client> {
+/// and only once, since a thief may have any other, unless that `is_reinstated`.
+pub async fn redeem(code: &Code, home: &Home, settings: &Settings, is_reinstated: bool) -> Result<Client> {
     let (terms, joining) = (code.invitation.terms, home.dir().join(JOINING_FILE));
     if !home.exists() {
         let genesis = fetch_genesis(code.federation, &code.contacts).await?;
@@ -337,7 +341,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Cli
         "nothing changed: {} is a peer of another broker. Choose another --dir",
         home.dir().display()
     );
-    if joining.try_exists()? && !Enrolment::has_begun(home)? {
+    if is_reinstated || joining.try_exists()? && !Enrolment::has_begun(home)? {
         let card = card(home, terms.may_vote)?;
         client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?;
     } else {
@@ -359,10 +363,17 @@ async fn enrolled_as(home: &Home, client: &Client) -> Result<Option<Peer>> {
     Ok(own.find(&home.secrets()?.key()).map(|(_, peer)| peer.clone()).filter(|peer| peer.broker == broker))
 }
 
+fn unfit_for_a_kiosk(home: &Home) -> String {
+    format!(
+        "nothing changed: {} has its broker's sealing key, which a kiosk must not. Choose another --dir",
+        home.dir().display()
+    )
+}
+
 fn used_keys(home: &Home) -> String {
     format!(
         "nothing changed: {} has the keys of a peer that is not enrolled, and may have been revoked or retired. Whoever \
-         has a copy of them would be enrolled too. Give a new folder as --dir",
+         has a copy of them would be enrolled too. Give a new folder as --dir. Only if no one else ever had this one, give --reinstate",
         home.dir().display()
     )
 }

@@ -39,7 +39,7 @@ pub struct Receiver<'a> {
     pub genesis: &'a Genesis,
     pub disk: &'a dyn Disk,
     pub remnants: &'a Remnants,
-    /// What the assignment that is asked has sought in vain.
+    /// What the assignment that is asked has sought in vain, and what the recovery gave up as lost.
     pub missing: &'a Missing,
     pub bytes_max: u64,
 }

@@ -37,7 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::Catalog;
-use proofs::registry::{Bundle, Report};
+use proofs::registry::{Bundle, Missing, Report};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Epoch, Height, PeerKey, Shard};
 
@@ -248,6 +248,8 @@ impl Archivist {
         let shards = cx.federation().settings.shards;
         let sought = held.and_then(|held| Some((held.missing(volume, shards)?, held.remnants.clone())));
         let is_started = sought.filter(|_| !query.is_oversized()).is_some_and(|(missing, remnants)| {
+            let given_up = pre_recovery::given_up(&cx.chain.stored, volume.bundle);
+            let missing = Missing::among([&missing, &Missing::of(given_up.into_iter().map(|it| (it, true)))]);
             let block_store = cx.chain.stored.block_store.clone();
             let bytes_max = cx.me.options.archive_bytes_max.unwrap_or(u64::MAX);
             cx.serve(&from, move || {

@@ -163,6 +163,13 @@ fn watch_reads(stored: &Stored) -> impl Fn() -> bool {
     move || stored.block_store.has_unopened() || failed_reads() != failed_before
 }
 
+/// The blocks of `bundle` that the recovery gave up as lost. An epoch counts as whole without them, but a peer that the
+/// recovery left out may come back with their pieces, so its archivists go on wanting them.
+pub(super) fn given_up(stored: &Stored, bundle: Bundle) -> Vec<Height> {
+    let Bundle::PreRecovery(number) = bundle else { return Vec::new() };
+    stored.former.heights(number).map_or(Vec::new(), |heights| stored.former.lost(&heights).into_vec())
+}
+
 pub fn has_pre_recovery_volumes(stored: &Stored, vault: Shard) -> bool {
     stored
         .block_store

@@ -16,6 +16,7 @@ use proofs::{Hash, Height, PeerId, Shard};
 use super::audit::Audit;
 use super::job::Outcome;
 use super::leftovers::thin;
+use super::pre_recovery::given_up;
 use super::tasks::{Held, Holdings, Left, Tasks};
 use super::view::View;
 use super::{Done, Host, Tools};
@@ -165,6 +166,7 @@ impl VaultTask {
         let mut spent = cx.chain.stored.block_store.archive().volumes(self.number, None);
         let ids = Vec::from_iter(view.ids_of(cx.me.key).chain([me]));
         spent.retain(|volume| !ids.iter().any(|id| view.needs(*id, volume)));
+        spent.retain(|volume| !volume.has_remnants() || given_up(&cx.chain.stored, volume.bundle).is_empty());
         let scarce = spent.extract_if(.., |volume| view.is_scarce(volume));
         // Volumes of remnants are still written to, so they are not compared.
         let scarce = Vec::from_iter(scarce.filter(|volume| !volume.has_remnants()));

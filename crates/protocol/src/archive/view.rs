@@ -10,7 +10,7 @@ use proofs::registry::{Assignment, AssignmentId, Bundle, Registry, Topic, Vault}
 use proofs::seats::{SEATS, Seats};
 use proofs::{Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
-use super::pre_recovery::has_pre_recovery_volumes;
+use super::pre_recovery::{given_up, has_pre_recovery_volumes};
 use crate::Stored;
 use crate::storage::archive::Volume;
 use crate::wire::Answer;
@@ -215,16 +215,17 @@ impl View {
         })
     }
 
-    /// The scarce pre-recovery epochs of which the peer with `key` may have something, newest first.
+    /// The pre-recovery epochs that are scarce or have a block that was given up, and of which the peer with `key` may
+    /// have something. The newest comes first.
     pub fn to_hand_over(&self, stored: &Stored, key: PeerKey) -> Vec<(Bundle, RangeInclusive<Height>)> {
         let has_old_disk = stored.block_store.has_unopened() || !stored.block_store.retired().is_empty();
         let may_have_some = has_old_disk
             || has_pre_recovery_volumes(stored, self.number)
             || self.given_to(key).next().is_some();
+        let is_wanted =
+            |bundle| self.vault.is_scarce(bundle, self.shards) || !given_up(stored, bundle).is_empty();
         let scarce = |order| match self.vault.epoch(self.number, order, self.shards) {
-            bundle @ Bundle::PreRecovery(number)
-                if may_have_some && self.vault.is_scarce(bundle, self.shards) =>
-            {
+            bundle @ Bundle::PreRecovery(number) if may_have_some && is_wanted(bundle) => {
                 Some((bundle, stored.former.heights(number)?))
             }
             _ => None,

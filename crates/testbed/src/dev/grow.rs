@@ -152,7 +152,7 @@ impl Grower {
             };
             // An undecided join may yet take this name, so it is tried again until it is settled.
             loop {
-                match join::redeem(&code, &home, &settings).await {
+                match join::redeem(&code, &home, &settings, false).await {
                     Err(error) if matches!(error.downcast_ref(), Some(Error::Undecided { .. })) => {}
                     done => break done.map(drop)?,
                 }
