@@ -1484,14 +1484,19 @@ export interface components {
             appointment?: components["schemas"]["Appointment"] | null;
             /** @description With `sync`, what was done, or would be. A row that is refused has none. */
             change?: components["schemas"]["StopChange"];
-            /** @description With `sync`, how that changes the appointment that the stop had. */
+            /** @description With `sync`, how that changes the appointment that the stop had. Without, the private fields of an `already` row that its appointment lacks. */
             differences?: components["schemas"]["Difference"][];
             /** @description The load that the row names, whatever its result. */
             load: string;
-            /** @description Why it was not booked. Empty if it was, unless a sync has something to report. */
+            /** @description Why it was not booked. Empty if it was, unless there is something to report. */
             message: string;
             /** @description The id of another appointment of its load, if it is refused because of that. */
             other?: string;
+            /**
+             * @description With `sync`, whether the stop needs a dispatcher though its row is not refused: its appointment is stranded, or the
+             *     facility's owner has moved that from where the row asks.
+             */
+            out_of_step?: boolean;
             /** @description Whether it is refused since that was its request key's first answer, which may no longer be true. */
             repeat?: boolean;
             result: components["schemas"]["RowResult"];
@@ -1567,7 +1572,10 @@ export interface components {
             cancellations: number;
             /** Format: int32 */
             completed: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description A request that was declined is not among them.
+             */
             evictions: number;
             /**
              * Format: int32
@@ -3166,17 +3174,21 @@ export interface operations {
                 to?: string;
                 /** @description Those at this facility. */
                 facility?: string;
-                /** @description Those that carry this load. Case and the spaces around it do not count. */
+                /** @description Those that carry this load, or one that a booking would take for it: `l 48` finds `L-0048`. */
                 load?: string;
                 /**
                  * @description Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
-                 *     do not count.
+                 *     do not count. Also those that it would find as a `load`.
                  */
                 q?: string;
                 /** @description Those in this state. */
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description Also those that began before `day` or `from`, and run into that day. */
+                overnight?: boolean;
+                /** @description In place of pages, all that are found in one answer, of one height. It cannot go with `limit`. */
+                all?: boolean;
                 /** @description The most in one page. Without it a page has 200, but a search by only `day`, `load` and `state` is not paged. */
                 limit?: number;
                 /** @description The `next` of the page before. */
@@ -4412,17 +4424,21 @@ export interface operations {
                 to?: string;
                 /** @description Those at this facility. */
                 facility?: string;
-                /** @description Those that carry this load. Case and the spaces around it do not count. */
+                /** @description Those that carry this load, or one that a booking would take for it: `l 48` finds `L-0048`. */
                 load?: string;
                 /**
                  * @description Those with this text in their load, or in any value of their `details` or `private`. Case and the spaces around it
-                 *     do not count.
+                 *     do not count. Also those that it would find as a `load`.
                  */
                 q?: string;
                 /** @description Those in this state. */
                 state?: "booked" | "held" | "requested" | "queued" | "lapsed" | "cancelled" | "evicted" | "arrived" | "completed" | "no_show";
                 /** @description Also those that were cancelled, and holds that have lapsed. */
                 cancelled?: boolean;
+                /** @description Also those that began before `day` or `from`, and run into that day. */
+                overnight?: boolean;
+                /** @description In place of pages, all that are found in one answer, of one height. It cannot go with `limit`. */
+                all?: boolean;
                 /** @description The most in one page. Without it a page has 200, but a search by only `day`, `load` and `state` is not paged. */
                 limit?: number;
                 /** @description The `next` of the page before. */
@@ -6089,6 +6105,8 @@ export interface operations {
             query?: {
                 /** @description Name the facilities that cannot be read in `unread`, and list the rest. Without it, such a list fails. */
                 partial?: boolean;
+                /** @description Also list what else has changed unasked: an owner's moves, no-shows, and holds that have lapsed. */
+                unasked?: boolean;
                 /** @description Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused. */
                 min_height?: number;
                 /** @description Prove the read fresh, or refuse it, even though it names a `min_height`. */

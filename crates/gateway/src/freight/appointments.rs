@@ -27,7 +27,7 @@ use crate::once::Once;
 use crate::reads::Since;
 use crate::refusal::Refusal;
 use crate::shapes::{Ending, Problem};
-use crate::{Gateway, Reply, Shared};
+use crate::{Gateway, Reply, Shared, long};
 
 #[derive(Deserialize, IntoParams)]
 pub struct WhichRevision {
@@ -189,9 +189,9 @@ pub async fn list_appointments(
     State(gateway): Shared,
     Query(since): Query<Since>,
     Query(search): Query<Search>,
-) -> Reply<Appointments> {
+) -> Result<impl IntoResponse, Refusal> {
     let freight = gateway.freight_since(since).await?;
-    Ok(Json(gateway.freight.index.search(&freight, &search).await?))
+    long::json(gateway.freight.index.listing(&freight, &search).await?).await
 }
 
 /// A line for each of this broker's appointments on some days, with its lateness and its detention.
@@ -201,9 +201,8 @@ pub async fn appointments_csv(
     Query(since): Query<Since>,
     Query(which): Query<Detention>,
 ) -> Result<impl IntoResponse, Refusal> {
-    let (freight, index) = (&gateway.freight_since(since).await?, &gateway.freight.index);
-    let csv = which.csv(freight.broker_name(), |search| async move { index.search(freight, &search).await });
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Box::pin(csv).await?))
+    let freight = gateway.freight_since(since).await?;
+    long::csv(freight.listing(&which.search()).await?, which, freight.broker_name().into()).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -212,6 +211,10 @@ pub struct Completeness {
     #[serde(default)]
     #[param(required = false)]
     partial: bool,
+    /// Also list what else has changed unasked: an owner's moves, no-shows, and holds that have lapsed.
+    #[serde(default)]
+    #[param(required = false)]
+    unasked: bool,
 }
 
 /// This broker's appointments that have not ended and cannot be kept, on any day. Each one's `stranded` says why.
@@ -219,9 +222,9 @@ pub struct Completeness {
 pub async fn stranded_appointments(
     State(gateway): Shared,
     Query(since): Query<Since>,
-    Query(Completeness { partial }): Query<Completeness>,
+    Query(Completeness { partial, unasked }): Query<Completeness>,
 ) -> Reply<Appointments> {
-    Ok(Json(gateway.freight_since(since).await?.search_stranded(partial).await?))
+    Ok(Json(gateway.freight_since(since).await?.search_upsets(partial, unasked).await?))
 }
 
 /// One of this broker's appointments, in any state.

@@ -36,11 +36,6 @@ pub struct File {
 }
 
 impl File {
-    pub fn is_workbook(&self) -> bool {
-        let is = |kind: &&str| self.file.extension().is_some_and(|it| it.eq_ignore_ascii_case(kind));
-        ["xlsx", "xlsm"].iter().any(is)
-    }
-
     pub fn read<T>(&self, parse: fn(&[u8], &'static Encoding) -> Result<T>) -> Result<T> {
         let unread = || format!("nothing changed: cannot read {}", self.file.display());
         parse(&std::fs::read(&self.file).with_context(unread)?, self.encoding).with_context(unread)
@@ -120,8 +115,9 @@ pub fn exit_code(worst: Verdict, has_booked: bool) -> ExitCode {
 
 /// `text` as a cell that no spreadsheet runs as a formula. A key such as `@acme/loads/1` calls nothing, and is left alone.
 pub fn text_cell(text: &str) -> String {
-    let is_formula = text.starts_with(['=', '+', '-']) || text.starts_with('@') && text.contains(['(', '|']);
-    format!("{}{}", if is_formula { "'" } else { "" }, printable(text))
+    let text = printable(text);
+    let is_key = text.starts_with('@') && !text.contains(['(', '|', ';']);
+    if is_key { text } else { freight::text_cell(&text) }
 }
 
 fn rights(dir: &Path, broker: &str, gateway: &Remote) -> Result<Rights> {
