@@ -286,9 +286,9 @@ mod tests {
         // Nothing is sent, so nothing is dialled.
         let learn = |key| links.learn(proofs::Contact { key, address: "revoked.invalid:1".parse().unwrap() });
         keys.into_iter().for_each(learn);
-        let known_in = |epoch| {
+        let known_in = |epoch: u64| {
             learn(keys[2]);
-            readers.follow(&links, &tip, log.pool(epoch), &Some(log.tip.registry.clone()));
+            readers.follow(&links, &tip, log.pool(8 * epoch), &Some(log.tip.registry.clone()));
             keys.map(|key| links.knows(&key))
         };
         assert_eq!([2, 2, 3].map(known_in), [[true; 3], [true; 3], [true, false, true]]);
