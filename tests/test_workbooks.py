@@ -7,6 +7,7 @@ from datetime import date, datetime, time, timedelta
 
 import openpyxl
 import pytest
+from openpyxl.worksheet.formula import ArrayFormula
 from test_sheets import DAY, ask, batch, command, results, visits
 
 ON = date.fromisoformat(DAY)
@@ -89,6 +90,29 @@ def test_a_formula_that_was_never_calculated_is_refused(book, saved):
     assert book.booked("load", "minutes") == [("L3", 60), ("L4", 90)]
 
 
+def test_no_cell_of_an_array_that_was_never_calculated_is_taken(book):
+    book.row("L1", door=ArrayFormula("H2:H3", "=ROW(H2:H3)"))
+    book.row("L2")
+    assert [f"cell H{row} is a formula" in it for row, it in zip((2, 3), refusals(book.send()), strict=True)] == [True] * 2
+
+
+def test_a_tall_header_is_one_header(book):
+    book.sheet["I2"] = "(lbs)"
+    for column in "ABCDEFGH":
+        book.sheet.merge_cells(f"{column}1:{column}2")
+    book.row("L1", minutes=59.9999999860302)
+    assert results(book.send()) == ["booked"] and book.booked("minutes") == [(60,)]
+
+
+def test_a_format_that_adds_words_counts(book):
+    for load, style in [(123, '"PU-"General'), ("123", '"DEL-"@'), ("L1", "@")]:
+        book.row(load, Note=900)
+        book.sheet.cell(book.sheet.max_row, 5).number_format = style
+        book.sheet.cell(book.sheet.max_row, 9).number_format = 'General" lbs"'
+    assert ["shows another name" in it for it in refusals(book.send(share=["Note"]))] == [True, True, False]
+    assert book.booked("details") == [({"Note": "900 lbs"},)]
+
+
 def test_a_time_that_has_passed_midnight_is_not_booked_on_a_guess(book):
     for load, hours, style in [("L1", 23, "h:mm"), ("L2", 24, "h:mm"), ("L3", 25, "h:mm"), ("L4", 25, "[h]:mm")]:
         book.row(load, start=hours / 24, Note=timedelta(hours=50))
@@ -159,11 +183,14 @@ def test_a_cell_of_several_lines_is_one_cell(book):
     assert book.booked("details") == [({"Driver\nName": "Example Foods\n12 Sample Road\nAnytown, IL 60431"},)]
 
 
-def test_a_workbooks_styles_cannot_fill_memory(book):
+def test_a_workbooks_styles_and_sheets_cannot_fill_memory(book):
     book.row("L1")
     changes = [("Calibri", "F" * 10_000), ("</cellXfs>", '<xf fontId="0"/>' * 64_000 + "</cellXfs>")]
     assert "too many cell styles" in book.send(changes).get("error", "")
     assert results(book.send(changes[1:])) == ["booked"]
+    sheets = '<sheet name="Again" sheetId="2" r:id="rId1"/>' * 2000
+    changes = [("</sheets>", sheets + "</sheets>"), ("/xl/worksheets/sheet1.xml", "s" * 50_000)]
+    assert "too many cell styles, sheets" in book.send(changes).get("error", "")
     book.sheet["XFD9"] = "stray"
     assert "cell XFD9" in book.send()["error"]
 

@@ -12,8 +12,17 @@
 | change the key's own digest | the same gateway would refuse the next step of a batch |
 | refuse another `share` | the reference promises that a batch is one request whatever its `share` |
 
-A key of 0.3.0 has no binding. Its repeat looks under the present choice and under none. It is refused if the key has booked other rows nearby, or if no marker that the choice names can be found.
+A key of 0.3.0 has no binding. Its repeat looks under the present choice and under none. It is refused if the key has booked other rows nearby.
 
-**Cost.** A new keyed batch waits for one more block, and makes two more reads. A repeat makes one more read. A single booking is not touched. A sheet of 0.3.0's that was cut off before its first row, and has such columns, needs a new key.
+**Cost.** A new keyed batch waits for one more block, and makes two more reads. A repeat makes one more read. A single booking is not touched.
 
-**Tests.** `tests/test_one_key.py`, whose seeded repeats draw the choice of columns, and the two tests of oddly marked batches in `tests/test_version_4.py`.
+## What is left
+
+Under a key of 0.3.0 that booked no row, a repeat with another choice of columns, or other private fields, decides its refused rows again. Nothing is booked twice.
+
+**A failed attempt** refused a sheet if none of the markers that its choice names could be found. A rolling upgrade then showed the price: a sheet that 0.3.0 had bound, and that was cut off before its first row, was refused for good though it was the very same request.
+The two cases leave the same rows in the log, but for markers whose names are keyed digests of a choice that 0.3.0 did not record. A sheet with n other columns has 3^n of those, and a list's private fields can be anything.
+
+## Tests
+
+`tests/test_one_key.py`, whose seeded repeats draw the choice of columns, and the two tests of oddly marked batches in `tests/test_version_4.py`.

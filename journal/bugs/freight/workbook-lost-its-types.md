@@ -30,4 +30,7 @@ An address of three lines also refused a whole workbook for a stray quote. An .x
 
 **Wrong guesses.** Treating 0.3.0's reading as one more former reading needed no new code. But a row that was booked as `000048` would then have been its own former twin, and been refused on the next import. So that reading is used only under a key that 0.3.0 stored.
 
-**Tests.** `tests/test_workbooks.py`, all of which fail on 0.3.0, and `a_number_is_shown_by_its_format`.
+A separate attempt to break the fix found five more. The library also copies a part's name for each sheet, so the bounds now count every part. An array's formula lies only in its first cell. Minutes by formula are not quite whole. A format can add words to text or to `General`.
+The fifth was the fix's own: headings that were merged over two rows looked like a second header.
+
+**Tests.** `tests/test_workbooks.py`, and `a_number_is_shown_by_its_format`.

@@ -35,6 +35,18 @@ fn fill<'a>(marks: impl Iterator<Item = &'a Mark> + Clone, mut digits: impl Iter
     text
 }
 
+/// `text` among the words of `marks`. A spreadsheet would repeat the text for each `@`.
+fn around(marks: &[Mark], text: &str) -> String {
+    let (mut text, mut shown) = (Some(text), String::new());
+    for mark in marks {
+        match mark {
+            Literal(letter) => shown.push(*letter),
+            Code(_) => shown.extend(text.take()),
+        }
+    }
+    shown
+}
+
 impl Format {
     pub fn parse(code: &str) -> Self {
         let (mut sections, mut marks, mut rest) = (Vec::new(), Vec::new(), code.chars());
@@ -83,9 +95,14 @@ impl Format {
         self.has("[")
     }
 
-    /// Whether it shows a number as that is.
-    pub fn is_general(&self) -> bool {
-        self.has("g@")
+    /// What the `text` of a number looks like, if the format takes that as it is, and only adds words.
+    pub fn show_general(&self, text: &str) -> Option<String> {
+        self.has("g@").then(|| around(&self.0[0], text))
+    }
+
+    /// The same for a cell that has text.
+    pub fn show_text(&self, text: &str) -> Option<String> {
+        self.0.last().filter(|marks| marks.contains(&Code('@'))).map(|marks| around(marks, text))
     }
 
     /// What `value` looks like, unless the format has a power of ten, a fraction or a condition.

@@ -89,11 +89,10 @@ impl Cell {
             {
                 (value, None)
             }
-            (Type::Number | Type::OddNumber, Role::Name) => (
+            (Type::Text, Role::Name) if shown.trim() == value.trim() => (shown, None),
+            (Type::Text | Type::Number | Type::OddNumber, Role::Name) => (
                 value,
-                Some(
-                    "shows another name than the number that it holds. Format its column as text, and fill it again",
-                ),
+                Some("shows another name than it holds. Format its column as text, and fill it again"),
             ),
             (Type::Moment | Type::PastMidnight | Type::Error, Role::Name) => (
                 shown,
@@ -107,6 +106,7 @@ impl Cell {
                     "is a time that has passed midnight, so it may be on its row's day or on the next. Type the time itself",
                 ),
             ),
+            (Type::Number, Role::Count) if shown.parse::<f64>().is_ok() => (shown, None),
             (Type::Moment | Type::PastMidnight, Role::Start | Role::Time) | (_, Role::Count) => (value, None),
             (Type::Moment, Role::Day) => (day_in(shown), None),
             _ => (shown, None),

@@ -13,10 +13,13 @@ use crate::sheet::grid::Place;
 
 /// A small file can unpack to gigabytes.
 const UNPACKED_BYTES_MAX: u64 = 128 << 20;
-/// The reader of cells gives each style its own copy of a font's name and of a format, and a kilobyte more.
-const STYLE_BYTES_MAX: usize = 128 << 20;
-const STYLE_BYTES: usize = 1024;
-const STYLE_ELEMENTS_MAX: usize = 500_000;
+/// The reader of cells gives each style its own copy of a font's name and of a format, and each sheet one of its part's name.
+const COPIED_BYTES_MAX: usize = 128 << 20;
+const ENTRY_BYTES: usize = 1024;
+const SMALL_ENTRY_BYTES: usize = 128;
+/// What that reader keeps: styles, sheets, and small entries.
+const COUNTED: [&[&str]; 3] =
+    [&["xf"], &["sheet"], &["si", "font", "fill", "border", "numFmt", "definedName", "Relationship"]];
 
 pub struct Package<'a>(ZipArchive<Cursor<&'a [u8]>>);
 
@@ -28,6 +31,8 @@ pub struct Layout {
     pub is_uncalculated: bool,
     /// The first and the last cell of each merged range.
     pub merged: Vec<[Place; 2]>,
+    /// The same for each formula that fills several cells. Only the first has the formula.
+    pub arrays: Vec<[Place; 2]>,
     pub hidden_rows: BTreeSet<u32>,
 }
 
@@ -55,6 +60,10 @@ fn place(address: &str) -> Option<Place> {
     Some((row.parse::<u32>().ok()?.checked_sub(1)?, column.checked_sub(1)?))
 }
 
+fn range(element: &BytesStart) -> Option<[Place; 2]> {
+    attribute(element, "ref")?.split_once(':').and_then(|(first, last)| Some([place(first)?, place(last)?]))
+}
+
 impl<'a> Package<'a> {
     /// Refuses a file that would take too much memory.
     pub fn open(file: &'a [u8]) -> Result<Self, Error> {
@@ -65,18 +74,24 @@ impl<'a> Package<'a> {
             left -= io::copy(&mut part, &mut io::sink()).map_err(unreadable)?;
             require!(left > 0, "the workbook unpacks to over {} MiB: split it", UNPACKED_BYTES_MAX >> 20);
         }
-        for nth in package.find(|name| name.ends_with("styles.xml")) {
-            let (mut elements, mut styles, mut longest) = (0, 0usize, 0);
-            package.visit(nth, |name, element| {
-                (elements, styles) = (elements + 1, styles + usize::from(name == "xf"));
-                longest = longest.max(if ["name", "numFmt"].contains(&name) { element.len() } else { 0 });
-            })?;
-            require!(
-                elements <= STYLE_ELEMENTS_MAX
-                    && styles.saturating_mul(STYLE_BYTES + 2 * longest) <= STYLE_BYTES_MAX,
-                "the workbook has too many cell styles, or too long a name in one. Copy its cells to a new one, or save it as CSV"
-            );
+        // Which part has what is for the file to say, so all are counted. One that is no XML fails the reader of cells too, if that needs it.
+        let (mut counts, mut longest) = ([0; COUNTED.len()], [0; 2]);
+        for nth in 0..package.0.len() {
+            _ = package.visit(nth, |name, element| {
+                COUNTED.iter().position(|it| it.contains(&name)).into_iter().for_each(|at| counts[at] += 1);
+                let copied =
+                    [&["name", "numFmt"][..], &["Relationship"]].iter().position(|it| it.contains(&name));
+                copied.into_iter().for_each(|at| longest[at] = element.len().max(longest[at]));
+            });
         }
+        let ([styles, sheets, small], [style, link]) = (counts, longest);
+        let each =
+            [(styles, ENTRY_BYTES + 2 * style), (sheets, ENTRY_BYTES + 2 * link), (small, SMALL_ENTRY_BYTES)];
+        require!(
+            each.iter().all(|(count, bytes)| bytes.saturating_mul(*count) <= COPIED_BYTES_MAX),
+            "the workbook has too many cell styles, sheets or texts, or too long a name for one. Copy its cells to a new one, or \
+             save it as CSV"
+        );
         Ok(package)
     }
 
@@ -146,10 +161,13 @@ impl<'a> Package<'a> {
                 }
                 "c" => layout.has_formula.push(false),
                 // Rules for formats and for input have formulas too.
-                "f" if last == "c" => layout.has_formula.last_mut().into_iter().for_each(|it| *it = true),
-                "mergeCell" => layout.merged.extend(attribute(element, "ref").and_then(|range| {
-                    range.split_once(':').and_then(|(first, last)| Some([place(first)?, place(last)?]))
-                })),
+                "f" if last == "c" => {
+                    layout.has_formula.last_mut().into_iter().for_each(|it| *it = true);
+                    layout.arrays.extend(
+                        range(element).filter(|_| attribute(element, "t").as_deref() != Some("shared")),
+                    );
+                }
+                "mergeCell" => layout.merged.extend(range(element)),
                 _ => {}
             }
             name.clone_into(&mut last);

@@ -21,6 +21,8 @@ const TEXT_BYTES_MAX: usize = 32 << 20;
 const ROWS_MAX: u32 = 2 * BOOKINGS_MAX as u32;
 const COLUMNS_MAX: u32 = 512;
 const CELLS_MAX: usize = 2_000_000;
+/// A small file can give each of its sheets the same long part. Later sheets are taken to have cells.
+const SEARCHED_SHEETS_MAX: usize = 10;
 /// A spreadsheet takes no longer format.
 const FORMAT_BYTES_MAX: usize = 255;
 /// The day after 9999-12-31.
@@ -93,9 +95,13 @@ fn bare_value(data: &DataRef) -> String {
 /// The cell that has `data`, whose bare value is `value`.
 fn typed(data: &DataRef, mut value: String, format: &Format) -> Cell {
     let (kind, shown) = match data {
-        DataRef::Float(_) if format.is_general() => (Type::Number, None),
-        DataRef::Float(number) => {
-            format.show(*number).map_or((Type::OddNumber, None), |it| (Type::Number, Some(it)))
+        DataRef::Float(amount) => {
+            // A difference of two times is seldom quite whole, and is shown as if it were.
+            let whole =
+                Some(amount.round()).filter(|it| *it != 0.0 && (it - amount).abs() < 1e-6).map(number);
+            let shown =
+                format.show_general(whole.as_ref().unwrap_or(&value)).or_else(|| format.show(*amount));
+            (if shown.is_some() { Type::Number } else { Type::OddNumber }, shown)
         }
         DataRef::DateTime(moment) => {
             let seconds = seconds_in(moment.as_f64());
@@ -117,7 +123,7 @@ fn typed(data: &DataRef, mut value: String, format: &Format) -> Cell {
             (Type::Moment, None)
         }
         DataRef::Error(_) => (Type::Error, None),
-        _ => (Type::Text, None),
+        _ => (Type::Text, format.show_text(&value)),
     };
     match shown.filter(|shown| *shown != value) {
         Some(shown) => Cell { kind, shown, value: Some(value) },
@@ -137,13 +143,17 @@ fn has_cells(workbook: &mut Workbook, sheet: &str) -> Result<bool, Error> {
 
 /// The sheet that is `named`, or else the only one that shows anything.
 fn choose(workbook: &mut Workbook, named: Option<&str>) -> Result<String, Error> {
-    let sheets = workbook.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet).cloned();
+    let mut sheets = workbook.sheets_metadata().to_vec();
+    sheets.retain(|it| it.typ == SheetType::WorkSheet);
+    let is_named =
+        |name: &str| named.is_some_and(|it| it.trim().to_lowercase() == name.trim().to_lowercase());
+    if let Some(sheet) = sheets.iter().find(|it| is_named(&it.name)) {
+        return Ok(sheet.name.clone());
+    }
     let mut filled = Vec::new();
-    for sheet in Vec::from_iter(sheets) {
-        if named.is_some_and(|name| name.trim().to_lowercase() == sheet.name.trim().to_lowercase()) {
-            return Ok(sheet.name);
-        }
-        if filled.len() < 10 && sheet.visible == SheetVisible::Visible && has_cells(workbook, &sheet.name)? {
+    let visible = sheets.into_iter().filter(|it| it.visible == SheetVisible::Visible);
+    for (nth, sheet) in visible.enumerate().take(2 * SEARCHED_SHEETS_MAX) {
+        if nth >= SEARCHED_SHEETS_MAX || has_cells(workbook, &sheet.name)? {
             filled.push(sheet.name);
         }
     }
@@ -163,7 +173,7 @@ impl Opened {
         let (sheet, mut opened) = (choose(&mut workbook, sheet)?, Self::default());
         let layout = package.layout(&sheet)?;
         opened.read_cells(&mut workbook, &sheet, &layout)?;
-        opened.spread(&layout.merged)?;
+        opened.spread(&layout)?;
         opened.grid.hidden_rows = layout.hidden_rows;
         Ok(opened)
     }
@@ -230,17 +240,25 @@ impl Opened {
         Ok(())
     }
 
-    /// Puts each `merged` cell in all of its rows. A row that has no cell of its own is only the lower part of a tall one.
-    fn spread(&mut self, merged: &[[Place; 2]]) -> Result<(), Error> {
+    /// Puts each merged cell in all of its rows, and an array's formula in all of its cells if that has no result. A row that has no
+    /// cell of its own is only the lower part of a tall one.
+    fn spread(&mut self, Layout { merged, arrays, .. }: &Layout) -> Result<(), Error> {
         let rows = BTreeSet::from_iter(self.grid.cells.keys().map(|(row, _)| *row));
-        for &[first, last] in merged.iter().filter(|[first, last]| first.0 <= last.0) {
-            let Some(cell) = self.grid.cells.get(&first).cloned() else { continue };
+        let ranges = arrays.iter().map(|it| (it, true)).chain(merged.iter().map(|it| (it, false)));
+        for (&[first, last], is_array) in
+            ranges.filter(|([first, last], _)| first.0 <= last.0 && first.1 <= last.1)
+        {
+            let cell = self.grid.cells.get(&first).filter(|it| !is_array || it.kind == Type::Uncalculated);
+            let Some(cell) = cell.cloned() else { continue };
             for &row in rows.range(first.0..=last.0) {
-                self.put((row, first.1), cell.clone())?;
-                for column in first.1 + 1..self.grid.width.min(last.1 + 1) {
-                    self.count(0)?;
-                    self.grid.cells.remove(&(row, column));
-                    self.grid.covered.insert((row, column));
+                for column in first.1..self.grid.width.min(last.1 + 1) {
+                    if is_array || column == first.1 {
+                        self.put((row, column), cell.clone())?;
+                    } else {
+                        self.count(0)?;
+                        self.grid.cells.remove(&(row, column));
+                        self.grid.covered.insert((row, column));
+                    }
                 }
             }
         }

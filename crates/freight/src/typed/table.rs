@@ -229,7 +229,10 @@ impl Table {
         };
         let shape = Shape::new(&header, required, is_row, Reading::Present)?;
         title.iter().try_for_each(|(number, record)| shape.check_title(*number, record))?;
-        shape.table(number, rows.map(Ok), rows_max)
+        // Headings may be merged over several rows, beside others that have a unit below them.
+        let is_header =
+            |(_, record): &(_, StringRecord)| shape.columns.iter().all(|at| record[*at] == header[*at]);
+        shape.table(number, rows.skip_while(is_header).map(Ok), rows_max)
     }
 
     /// The index of the column `name`, of which there may not be two.

@@ -59,16 +59,9 @@ impl BatchKey<'_> {
         match self.kept(ask).await {
             _ if binding.earlier == Earlier::OtherRows => {}
             Ok(stored) => {
-                // Where no binding was stored first, only the rows' own markers can show that the key was for other rows.
-                let is_unbound = binding.earlier == Earlier::Unbound;
-                let may_differ = async {
-                    Ok(is_unbound
-                        && !binding.fates.is_empty()
-                        && self.has_lost_markers(rows, facilities).await?
-                        || (is_unbound || stored.is_none())
-                            && self.has_booked_others(rows, facilities).await?)
-                };
-                if !may_differ.boxed().await.map_err(in_doubt)? {
+                // Where no binding was stored first, only the bookings can show that the key was for other rows.
+                let is_bound = stored.is_some() && binding.earlier != Earlier::Unbound;
+                if is_bound || !self.has_booked_others(rows, facilities).boxed().await.map_err(in_doubt)? {
                     self.keep_binding(binding).await?;
                     return match stored {
                         Some(stored) => serde_json::from_slice(&stored).map_err(|_| self.reused()),

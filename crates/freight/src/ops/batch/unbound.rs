@@ -78,15 +78,6 @@ impl BatchKey<'_> {
         stream::iter(looks).buffer_unordered(AT_ONCE).try_any(std::future::ready).await
     }
 
-    /// Whether the choice of columns names the markers of some of `rows`, and none of those is there. Release 0.3.0 did not record
-    /// its choice, so they may have ended under other names.
-    pub async fn has_lost_markers(self, rows: &[Row], facilities: &Facilities) -> Result<bool, Error> {
-        let orders = self.readings(rows, facilities).into_iter().flatten().filter(|it| it.misread.is_none());
-        let looks = Vec::from_iter(orders.map(|order| self.has_ended(order).boxed()));
-        Ok(!looks.is_empty()
-            && !stream::iter(looks).buffer_unordered(AT_ONCE).try_any(std::future::ready).await?)
-    }
-
     /// Whether each of `rows` has its result under the key already, in every week.
     pub async fn have_all_ended(self, rows: &[Row], facilities: &Facilities) -> Result<bool, Error> {
         let mut looks = Vec::new();
