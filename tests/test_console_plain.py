@@ -211,8 +211,8 @@ def test_a_row_with_another_private_field_is_not_called_already_booked(federatio
     retype(page.get_by_label("for our firm alone"), "Rate")
     button(page, "Save this mapping").press("Space")
     sheet.choose("8:00,New", "9:00,New")
-    expect(sheet.totals).to_have_text(["1 Booked, but not as in this row", "1 Already booked"])
-    expect(page.locator(".batch")).to_contain_text("Rate (private): 2100 → 2300")
+    expect(sheet.totals).to_have_text(["1 Invalid", "1 Already booked"])
+    expect(page.locator(".batch")).to_contain_text(re.compile("has other private fields.*in step by the tick above"))
 
 
 def test_a_synced_row_that_the_owner_has_moved_needs_a_dispatcher(federation, facility, sheet):

@@ -1484,11 +1484,11 @@ export interface components {
             appointment?: components["schemas"]["Appointment"] | null;
             /** @description With `sync`, what was done, or would be. A row that is refused has none. */
             change?: components["schemas"]["StopChange"];
-            /** @description With `sync`, how that changes the appointment that the stop had. Without, the private fields of an `already` row that its appointment lacks. */
+            /** @description With `sync`, how that changes the appointment that the stop had. */
             differences?: components["schemas"]["Difference"][];
             /** @description The load that the row names, whatever its result. */
             load: string;
-            /** @description Why it was not booked. Empty if it was, unless there is something to report. */
+            /** @description Why it was not booked. Empty if it was, unless a sync has something to report. */
             message: string;
             /** @description The id of another appointment of its load, if it is refused because of that. */
             other?: string;

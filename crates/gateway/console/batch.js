@@ -36,7 +36,6 @@ const RESULTS = {
   "to be edited": ["To be edited", ""],
   "to be cancelled": ["To be cancelled", "wary"],
   "to be adopted": ["To be linked to its stop", ""],
-  differs: ["Booked, but not as in this row", "wary"],
   held: ["Held", "wary"],
   requested: ["Requested", "wary"],
   booked: ["Booked", "good"],
@@ -54,11 +53,10 @@ const byState = (row) => (["booked", "already"].includes(row.result) && row.appo
 /** A stop that is or would be in step is told by what changes. */
 const byChange = (row) => (row.change && ["free", "booked", "done", "already"].includes(row.result) ? { ...row, result: row.result === "free" ? `to be ${row.change}` : row.change } : row);
 
-/** A row that is not refused may yet give an appointment its stop, or differ from it. */
+/** A row that is not refused may yet need a dispatcher, or give an appointment its stop. */
 function byRest(row, isDry) {
   if (row.out_of_step) return { ...row, result: "out of step" };
-  if (row.result === "none" && row.adopted) return { ...row, result: isDry ? "to be adopted" : "adopted" };
-  return row.result === "already" && row.differences?.length ? { ...row, result: "differs" } : row;
+  return row.result === "none" && row.adopted ? { ...row, result: isDry ? "to be adopted" : "adopted" } : row;
 }
 
 /** A sync's second try finds in step what its first has changed. The dry run's `tried` rows say what those changes were. */
@@ -68,10 +66,10 @@ function withFirstTry(rows, tried) {
   return rows.map((row) => (row.result === "already" && planned.has(row.row) ? made(row, planned.get(row.row)) : row));
 }
 
-/** What is said of a row that was not refused, and has a stop or differences. */
+/** What is said of a stop that was not refused. */
 function ofStop({ load, stop, appointment, differences = [], message }) {
   const changes = differences.map(({ field, from, to }) => h("div.quiet", withPlainTimes(`${field.replace(/^details\./, "").replace(/^private\.(.*)/s, "$1 (private)")}: ${from ?? "none"} → ${to ?? "none"}`)));
-  return [h("b", load), stop && `, stop ${stop}`, appointment && ` ${where(appointment)}`, changes, message && h("div", inSheetsWords(message))];
+  return [h("b", load), `, stop ${stop}`, appointment && ` ${where(appointment)}`, changes, message && h("div", inSheetsWords(message))];
 }
 
 function showOther(id) {
@@ -88,7 +86,7 @@ function results(answers, unit, isDry) {
     message ? [h("b", load), ` ${withoutLead(inSheetsWords(result === "invalid" && !other ? message : withPlainTimes(message)))} `, other && showOther(other)] : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
   return [
     h("div.row.totals", groups.map((group) => group.length > 0 && tag(group[0].result, `${number(group.length)} `))),
-    table([unit === "row" ? "Row" : "Week", "Result", ""], groups.flat().map((row) => [row[unit], tag(row.result), row.change || row.result === "differs" ? ofStop(row) : what(row)])),
+    table([unit === "row" ? "Row" : "Week", "Result", ""], groups.flat().map((row) => [row[unit], tag(row.result), row.change ? ofStop(row) : what(row)])),
   ];
 }
 

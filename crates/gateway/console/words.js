@@ -38,6 +38,7 @@ export const inSheetsWords = (message) =>
   troubleInWords(message)
     .replace(REPLAY, " That was the answer when it was first sent, and may no longer hold. Check again.")
     .replace(/ask for a second (door|one) \(`second_door`, `--second-door`\)/, "choose “Allow second doors…”")
+    .replace("(`sync`, `--sync`)", "by the tick above")
     .replace("(`rebook`, `--rebook`)", "by the tick above")
     .replace(/send a new request with give_up_approval.*approval/s, "tick that above")
     .replace("(`date_order`, `--date-order`)", "under “Mapping of columns”")

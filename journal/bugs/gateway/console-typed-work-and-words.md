@@ -9,7 +9,7 @@
 | A colleague's change emptied the Reschedule form | The buttons were drawn afresh | The form opens again with what was typed, says why, and needs a new tick |
 | After a stale edit of a plan, all had to be typed again | | The changes are laid over the colleague's plan, to be checked and saved |
 | "No appointment has that", while a filter hid the load | The filter was carried into the search | A search drops the filters, and an empty list names any that are set |
-| A row with a corrected private field was "Already booked" | Private fields take no part in whether a row is a repeat, and nothing compared them | The row has `differences` and a message, in every interface. Its result stays `already`, since a dispatcher may have edited that field. A cell that has been emptied is not compared |
+| A row with a corrected private field was "Already booked" | Private fields take no part in whether a row is a repeat, and nothing compared them | The rule for twins now makes the row `invalid`, as for a shared column. A first fix, which left it `already` with a message, was dropped for that |
 | A visit from 23:00 to 02:00 was not among the next day's Visitors | The list went by starts | It asks for `overnight` visits too, and dates them |
 | "Extended to 19:45" named the start. A history left out lengths, edited fields and a move's reason | | Each revision is compared with the one before |
 | An unchanged Reschedule form recorded a move. A frozen load went to a dry door with no word | | The first sends nothing, and the second needs a second yes |

@@ -39,7 +39,6 @@ use crate::model::site::{Site, no_facility};
 use crate::model::time::Span;
 use crate::model::zone;
 use crate::ops::limited::{AT_ONCE, Limited, Outcome, outwait_overload};
-use crate::ops::synced::private_differences;
 use crate::rules::order::{Doubt, DryRunSays, Order, Source, ask_of_row, introduce};
 use crate::rules::turns::{limited_reach, neighbours, rank, whole_pages};
 use crate::rules::twin::other_appointment;
@@ -166,7 +165,7 @@ pub struct BatchRow {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub change: Option<StopChange>,
-    /// With `sync`, how that changes the appointment that the stop had. Without, the private fields of an `already` row that its appointment lacks.
+    /// With `sync`, how that changes the appointment that the stop had.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub differences: Vec<Difference>,
     /// With `sync`, whether the stop takes an appointment that its load had already.
@@ -176,7 +175,7 @@ pub struct BatchRow {
     /// facility's owner has moved that from where the row asks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub out_of_step: bool,
-    /// Why it was not booked. Empty if it was, unless there is something to report.
+    /// Why it was not booked. Empty if it was, unless a sync has something to report.
     pub message: String,
     /// As it is now. In a dry run, one that is `free` has an empty id.
     pub appointment: Option<Appointment>,
@@ -377,9 +376,6 @@ impl BatchRequest {
     }
 }
 
-const PRIVATE_DIFFERS: &str = "It was booked already, with other private fields, and those have not been changed. \
-    To change them, sync the sheet.";
-
 impl BatchRow {
     fn new((row, week): Origin, outcome: Outcome) -> Self {
         let outcome = outcome.map(|mut it| Saved { value: it.current.take().unwrap_or(it.value), ..it });
@@ -404,15 +400,11 @@ impl BatchRow {
             },
         };
         let repeat = matches!(outcome, Err(Error::Replayed(_)));
-        let appointment = outcome.ok().map(|it| it.value);
-        // Private fields take no part in whether a row is a repeat.
-        let private = row.typed.as_ref().ok().and_then(Typed::private);
-        let differences = match (result, &appointment, private) {
-            (RowResult::Already, Some(booked), Some(private)) => private_differences(booked, private),
-            _ => Vec::new(),
-        };
-        let message = if differences.is_empty() { message } else { PRIVATE_DIFFERS.into() };
-        Self { appointment, repeat, differences, ..Self::saying((row, week), result, message) }
+        Self {
+            appointment: outcome.ok().map(|it| it.value),
+            repeat,
+            ..Self::saying((row, week), result, message)
+        }
     }
 
     fn saying((row, week): Origin, result: RowResult, message: String) -> Self {

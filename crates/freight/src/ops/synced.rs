@@ -72,12 +72,6 @@ fn fields(it: &Appointment) -> BTreeMap<(usize, String), Value> {
     all
 }
 
-/// The `private` fields that `appointment` lacks, or has with other values.
-pub fn private_differences(appointment: &Appointment, private: &crate::DetailsText) -> Vec<Difference> {
-    let asked = Appointment { private: Some(private.clone()), ..appointment.clone() };
-    differences(appointment, &asked).into_iter().filter(|it| it.to.is_some()).collect()
-}
-
 fn differences(before: &Appointment, after: &Appointment) -> Vec<Difference> {
     let (before, after) = (fields(before), fields(after));
     let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), Into::into);

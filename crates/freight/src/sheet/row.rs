@@ -142,10 +142,6 @@ impl Typed {
         self
     }
 
-    pub fn private(&self) -> Option<&crate::DetailsText> {
-        self.load.private.as_ref()
-    }
-
     fn as_first_read(&self) -> &Self {
         self.first.as_deref().or(self.as_first_sent.as_deref()).unwrap_or(self)
     }
