@@ -53,7 +53,7 @@ const byState = (row) => (["booked", "already"].includes(row.result) && row.appo
 /** A stop that is or would be in step is told by what changes. */
 const byChange = (row) => (row.change && ["free", "booked", "done", "already"].includes(row.result) ? { ...row, result: row.result === "free" ? `to be ${row.change}` : row.change } : row);
 
-/** A row that is not refused may yet give an appointment its stop, or differ from it. */
+/** A row that is not refused may yet need a dispatcher, or give an appointment its stop. */
 function byRest(row, isDry) {
   if (row.out_of_step) return { ...row, result: "out of step" };
   return row.result === "none" && row.adopted ? { ...row, result: isDry ? "to be adopted" : "adopted" } : row;
@@ -66,10 +66,10 @@ function withFirstTry(rows, tried) {
   return rows.map((row) => (row.result === "already" && planned.has(row.row) ? made(row, planned.get(row.row)) : row));
 }
 
-/** What is said of a row that was not refused, and has a stop. */
+/** What is said of a stop that was not refused. */
 function ofStop({ load, stop, appointment, differences = [], message }) {
   const changes = differences.map(({ field, from, to }) => h("div.quiet", withPlainTimes(`${field.replace(/^details\./, "").replace(/^private\.(.*)/s, "$1 (private)")}: ${from ?? "none"} → ${to ?? "none"}`)));
-  return [h("b", load), stop && `, stop ${stop}`, appointment && ` ${where(appointment)}`, changes, message && h("div", inSheetsWords(message))];
+  return [h("b", load), `, stop ${stop}`, appointment && ` ${where(appointment)}`, changes, message && h("div", inSheetsWords(message))];
 }
 
 function showOther(id) {
