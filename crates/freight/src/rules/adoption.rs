@@ -123,7 +123,7 @@ impl Attempt<'_> {
                     placed: placed.clone(),
                     load,
                     earlier: story.places_since_holder(),
-                    owners_moves: if story.links > 0 { owners_moves(story) } else { Vec::new() },
+                    owners_moves: if story.judged().links() > 0 { owners_moves(story) } else { Vec::new() },
                     booked: story.moments().next().unwrap_or_default(),
                 }),
                 None if placed.claims.is_empty() => {}
@@ -240,7 +240,8 @@ impl Attempt<'_> {
         let is_news =
             |it: &Placed| last.is_none_or(|last| last.placed.id != it.id && last.booked < it.moment);
         Ok(found.into_iter().find(|it @ Found { placed, load, .. }| {
-            let is_lost = placed.is_listed() && !placed.state.holds_door();
+            let is_lost =
+                placed.is_listed() && !placed.state.holds_door() && *placed.site.id() == order.facility;
             is_lost && load.stop.is_none() && is_news(placed) && stop.may_have(load) && it.answers(order)
         }))
     }
