@@ -31,6 +31,7 @@ With release 0.3.0's readers, 5 of 33 seeds gave a door twice with no warning: 1
 | how it showed | the cause | the fix | the test |
 | --- | --- | --- | --- |
 | An owner revived a visit that its stop had replaced | The owner made it 288 claims. The honest holder's extension was the 289th, which counted as putting it in pieces | A stretch is whole with any number of claims up to its minutes. Nor is a holder blamed for pieces that follow an owner's cut | `a_holder_that_extends_a_visit_of_many_claims_waives_no_rule` |
+| A visitor voided an honest owner's move, by racing it with a claim that adjoined its own | The id stayed whole, and the move had not amended that claim | A holder's take that leaves a live claim unamended waives the rules too. One that amends them all conflicts with the move | `a_visitor_voids_no_move_by_overtaking_it_with_an_adjoining_claim` |
 | A move was answered `booked`, and was `queued` | The revision of a gift that did not count was an owner's move, which forgot an earlier cut | That revision changes nothing else. The generated histories now check answers too | `a_gift_that_does_not_count_hides_no_earlier_loss` |
 
 ## Cost

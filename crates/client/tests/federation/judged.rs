@@ -332,6 +332,25 @@ async fn a_holder_that_extends_a_visit_of_many_claims_waives_no_rule() {
     assert_eq!((&*now.door, now.minutes), ("B", 390));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_visitor_voids_no_move_by_overtaking_it_with_an_adjoining_claim() {
+    for start in [600, 1380] {
+        let (dock, ..) = Dock::with_an_appointment().await;
+        let id = &dock.book(1, ("A".into(), start, 60)).await.unwrap().id;
+        let (to, day) = (parse(json!({"start": on(5, 600)})), &on(5, 0)[..10]);
+        let moving = async |desk: freight::Freight| desk.dock("F").unwrap().move_visit(id, &to, None).await;
+        let overtake = async |_| dock.take(1, tag(id), area(0, start + 60, 30)).await;
+        dock.overtaking_broker(0, moving, overtake).await.unwrap();
+        let whereabouts = parse(json!({"day": day}));
+        let anywhere = dock.desks[0].dock("F").unwrap().visit(id, &Default::default()).await.unwrap();
+        let there = dock.desks[0].dock("F").unwrap().visit(id, &whereabouts).await.unwrap();
+        assert_eq!(
+            (there.start, there.state, anywhere.change),
+            (on(5, 600), State::Booked, ChangeKind::Moved)
+        );
+    }
+}
+
 /// Every reader's work grows with a claim's pieces.
 #[tokio::test(start_paused = true)]
 async fn releases_that_free_nothing_cut_no_claim_into_pieces() {

@@ -6,8 +6,8 @@
 //! - leaves the id one stretch of up to a day at one door, which stands and is not in the past;
 //! - neither revives a visit that is long over or replaced, nor adds a hold.
 //!
-//! Those rules protect a holder. One that has put its id in pieces, with no help from the owner, has waived them, or it could void a move by claims that the
-//! owner never saw.
+//! Those rules protect a holder. One that has put its id in pieces with no help from the owner, or has taken time beside a live
+//! claim that it did not amend, has waived them. Otherwise it could void a move by claims that the owner never saw.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -146,6 +146,10 @@ impl<'a> Course<'a> {
         let link = self.link_in(events);
         let gifts = self.gifts_in(events, link.map(|it| it.0));
         let is_placing = link.is_some() || !gifts.is_empty();
+        // An honest holder's take amends every live claim, and so conflicts with an owner's move that has not seen it.
+        let is_own = |it: &Dated| matches!(it.2, Event::Made) && self.rows.claims[it.1].origin.is_none();
+        self.findings.is_waived =
+            self.findings.is_waived || events.iter().any(is_own) && !self.amends_all(moment);
         let is_permitted = is_placing && self.may_place(moment, &gifts);
 
         let (mut has_changed, mut is_by_holder, mut ruled) = (false, false, Vec::new());
@@ -262,12 +266,16 @@ impl<'a> Course<'a> {
         gifts
     }
 
+    /// Whether the transaction of `moment` amends each claim that is live before it.
+    fn amends_all(&self, moment: Moment) -> bool {
+        let mut live = self.live.keys().take(CLAIMS_MAX).map(|nth| &self.rows.claims[*nth]);
+        live.all(|it| it.amendments.binary_search_by_key(&moment, Entry::moment).is_ok())
+    }
+
     /// Whether the claims that are live before the transaction of `moment` allow it these `gifts`.
     fn may_place(&self, moment: Moment, gifts: &[usize]) -> bool {
-        let claim = |nth: &usize| &*self.rows.claims[*nth];
-        let (live, mut gifts) = (self.live.keys().take(CLAIMS_MAX).map(claim), gifts.iter().map(claim));
-        let is_amended = |it: &Claim| it.amendments.binary_search_by_key(&moment, Entry::moment).is_ok();
-        let leaves_none_out = self.findings.is_waived || gifts.len() == 0 || live.clone().all(is_amended);
+        let leaves_none_out = self.findings.is_waived || gifts.is_empty() || self.amends_all(moment);
+        let mut gifts = gifts.iter().map(|nth| &*self.rows.claims[*nth]);
         let Scope::Whole(pages) = self.scope else { return leaves_none_out };
         // A holder's hold that lapses is in no list, so an owner that could add one could evict unseen.
         let hold = |it: &Claim| self.rows.holds.get(&it.target);
