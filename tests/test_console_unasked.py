@@ -79,6 +79,28 @@ def test_a_move_that_no_page_watched_is_told_until_it_is_hidden(federation, desk
     expect(notice).to_have_count(0)
 
 
+@pytest.mark.parametrize("then", ["watched", "unwatched", "edited"])
+def test_a_second_move_to_the_same_time_is_told(federation, desk, facility, then):
+    load = f"TWICE-{then}"
+    id = federation.book("b1", facility, at("08:00"), load, door="1")
+    owner_does(federation, facility, id, "move", start=at("13:00"))
+    page = desk("b1")
+    notice, address = notices(page, load), page.url
+    button(notice, "Hide").press("Space")
+    expect(notice).to_have_count(0)
+    if then != "watched":
+        page.goto("about:blank")
+    federation.ask("b1", f"POST /v1/appointments/{id}/move", {"start": at("08:00")})
+    owner_does(federation, facility, id, "move", start=at("13:00"))
+    if then == "edited":
+        federation.ask("b1", f"PATCH /v1/appointments/{id}", {"details": {"seal": "7"}})
+    if then != "watched":
+        page.goto(address)
+    expect(notice).to_contain_text("was moved by the facility to 13:00")
+    federation.ask("b1", f"POST /v1/appointments/{id}/move", {"start": at("08:00")})
+    expect(notice).to_have_count(0)
+
+
 def test_a_hold_that_lapsed_with_no_page_open_is_told(federation, desk, facility):
     id = federation.book("b2", facility, at("08:00"), "LAPSER", hold_seconds=1)
     while now_of(federation, id, "b2")["state"] != "lapsed":

@@ -26,12 +26,20 @@ const shown = new Map();
 let recent = new Map();
 let [listedAt, listedHeight, hasMissed, isDrawDue] = [-Infinity, 0, false, false];
 
-/** An edit of its load does not bring back the notice of a move that has been hidden. */
-const nameOf = (each) => `${each.id} ${upset(each) === "moved" ? [each.start, each.minutes, each.door] : each.sequence} ${each.stranded}`;
+/** The changes that do not bring back a move's hidden notice. */
+const KEEPS_PLACE = ["edited", "confirmed", "approved"];
+
+/** A notice is of one revision, since a visit may be moved to the same place twice. */
+const nameOf = ({ id, sequence, stranded }) => `${id} ${sequence} ${stranded}`;
 const hidden = () => JSON.parse(localStorage.getItem(`hidden ${session.broker}`)) ?? [];
 const keepHidden = (names) => localStorage.setItem(`hidden ${session.broker}`, JSON.stringify(names));
 
 function tell(appointment) {
+  // Any revision that this browser has missed may have been a move, so only the very next one stays hidden.
+  if (upset(appointment) === "moved" && KEEPS_PLACE.includes(appointment.change)) {
+    const before = nameOf({ ...appointment, sequence: appointment.sequence - 1 });
+    if (hidden().includes(before)) keepHidden([...hidden(), nameOf(appointment)]);
+  }
   if (upset(appointment)) known.set(appointment.id, appointment);
   else known.delete(appointment.id);
 }
@@ -67,9 +75,6 @@ function show(group) {
 
 function draw() {
   isDrawDue = false;
-  // A visit may be moved back to a place whose notice was hidden.
-  const current = hidden().filter((name) => !known.has(name.split(" ")[0]) || name === nameOf(known.get(name.split(" ")[0])));
-  if (current.length < hidden().length) keepHidden(current);
   const wanted = new Map(wantedNotices().map((group) => [group.map(nameOf).sort().join(), group]));
   for (const [name, ends] of shown) if (!wanted.has(name) && shown.delete(name)) ends.abort();
   for (const [name, group] of wanted) if (!shown.has(name)) shown.set(name, show(group.sort((one, other) => Date.parse(one.start) - Date.parse(other.start))));
