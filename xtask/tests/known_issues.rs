@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 const NO_TEST: &str = "No test";
 
 /// Each list's page and heading.
-const LISTS: [(&str, &str); 3] = [
+const LISTS: [(&str, &str); 5] = [
     ("docs/known-issues.md", "# Known issues"),
-    ("docs/other-known-issues.md", "# Security holes, and other broken promises"),
+    ("docs/known-security-holes.md", "# Security holes"),
+    ("docs/known-hangs.md", "# Crashes and hangs"),
+    ("docs/other-known-issues.md", "# Other broken promises"),
     ("docs/design/threats.md", "## Stated limits"),
 ];
 
@@ -75,10 +77,10 @@ fn every_known_issue_names_expected_failures_and_every_expected_failure_is_named
         ["checkers", "clients", "crates", "tests", "xtask"].map(|dir| sources(&root().join(dir))).concat();
     let texts = files.iter().map(|path| fs::read_to_string(path).unwrap());
     let marked = BTreeSet::from_iter(texts.flat_map(|source| expected_failures(&source)));
-    let [worst, others, limits] = LISTS.map(|(page, heading)| {
+    let [pages @ .., limits] = LISTS.map(|(page, heading)| {
         BTreeSet::from_iter(listed_tests(&fs::read_to_string(root().join(page)).unwrap(), heading))
     });
-    let issues = &worst | &others;
+    let issues = BTreeSet::from_iter(pages.into_iter().flatten());
     assert!(issues.is_disjoint(&limits), "both a known issue and a stated limit: {:#?}", &issues & &limits);
     let listed = &issues | &limits;
     assert!(
