@@ -22,8 +22,15 @@ The first design counted 64 blocks from a restart. Counting needs a fresh height
 
 Ending the earlier of two calls would refuse one of two that overlap, where release 0.3.0 answers both. So calls queue. A sheet can run for minutes, so it holds a stop only while it writes that stop, and gives it up to any later request.
 
+The first version let a sheet skip its turn where it had been overtaken. A separate test killed the later sheet before that had fenced anything, and the one between then said `already` of stops that the first went on to cancel. A sheet now takes every turn, and only writes less.
+
+## Changes by id
+
+The same test cancelled a stop's appointment by its id in a stall, and that overtook the next sync. Such a change does not know its stop, and to read the stop's row would cost every cancellation a proof of freshness. So it reads a key of its appointment's, and the key of all stops.
+To put every stop in doubt after an undecided change would be simpler, but callers that hang up could then bring on a fence of all stops in each block. The next request for any stop fences just the appointments that were left.
+
 ## What it costs
 
-Each stop's transaction names one more key. A request that follows an undecided one, and each of a program's first requests, takes one block more. An ordinary booking is not touched.
+Each stop's transaction names one more key, and each move, edit, confirmation or cancellation by id two. A request that follows an undecided one, and each of a program's first requests, takes one block more. An ordinary booking is not touched.
 
-**Left.** A transaction that release 0.3.0 sent just before its gateway was upgraded does not read the new key. It is fenced by a request for up to 16 stops, and not by a larger sheet within its 64 blocks.
+**Left.** A transaction that release 0.3.0 sent just before its gateway was upgraded does not read the new keys. Within its 64 blocks, a stop's is fenced only by a request for up to 16 stops, and a change by id is not.

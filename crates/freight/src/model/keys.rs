@@ -39,7 +39,12 @@ pub fn stop(broker: &str, name: Id) -> Key {
     key(format!("@{broker}{STOPS}{}/{}", &name[..2], &name[2..]))
 }
 
-/// A row that every stop's transaction reads.
+/// A row that each of its holder's changes reads, if that names the appointment by its `id`.
+pub fn fence_of(broker: &str, id: Id) -> Key {
+    key(format!("@{broker}{STOPS}fences/{id}"))
+}
+
+/// A row that those read too, and so does every stop's transaction.
 pub fn fence(broker: &str) -> Key {
     key(format!("@{broker}{STOPS}fence"))
 }

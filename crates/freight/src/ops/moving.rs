@@ -33,7 +33,7 @@ impl Freight {
             &("move", old_keys::record_key(self.broker_name(), id).as_str(), to),
         )?
         .after(parsing);
-        match self.submit(ask, &PLACED, &|attempt| attempt.move_to(id, wanted, to)).await? {
+        match self.submit_by_id((ask, id), &PLACED, &|attempt| attempt.move_to(id, wanted, to)).await? {
             Written::Now((placing, load), receipt) => placing.saved(receipt.as_deref(), 0, load),
             Written::Earlier(stored, marker) => {
                 let first = match serde_json::from_slice(&stored) {
@@ -70,7 +70,7 @@ impl Freight {
             (self.parse_id(id)?, replaces.map_or(Replaces::Any, Replaces::Version).qualify("cancel"));
         let old_record = old_keys::record_key(self.broker_name(), id);
         let ask = &Ask::new(request_key, &(&verb, id.to_string()), &(&verb, old_record.as_str()))?;
-        match self.submit(ask, &BY_CLAIMS, &|attempt| attempt.cancel(id, replaces)).await? {
+        match self.submit_by_id((ask, id), &BY_CLAIMS, &|attempt| attempt.cancel(id, replaces)).await? {
             Written::Now(ending, receipt) => Ok(Saved::now(ending, receipt.as_deref())),
             Written::Earlier(_, Position { height, .. }) => {
                 let story = |snapshot| async move { self.story(&snapshot, id).await };
@@ -90,7 +90,7 @@ impl Freight {
     pub async fn confirm(&self, id: &str, request_key: Option<&str>) -> Result<Saved<()>, Error> {
         let id = self.parse_id(id)?;
         let ask = &Ask::of(request_key, &("confirm", id.to_string()))?;
-        let written = self.submit(ask, &BY_CLAIMS, &|attempt| attempt.confirm(id)).await?;
+        let written = self.submit_by_id((ask, id), &BY_CLAIMS, &|attempt| attempt.confirm(id)).await?;
         let story = |snapshot| async move { self.story(&snapshot, id).await };
         self.done((ask, written), story, |placed| placed.state == State::Booked).await
     }
@@ -113,7 +113,8 @@ impl Freight {
         let ask = &Ask::of(request_key, &("edit load", id.to_string(), changes))?.sealing();
 
         let story = |snapshot| async move { self.story(&snapshot, id).await };
-        let written = self.submit(ask, &BY_CLAIMS, &|attempt| attempt.edit_load(id, changes)).await?;
+        let written =
+            self.submit_by_id((ask, id), &BY_CLAIMS, &|attempt| attempt.edit_load(id, changes)).await?;
         // An edit that changed nothing has left no revision.
         self.done((ask, written), story, |_| true).await
     }

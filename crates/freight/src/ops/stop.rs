@@ -122,7 +122,7 @@ impl Freight {
         let ask = &stop.ask(request_key)?;
         let turns =
             &self.turns_at(arrival, vec![&stop.name]).await.map_err(|it| it.under_key(request_key))?;
-        if !turns.has(&stop.name) {
+        if !turns.may_write(&stop.name) {
             return Err(Error::Overtaken);
         }
         let body = |tx: Tx| async move {
@@ -130,10 +130,10 @@ impl Freight {
             let decided = loader.decide_stop((ask, stop), true, &|it| it.sync(stop, &[])).await?;
             loader.record_stop(ask, &decided).await?;
             let stored = loader.stored(&decided);
-            turns.set_undecided(decided.0.writes());
+            turns.undecided.set(decided.0.writes());
             Ok(Decision::storing(decided, &stored))
         };
-        match turns.ended(self.write(ask, &BY_CLAIMS, body).await)? {
+        match turns.undecided.until(self.write(ask, &BY_CLAIMS, body).await)? {
             Written::Now(decided, receipt) => Ok(self.synced(stop, &decided, (receipt.as_deref(), 0))),
             Written::Earlier(stored, marker) => {
                 let stored = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;

@@ -95,7 +95,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Writes the row of each of `stops` as it is. An empty value stands for no row.
+    /// Writes the row of each of `stops` as it is, and fences its appointment. An empty value stands for no row.
     pub fn fence_stops(&self, stops: &[StopName]) -> Result<(), Stop> {
         self.require_fresh()?;
         let keys = stops.iter().map(|name| self.stop_key(name)).collect::<Result<Vec<_>, _>>()?;
@@ -103,6 +103,19 @@ impl Attempt<'_> {
             self.depend_on_key(key.clone());
             self.put(key.clone(), row.and_then(|it| it.value.clone()).unwrap_or_default());
         }
+        let rows = stops.iter().map(|name| self.stop_row(name)).collect::<Result<Vec<_>, _>>()?;
+        self.fence_appointments(rows.into_iter().filter_map(|row| row?.appointment).map(Id::of_tag))
+    }
+
+    /// Lets a later request for a stop abort a change that names its appointment by `id`.
+    pub fn heed_fences(&self, id: Id) {
+        self.depend_on_key(keys::fence(self.name));
+        self.depend_on_key(keys::fence_of(self.name, id));
+    }
+
+    pub fn fence_appointments(&self, ids: impl Iterator<Item = Id>) -> Result<(), Stop> {
+        self.require_fresh()?;
+        ids.for_each(|id| self.put(keys::fence_of(self.name, id), Value::default()));
         Ok(())
     }
 

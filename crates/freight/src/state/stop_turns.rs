@@ -3,6 +3,9 @@
 //! Requests take turns at a stop in the order in which they come. A sheet lets go of its turns between its writes, and writes no
 //! stop that a later request has asked for. A turn that ends before its transaction is decided leaves the stop *in doubt*, and so
 //! does the start of a program, which cannot know what its last run sent. The next turn must then [fence](crate::ops::fence) it.
+//!
+//! A change that names an appointment by its id does not know its stop, and takes no turn. It is only noted, for later requests for
+//! stops to wait for or to fence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,15 +14,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
+use crate::Error;
+use crate::model::name::Id;
 use crate::model::stop::StopName;
 
 /// Up to so many stops are fenced one by one. A fence of all stops makes every stop's transaction in flight try again.
 const FENCED_SINGLY_MAX: usize = 16;
-/// If more stops than this are in doubt, all are taken to be, and none is remembered.
+/// If more stops than this are in doubt, all are taken to be, and none is remembered. Far fewer changes by id need a fence of all.
 const REMEMBERED_MAX: usize = 16_384;
 
 /// Orders a handle's events. It starts at 1.
 type Tick = u64;
+
+type Running = Arc<tokio::sync::Mutex<()>>;
 
 #[derive(Default)]
 pub struct StopTurns {
@@ -40,6 +47,10 @@ struct Memory {
     /// How many stops have been fenced singly since `others_left`.
     fenced_singly: usize,
     prune_at: usize,
+    /// The changes by id that are running, each with a lock that it holds.
+    by_id: BTreeMap<Tick, (Id, Running)>,
+    /// Those that have left a transaction undecided.
+    left_by_id: BTreeMap<Tick, Id>,
 }
 
 struct Queue {
@@ -59,7 +70,35 @@ pub struct Arrival {
 pub struct Turns {
     all: Arc<StopTurns>,
     held: BTreeMap<StopName, OwnedMutexGuard<Tick>>,
-    is_undecided: AtomicBool,
+    /// Those of them that a sheet may not write.
+    overtaken: BTreeSet<StopName>,
+    pub undecided: Undecided,
+}
+
+/// A running change of an appointment that is named by its id.
+pub struct ById {
+    all: Arc<StopTurns>,
+    tick: Tick,
+    pub undecided: Undecided,
+    _running: OwnedMutexGuard<()>,
+}
+
+/// Whether a request may have sent a transaction, and has not learned its fate.
+#[derive(Default)]
+pub struct Undecided(AtomicBool);
+
+impl Undecided {
+    pub fn set(&self, is_undecided: bool) {
+        self.0.store(is_undecided, Ordering::Relaxed);
+    }
+
+    /// Passes on how the request's write has `ended`.
+    pub fn until<T>(&self, ended: Result<T, Error>) -> Result<T, Error> {
+        if !ended.as_ref().is_err_and(|why| why.kind().ending() == client::Ending::Unknown) {
+            self.set(false);
+        }
+        ended
+    }
 }
 
 /// What must commit before a request may believe what it reads of its stops.
@@ -70,8 +109,18 @@ pub enum Fence {
 
 impl Default for Memory {
     fn default() -> Self {
-        let (arrivals, stops, all_fenced, fenced_singly, prune_at) = Default::default();
-        Self { now: 1, others_left: 1, arrivals, stops, all_fenced, fenced_singly, prune_at }
+        let (arrivals, stops, all_fenced, fenced_singly, prune_at, by_id, left_by_id) = Default::default();
+        Self {
+            now: 1,
+            others_left: 1,
+            arrivals,
+            stops,
+            all_fenced,
+            fenced_singly,
+            prune_at,
+            by_id,
+            left_by_id,
+        }
     }
 }
 
@@ -104,6 +153,13 @@ impl StopTurns {
         Arrival { all: self.clone(), tick, is_sheet }
     }
 
+    pub fn change_by_id(self: &Arc<Self>, id: Id) -> ById {
+        let (memory, running) = (&mut *self.memory.lock(), Running::default());
+        let (tick, _running) = (memory.tick(), running.clone().try_lock_owned().expect("it is new"));
+        memory.by_id.insert(tick, (id, running));
+        ById { all: self.clone(), tick, undecided: Undecided::default(), _running }
+    }
+
     /// Runs `fence`, which makes every stop's transaction that has been sent so far conflict.
     pub async fn fence_all<E>(&self, fence: impl Future<Output = Result<(), E>>) -> Result<(), E> {
         let began = self.memory.lock().tick();
@@ -112,7 +168,21 @@ impl StopTurns {
 }
 
 impl Arrival {
-    /// Waits for its turn at each of `stops`. A sheet gets none where a later request has come.
+    /// The earlier changes by id that are still running.
+    pub fn running_by_id(&self) -> Vec<(Id, Running)> {
+        self.all.memory.lock().by_id.range(..self.tick).map(|(_, it)| it.clone()).collect()
+    }
+
+    /// Those that have left a transaction undecided.
+    pub fn left_by_id(&self) -> BTreeMap<Tick, Id> {
+        self.all.memory.lock().left_by_id.range(..self.tick).map(|(tick, id)| (*tick, *id)).collect()
+    }
+
+    pub fn note_fenced_by_id(&self, fenced: &BTreeMap<Tick, Id>) {
+        self.all.memory.lock().left_by_id.retain(|tick, _| !fenced.contains_key(tick));
+    }
+
+    /// Waits for its turn at each of `stops`. A sheet that has been overtaken needs that too, to say that a stop is in step.
     pub async fn turns_at(&self, stops: BTreeSet<&StopName>) -> Turns {
         let mut queues = Vec::new();
         {
@@ -124,9 +194,7 @@ impl Arrival {
                 let new = || Queue { newest: 0, left: Arc::new(memory.others_left.into()) };
                 let queue = memory.stops.entry(stop.clone()).or_insert_with(new);
                 queue.newest = queue.newest.max(self.tick);
-                if !self.is_sheet || queue.newest == self.tick {
-                    queues.push((stop, queue.left.clone()));
-                }
+                queues.push((stop, queue.left.clone()));
             }
         }
         // Every request takes its turns in the order of their names, so no two wait for each other.
@@ -135,8 +203,13 @@ impl Arrival {
             held.insert(stop.clone(), queue.lock_owned().await);
         }
         let memory = self.all.memory.lock();
-        held.retain(|stop, _| !self.is_sheet || memory.stops[stop].newest == self.tick);
-        Turns { all: self.all.clone(), held, is_undecided: false.into() }
+        let overtaken = held.keys().filter(|stop| self.is_sheet && memory.stops[*stop].newest > self.tick);
+        Turns {
+            all: self.all.clone(),
+            overtaken: overtaken.cloned().collect(),
+            held,
+            undecided: Undecided::default(),
+        }
     }
 }
 
@@ -147,8 +220,8 @@ impl Drop for Arrival {
 }
 
 impl Turns {
-    pub fn has(&self, stop: &StopName) -> bool {
-        self.held.contains_key(stop)
+    pub fn may_write(&self, stop: &StopName) -> bool {
+        !self.overtaken.contains(stop)
     }
 
     pub fn fence(&self) -> Option<Fence> {
@@ -168,16 +241,22 @@ impl Turns {
         let fenced = self.held.values_mut().map(|left| std::mem::take(&mut **left)).filter(|left| *left > 0);
         self.all.memory.lock().fenced_singly += fenced.count();
     }
+}
 
-    /// Notes whether a transaction that may have been sent in these turns is still undecided.
-    pub fn set_undecided(&self, is_undecided: bool) {
-        self.is_undecided.store(is_undecided, Ordering::Relaxed);
+impl Drop for ById {
+    fn drop(&mut self) {
+        let Memory { by_id, left_by_id, .. } = &mut *self.all.memory.lock();
+        let left = by_id.remove(&self.tick).filter(|_| *self.undecided.0.get_mut());
+        left_by_id.extend(left.map(|(id, _)| (self.tick, id)));
+        if left_by_id.len() > REMEMBERED_MAX {
+            left_by_id.pop_first();
+        }
     }
 }
 
 impl Drop for Turns {
     fn drop(&mut self) {
-        if *self.is_undecided.get_mut() {
+        if *self.undecided.0.get_mut() {
             let now = self.all.memory.lock().tick();
             self.held.values_mut().for_each(|left| **left = now);
         }
@@ -205,7 +284,7 @@ mod tests {
     }
 
     #[test]
-    fn a_later_request_waits_for_a_sheets_write_and_the_sheet_then_gets_no_turn_there() {
+    fn a_later_request_waits_for_a_sheets_write_and_the_sheet_then_writes_no_more_there() {
         let (all, stops) = (fenced(), stops(2));
         let (sheet, later) = (all.arrive(true), all.arrive(false));
         let writing = take(&sheet, &stops);
@@ -217,14 +296,14 @@ mod tests {
         // Enough other stops come and go for the idle ones to be forgotten.
         self::stops(5000)[2..].chunks(1).for_each(|stop| drop(take(&all.arrive(false), stop)));
         let turns = take(&sheet, &stops);
-        assert!(!turns.has(&stops[0]) && turns.has(&stops[1]));
+        assert!(!turns.may_write(&stops[0]) && turns.may_write(&stops[1]));
     }
 
     #[test]
     fn a_stop_is_in_doubt_from_an_undecided_transaction_until_it_is_fenced() {
         for count in [1, REMEMBERED_MAX + 1] {
             let (all, stops) = (fenced(), stops(4 * REMEMBERED_MAX));
-            take(&all.arrive(true), &stops[..count]).set_undecided(true);
+            take(&all.arrive(true), &stops[..count]).undecided.set(true);
             stops[count..].chunks(1000).for_each(|others| drop(take(&all.arrive(true), others)));
             assert!(all.memory.lock().stops.len() < REMEMBERED_MAX);
             let mut turns = take(&all.arrive(false), &stops[..1]);
@@ -232,6 +311,16 @@ mod tests {
             turns.note_fenced();
             assert!(turns.fence().is_none());
         }
+    }
+
+    #[test]
+    fn a_sheet_that_is_overtaken_still_fences_what_an_earlier_one_has_left() {
+        let (all, stops) = (fenced(), stops(1));
+        take(&all.arrive(true), &stops).undecided.set(true);
+        let sheet = all.arrive(true);
+        drop(take(&all.arrive(true), &stops));
+        let turns = take(&sheet, &stops);
+        assert!(!turns.may_write(&stops[0]) && turns.fence().is_some());
     }
 
     #[test]

@@ -234,7 +234,7 @@ impl Freight {
             async move {
                 let (mut loader, mut decided, mut planned, mut claims) =
                     (self.loader(&tx), Vec::new(), Vec::new(), Vec::new());
-                for row @ (_, stop, _) in rows.iter().filter(|(_, stop, _)| turns.has(&stop.name)) {
+                for row @ (_, stop, _) in rows.iter().filter(|(_, stop, _)| turns.may_write(&stop.name)) {
                     let ask = &stop.ask(None)?;
                     let rule: Decide<_> = &|it| match it.intend(stop)?.only_books() {
                         true => it.sync(stop, &planned),
@@ -254,13 +254,13 @@ impl Freight {
                     return Err(unfit());
                 }
                 tx.claim(joined(&claims)?);
-                turns.set_undecided(true);
+                turns.undecided.set(true);
                 Ok(Decision::of(decided))
             }
             .boxed()
         };
         let Written::Now(decided, receipt) =
-            turns.ended(self.write(&rows[0].1.ask(None)?, &BY_CLAIMS, body).await)?
+            turns.undecided.until(self.write(&rows[0].1.ask(None)?, &BY_CLAIMS, body).await)?
         else {
             unreachable!("a request with no key has no marker")
         };

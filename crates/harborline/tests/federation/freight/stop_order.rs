@@ -143,6 +143,35 @@ async fn an_undecided_call_changes_no_stop_that_a_later_call_has_found_in_step()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_undecided_cancellation_by_id_changes_no_stop_that_a_later_request_has_found_in_step() {
+    let office = Office::new();
+    let mut freight = office.start_program().await;
+    results(&freight, &sheet(20, 8, "New")).await;
+    let (booked, id) = (office.starts(), freight.stop(("L0", "1")).await.unwrap().id);
+    for (rows, restarts) in [(1, false), (20, false), (1, true), (20, true)] {
+        let late = office.abandon(1, freight.cancel(&id, None, None)).await;
+        if restarts {
+            freight = office.start_program().await;
+        }
+        assert_eq!(results(&freight, &sheet(rows, 8, "New")).await, vec![RowResult::Already; rows]);
+        office.deliver(late).await;
+        assert_eq!(office.starts(), booked, "{rows} rows, restarts: {restarts}");
+    }
+
+    // One that is still running holds up its own stop, and no other.
+    let (wish, mut running) = (at(8), freight.cancel(&id, None, None));
+    let late = office.abandon(1, &mut running).await;
+    let mut own = freight.put_stop(("L0", "1"), &wish, None);
+    tokio::select! {
+        biased;
+        _ = &mut own => panic!("it has not waited"),
+        other = freight.put_stop(("L1", "1"), &wish, None) => assert_eq!(other.unwrap().value.change, StopChange::None),
+    }
+    let (_, cancelled, own) = tokio::join!(office.deliver(late), running, own);
+    assert!(cancelled.is_ok() && own.unwrap().value.change == StopChange::Booked);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_undecided_sheet_changes_no_stop_that_a_later_sheet_has_found_in_step() {
     let office = Office::new();
     let mut freight = office.start_program().await;
