@@ -45,6 +45,6 @@ After a theft, each laptop that joined later cannot book until `grant` names it.
 - Other brokers with two-thirds of the stake can sign a recovery without the firm that was robbed. Its next `grant` then withholds the key from the stolen peer, and says to revoke it again.
 - A peer that joined before the revoked one is not flagged, so the theft of a code alone still needs a look through `peers`.
 
-**Tests.** `stolen_keys`, on real peers. `a_former_writer_that_returns_as_a_kiosk_gets_no_new_sealing_key_until_it_is_named` now gives `--reinstate`, and one test that foretells peers' numbers counts the further number that `enrol` uses.
+**Tests.** `stolen_keys`, on real peers. `a_former_writer_that_returns_as_a_kiosk_gets_no_new_sealing_key_until_it_is_named` and three tests in `staleness` that enrol a revoked key on purpose now give `--reinstate`. One test that foretells peers' numbers counts the further number that `enrol` uses.
 
 `a_running_laptop_takes_the_sealing_key_from_a_sibling_that_answers_late` failed once on a busy machine. By reading, a sibling went on answering for up to a second after its file `inviting` was gone. It now looks before each answer.

@@ -313,7 +313,7 @@ fn a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_
         (0..3).map(|_| others[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap()).max();
     eventually("it is past the paused peer", || (Some(behind.height()) >= later).then_some(()));
     behind.kill();
-    federation.out(&format!("enrol {card} --voter --broker b0"));
+    federation.out(&format!("enrol {card} --voter --reinstate --broker b0"));
     others.iter().for_each(Peer::kill);
     let _behind = behind.restart();
     eventually("it is up", || behind.is_up().then_some(()));
@@ -331,7 +331,8 @@ fn paused_and_enrolled_by_another_broker(federation: &Federation) -> Running {
     let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
     let contact = contacts.lines().next().unwrap();
     let enrol = |broker: &str| {
-        let apply = format!("apply {broker} --genesis genesis --contact {contact} --dir bob --name bob");
+        let apply =
+            format!("apply {broker} --genesis genesis --contact {contact} --dir bob --name bob --reinstate");
         federation.out(&format!("enrol {} --voter --broker {broker}", federation.out(&apply)));
     };
     enrol("b0");
