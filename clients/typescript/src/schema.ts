@@ -1157,6 +1157,8 @@ export interface components {
                 [key: string]: unknown;
             } | null;
             door: string;
+            /** @description Why it may be stranded, though `stranded` is null: the plan that it was booked under cannot be read. */
+            doubt?: string | null;
             /** @description The `start` when the truck arrived, if the owner has moved that since. Lateness and detention count from it. */
             due_at?: string | null;
             facility: string;
@@ -1484,11 +1486,11 @@ export interface components {
             appointment?: components["schemas"]["Appointment"] | null;
             /** @description With `sync`, what was done, or would be. A row that is refused has none. */
             change?: components["schemas"]["StopChange"];
-            /** @description With `sync`, how that changes the appointment that the stop had. Without, the private fields of an `already` row that its appointment lacks. */
+            /** @description With `sync`, how that changes the appointment that the stop had. */
             differences?: components["schemas"]["Difference"][];
             /** @description The load that the row names, whatever its result. */
             load: string;
-            /** @description Why it was not booked. Empty if it was, unless there is something to report. */
+            /** @description Why it was not booked. Empty if it was, unless a sync has something to report. */
             message: string;
             /** @description The id of another appointment of its load, if it is refused because of that. */
             other?: string;

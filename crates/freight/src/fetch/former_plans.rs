@@ -83,7 +83,7 @@ impl Freight {
             return Height(0);
         }
         let (made, now) = (self.lineage().height_of(placed.moment).unwrap_or_default(), self.now());
-        let (mut since, is_stranded) = (placed.site.saved_at(), placed.stranding(now).is_some());
+        let (mut since, is_stranded) = (placed.site.saved_at(), placed.is_stranded(now));
         // A plan that allows what is left of an appointment may have stranded the whole.
         let agrees = |plan: Option<Published>| {
             let times = [now, now.min(placed.span.start.minus(1))];
@@ -126,7 +126,7 @@ impl Freight {
                 Some([]) => continue,
                 _ => None,
             };
-            clocks.lacks_proof |= plan.is_none();
+            clocks.unproven.extend(plan.is_none().then_some(time));
             plan.flatten().into_iter().for_each(|plan| clocks.prove(&plan.schedule, time));
         }
         let published = Some(Published::clone(published).with_clocks(clocks));

@@ -35,7 +35,8 @@ pub struct Found {
 
 fn owners_moves(story: &Story) -> Vec<[(Name, Span); 2]> {
     let mut moves = Vec::new();
-    for [from, to] in story.revisions().array_windows() {
+    let all = story.revisions();
+    for (from, to) in all.iter().zip(&all[1..]) {
         let there = Wanted::waiving(Waiver::Owner, &to.door, to.span, Some(to.door.clone()));
         moves.retain(|it| !there.undoes(it));
         if to.change == ChangeKind::Moved && to.remarks.is_moved_by_owner {
@@ -122,7 +123,7 @@ impl Attempt<'_> {
                     placed: placed.clone(),
                     load,
                     earlier: story.places_since_holder(),
-                    owners_moves: if story.links > 0 { owners_moves(story) } else { Vec::new() },
+                    owners_moves: if story.judged().links() > 0 { owners_moves(story) } else { Vec::new() },
                     booked: story.moments().next().unwrap_or_default(),
                 }),
                 None if placed.claims.is_empty() => {}
@@ -174,7 +175,8 @@ impl Attempt<'_> {
     /// the load has a door at that facility that may be the stop's, and is not surely so.
     pub fn adoptable(&self, stop: &StopOrder, order: &Order, had: Option<Id>) -> Result<Option<Found>, Stop> {
         let mut all = self.doors_beside(order, had)?;
-        all.retain(|it| !stop.name.is_other_than(&it.load));
+        let is_spoken_for = |id| stop.sheet.as_ref().is_some_and(|it| it.spoken_for.contains(&id));
+        all.retain(|it| !stop.name.is_other_than(&it.load) && !is_spoken_for(it.placed.id));
         if let Some(id) = stop.adopt {
             let named = all.into_iter().find(|it| it.placed.id == id && stop.may_have(&it.load));
             let why = || {
@@ -238,7 +240,8 @@ impl Attempt<'_> {
         let is_news =
             |it: &Placed| last.is_none_or(|last| last.placed.id != it.id && last.booked < it.moment);
         Ok(found.into_iter().find(|it @ Found { placed, load, .. }| {
-            let is_lost = placed.is_listed() && !placed.state.holds_door();
+            let is_lost =
+                placed.is_listed() && !placed.state.holds_door() && *placed.site.id() == order.facility;
             is_lost && load.stop.is_none() && is_news(placed) && stop.may_have(load) && it.answers(order)
         }))
     }

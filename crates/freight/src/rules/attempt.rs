@@ -70,6 +70,7 @@ pub struct Facts {
     pub carriers: BTreeMap<LoadAt, (Page, BTreeSet<Id>)>,
     pub other_doors: BTreeMap<LoadAt, Arc<OtherDoors>>,
     pub former_names: BTreeMap<StopName, Vec<Id>>,
+    pub bars: BTreeMap<BrokerId, bool>,
     pub deeds: Option<List<claims::Name, PUBLICATIONS_MAX>>,
     pub sealed: Option<Value>,
     pub random_ids: Vec<Id>,
@@ -106,6 +107,8 @@ pub enum Need {
     OtherDoors(LoadAt, Taker),
     /// The names that a stop's row has under the broker's earlier sealing keys.
     FormerNames(StopName),
+    /// Whether this owner has barred the broker.
+    Bar(BrokerId),
     /// The deeds with which the facility is made, or else the trailer of this run.
     Deeds(Name, Option<Which>),
     /// A load that is sealed for this key, to the broker and to the owner of a facility.
@@ -259,6 +262,10 @@ impl Attempt<'_> {
         or_need(self.facts.names.get(&broker).cloned(), || Need::Names(vec![broker]))
     }
 
+    pub fn is_barred_by(&self, owner: BrokerId) -> Result<bool, Stop> {
+        or_need(self.facts.bars.get(&owner).copied(), || Need::Bar(owner))
+    }
+
     pub fn parties(&self, title: &Title) -> Result<[String; 2], Stop> {
         Ok([self.name_of(title.parties()[0])?, self.name_of(title.parties()[1])?])
     }
@@ -303,6 +310,13 @@ impl Attempt<'_> {
         let unread = Vec::from_iter(ids.iter().copied().filter(|id| !self.facts.stories.contains_key(id)));
         or_need(unread.is_empty().then_some(()), || Need::Stories(unread))?;
         Ok(ids.iter().flat_map(|id| &self.facts.stories[id]).collect())
+    }
+
+    /// Those of them that are at the facility of `survey`. An owner can give a claim that has the id of an appointment elsewhere.
+    pub fn stories_at(&self, survey: &Survey, ids: &BTreeSet<Id>) -> Result<Vec<&Story>, Stop> {
+        let mut stories = self.stories(ids)?;
+        stories.retain(|story| story.is_at(survey.site.resource()));
+        Ok(stories)
     }
 
     pub fn story(&self, id: Id) -> Result<&Story, Stop> {

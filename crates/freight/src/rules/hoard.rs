@@ -14,8 +14,9 @@ use proofs::claims::{
 use proofs::codec::encoded_len;
 
 use crate::model::time::{DAY_MINUTES, Minute, Span};
-use crate::replay::stretch::{are_scattered, mark_of};
+use crate::replay::stretch::are_scattered;
 use crate::replay::survey::Survey;
+use crate::replay::timeline::made;
 use crate::rules::room::{list, party_of};
 use crate::{Error, State};
 
@@ -33,6 +34,8 @@ pub struct Hoard {
     /// How many there are, with any that cannot be evicted.
     pub appointments: usize,
     pages: BTreeMap<Page, Doomed>,
+    /// When each of them is over.
+    ends: BTreeMap<Tag, Minute>,
 }
 
 /// What is to be evicted in one page.
@@ -54,6 +57,8 @@ pub struct EvictionStep {
     changes: BTreeMap<Page, (Option<Target>, Vec<Change>)>,
     /// The first page that may have more to evict.
     pub next: Option<Page>,
+    /// When the first appointment that it releases is over. A sweep spares those by itself.
+    deadline: Option<Minute>,
 }
 
 /// `page` and its neighbours, where the mark of an appointment across midnight may be.
@@ -72,16 +77,26 @@ impl Hoard {
         // A modified client can put any claims under a marked id. A mark spares only what the owner was shown,
         // or what an honest change has made of that.
         let mut spared = BTreeSet::new();
-        for claims in appointments.values() {
-            let Some((mark, at)) = mark_of(claims, resource.owner) else { continue };
-            // The holder may extend a visit that has arrived. A gift's mark has the gift's own position.
-            let minutes = claims.iter().flat_map(|it| &it.live).map(|it| Span::of_claim(it.span).minutes());
-            let is_extended =
-                mark == State::Arrived && !are_scattered(claims) && minutes.sum::<u32>() <= DAY_MINUTES;
-            let earlier = claims.iter().filter(|claim| is_extended || claim.target <= Target::Claim(at));
+        let all = survey.views.iter().flat_map(|view| view.claims());
+        let amended = appointments.values().flatten().filter(|it| !it.amendments.is_empty());
+        let amended = BTreeSet::from_iter(amended.map(|it| it.tag));
+        for ((_, tag), judged) in
+            survey.judge_each(all.filter(|it| it.holder == holder && amended.contains(&it.tag)))
+        {
+            let claims =
+                appointments[&tag].iter().filter(|it| it.origin.is_none() || judged.counts(it.target));
+            let Some((mark, at)) = judged.mark_of(claims.clone(), resource.owner) else { continue };
+            // The holder may extend a visit that has arrived.
+            let minutes = claims.clone().flat_map(|it| &it.live).map(|it| Span::of_claim(it.span).minutes());
+            let is_extended = mark == State::Arrived
+                && claims.clone().any(|it| made(it) <= at)
+                && !are_scattered(claims.clone())
+                && minutes.sum::<u32>() <= DAY_MINUTES;
+            let earlier = claims.filter(|claim| is_extended || made(claim) <= at);
             let is_whole = !are_scattered(earlier.clone());
-            let is_marked =
-                |claim: &Claim| mark_of(&[claim], resource.owner).is_some() && claim.area.lanes.len() == 1;
+            let is_marked = |claim: &Claim| {
+                judged.mark_of([claim].into_iter(), resource.owner).is_some() && claim.area.lanes.len() == 1
+            };
             spared.extend(earlier.filter(|claim| is_whole || is_marked(claim)).map(|claim| claim.target));
         }
         let is_doomed =
@@ -109,7 +124,11 @@ impl Hoard {
             let is_littered = bytes > LITTER_BYTES_MIN;
             pages.insert(view.page(), Doomed { claims, is_swept, is_littered, room, rows });
         }
-        Self { resource, holder, appointments: tags.len(), pages }
+        let end = |tag: &Tag| {
+            appointments[tag].iter().flat_map(|it| &it.live).map(|it| Span::of_claim(it.span).end).max()
+        };
+        let ends = tags.iter().filter_map(|tag| Some((*tag, end(tag)?))).collect();
+        Self { resource, holder, appointments: tags.len(), pages, ends }
     }
 
     /// The first page that a transaction which begins at `from` has no time to read.
@@ -147,6 +166,7 @@ impl Hoard {
                 let fit = fit.min(AMENDMENTS_MAX.saturating_sub(rows + 1));
                 has_more |= claims.len() > fit;
                 claims.truncate(fit);
+                batch.deadline = claims.iter().map(|(_, tag)| self.ends[tag]).chain(batch.deadline).min();
                 claims.iter().map(|(target, _)| Change::Of(*target, Edit::Release(None))).collect()
             };
             if !changes.is_empty() {
@@ -169,7 +189,7 @@ impl Hoard {
         ruling: &Edit,
         against: Against,
     ) -> Result<Option<Claims>, Error> {
-        let (resource, holder) = (&self.resource, self.holder);
+        let (resource, holder, deadline) = (&self.resource, self.holder, batch.deadline.map(Minute::time));
         let guarded = BTreeSet::from_iter(batch.changes.keys().copied().flat_map(around));
         let guards =
             list(guarded.into_iter().map(|page| Guard { resource: resource.clone(), page, against }))?;
@@ -183,6 +203,6 @@ impl Hoard {
             };
             changes.into_iter().chain(ruled.map(|ruled| Change::Of(ruled, ruling.clone()))).map(amend)
         }))?;
-        Ok((!amendments.is_empty()).then(|| Claims { amendments, guards, ..Claims::default() }))
+        Ok((!amendments.is_empty()).then(|| Claims { amendments, guards, deadline, ..Claims::default() }))
     }
 }

@@ -19,7 +19,7 @@ use crate::model::same::strictest_reading;
 use crate::model::site::Site;
 use crate::model::version::{DIGEST_MIN, Replaces};
 use crate::model::{keys, time};
-use crate::replay::moves::LATE_MINUTES_MAX;
+use crate::replay::judge::LATE_MINUTES_MAX;
 use crate::replay::story::{self, LEAP, Placed, Remarks, Story};
 use crate::replay::stretch::{outside, page_of};
 use crate::rules::attempt::{Attempt, Need, Stop, or_need};
@@ -240,6 +240,7 @@ impl Attempt<'_> {
 
         // The load is read now, so that nothing can fail once the move is saved.
         let (_, load) = self.opened(&[(story, story.last())])?[0];
+        self.check_still_its_stops(&old, load.as_ref())?;
         let placing = self.relocate(story, (wanted, to.give_up_approval), Revising::default())?;
         Ok(Decision::storing((placing, load.clone()), &revision))
     }

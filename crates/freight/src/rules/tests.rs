@@ -37,6 +37,7 @@ use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
 use crate::replay::filing::{self, Filed, Whose};
 use crate::replay::generation::Generation;
+use crate::replay::judge::{Judged, Scope};
 use crate::replay::story::{Opened, Story};
 use crate::replay::survey::Survey;
 use crate::{
@@ -159,11 +160,26 @@ impl World {
         };
         let mut all = Vec::from_iter(self.booked.iter().map(file));
         for survey in &surveys {
-            let filed = all.extract_if(.., |(_, it)| it.facility == *survey.site.id()).collect();
-            let mut claims = filing::claims_of(survey, &filed, &BTreeMap::new());
+            let mut filed =
+                BTreeMap::from_iter(all.extract_if(.., |(_, it)| it.facility == *survey.site.id()));
+            let (retold, pages) = (BTreeMap::new(), survey.views.iter().map(|it| (it.page(), it)).collect());
+            // Each round of a reader's follows one more link.
+            let mut has_more = true;
+            while std::mem::take(&mut has_more) {
+                for (whose, rows) in filing::rows_of(survey, &filed, &retold) {
+                    let its = &mut filed.get_mut(&whose).unwrap().pages;
+                    rows.leads(&pages, BrokerId(OWNER))
+                        .pages
+                        .into_iter()
+                        .for_each(|it| has_more |= its.insert(it));
+                }
+            }
+            let judge =
+                |(whose, rows): (Whose, _)| (whose, survey.judge(whose.0, rows, Scope::Whole(&pages)));
+            let mut claims =
+                BTreeMap::from_iter(filing::rows_of(survey, &filed, &retold).into_iter().map(judge));
             // A page has only the start of a long note, and its holder's copy has all of it.
-            let notes = claims.values_mut().flat_map(|it| &mut it.claims).flat_map(|it| &mut it.amendments);
-            for note in notes.filter(|it| it.may_be_cut()) {
+            for note in claims.values_mut().flat_map(Judged::notes_mut) {
                 *note =
                     Entry::parse_copy(&self.row(&note.copy_key(survey.site.resource())).unwrap()).unwrap().1;
             }
@@ -231,6 +247,10 @@ impl World {
                 Need::FormerNames(stop) => {
                     let names = keys.iter().rev().skip(1).map(|key| stop.hidden_by(key)).collect();
                     facts.former_names.insert(stop, names);
+                }
+                Need::Bar(owner) => {
+                    let account = self.log.tip.registry.account(owner).unwrap();
+                    facts.bars.insert(owner, account.bars(BrokerId(broker)));
                 }
                 Need::RandomId => facts.random_ids.push(Id::random()),
                 Need::NoOtherMaker(..) => facts.has_no_other_maker = true,

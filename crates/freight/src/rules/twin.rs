@@ -16,9 +16,11 @@ use std::sync::Arc;
 
 use proofs::Hash;
 use proofs::claims::{Area, Claim, Limits, Page, PageRows, Party, Position, Resource, Tag, Target};
+use serde_json::Value;
 
 use crate::model::load::Load;
 use crate::model::name::Id;
+use crate::model::same::{folded_column, in_one_spelling};
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::zone;
@@ -44,6 +46,7 @@ const ALREADY_HAS: &str = "this load already has appointment ";
 pub struct Trace {
     pub id: Id,
     pub claim: Target,
+    is_gift: bool,
     pub span: Span,
 }
 
@@ -146,6 +149,21 @@ impl Revision {
     /// Whether its load may be `load` as another dispatcher typed that. This can bar a request, and makes no twin.
     fn has_same(&self, load: &Load) -> bool {
         self.load.as_ref().is_some_and(|its| its.is_same(load))
+    }
+
+    /// Whether it has the private fields of `order`, and none whose cell is blank. Any others may be a dispatcher's.
+    fn has_private_of(&self, order: &Order) -> bool {
+        let fields = |load: &Load| {
+            let Some(Value::Object(fields)) = load.private.as_ref().map(in_one_spelling) else {
+                return BTreeMap::new();
+            };
+            fields.into_iter().map(|(name, value)| (folded_column(&name), value)).collect()
+        };
+        let (its, asked) = (self.load.as_ref().map(fields).unwrap_or_default(), fields(&order.load));
+        asked
+            .keys()
+            .chain(order.private_columns.iter().flat_map(|it| it.iter()))
+            .all(|name| its.get(name) == asked.get(name))
     }
 
     fn names_load_of(&self, order: &Order) -> bool {
@@ -401,6 +419,11 @@ impl Attempt<'_> {
         if let Some(flaw) = twin.flaw(now).or_else(shift) {
             return Err(twin.is_no_use(&flaw).into());
         }
+        if !order.source.is_alone() && !first.has_private_of(order) && !newest.has_private_of(order) {
+            let why =
+                "which has other private fields. Edit that one, or keep the sheet in step (`sync`, `--sync`)";
+            return Err(newest.placed.is_in_the_way(why).into());
+        }
         let saved =
             |value, placed: &Placed| Saved::earlier(value, placed.height(self.lineage).unwrap_or_default());
         Ok(Some(match newest.carries(order) && newest.meets(order) {
@@ -459,6 +482,7 @@ impl Attempt<'_> {
                     Some(Trace {
                         id: Id::in_tag(claim.tag)?,
                         claim: claim.target,
+                        is_gift: claim.origin.is_some(),
                         span: Span::of_claim(area.span),
                     })
                 };
@@ -475,7 +499,8 @@ impl Attempt<'_> {
     /// is one with other details or another door that still has its time.
     pub fn traces_left_by(&self, survey: &Survey, order: &Order) -> Result<Vec<Trace>, Stop> {
         let mut near = self.traces_near(survey, order)?;
-        let stories = self.stories(&near.iter().map(|it| it.id).collect())?;
+        let stories = self.stories_at(survey, &near.iter().map(|it| it.id).collect())?;
+        near.retain(|it| !it.is_gift || stories.iter().any(|story| story.judged().counts(it.claim)));
         let firsts = self.opened(&Vec::from_iter(stories.iter().map(|story| (*story, 0))))?;
         for (story, first) in stories.iter().zip(firsts) {
             let (first, newest) = (Revision::new(first, &order.withheld), story.newest());
@@ -498,7 +523,7 @@ impl Attempt<'_> {
     ) -> Result<Vec<Standing>, Stop> {
         let near = self.traces_near(survey, order)?;
         let mut stories =
-            self.stories(&near.iter().map(|it| it.id).filter(|id| seen.insert(*id)).collect())?;
+            self.stories_at(survey, &near.iter().map(|it| it.id).filter(|id| seen.insert(*id)).collect())?;
         stories.retain(|story| story.newest().state.holds_door());
         let ends = self.opened(&Vec::from_iter(
             stories.iter().flat_map(|story| [(*story, 0), (*story, story.last())]),
