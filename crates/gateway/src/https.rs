@@ -79,13 +79,13 @@ impl Certificate {
         Ok(Self { home: home.clone(), loaded: Mutex::new(load(versions(https.files(home)))?) })
     }
 
-    /// Fails if a device that calls `host` would find the certificate in `file` to be another's.
-    pub fn check_is_for(file: &std::path::Path, host: &str) -> Result<()> {
-        let unreadable = || format!("{} is not a certificate in PEM", file.display());
-        let first = CertificateDer::from_pem_slice(&home::read(file)?).ok().with_context(unreadable)?;
-        let parsed = rustls::server::ParsedCertificate::try_from(&first).ok().with_context(unreadable)?;
+    /// Fails if a device that calls `host` would find the first certificate in `pem` to be another's.
+    pub fn check_is_for(pem: &[u8], host: &str) -> Result<()> {
+        let unreadable = "that is not a certificate in PEM";
+        let first = CertificateDer::from_pem_slice(pem).ok().context(unreadable)?;
+        let parsed = rustls::server::ParsedCertificate::try_from(&first).ok().context(unreadable)?;
         rustls::client::verify_server_name(&parsed, &server_name(host)?)
-            .with_context(|| format!("{} is not a certificate for {host}", file.display()))
+            .with_context(|| format!("to a device, that is not a certificate for {host}"))
     }
 
     pub fn acceptor(&self) -> TlsAcceptor {

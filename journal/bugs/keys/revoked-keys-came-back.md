@@ -34,6 +34,15 @@ Nothing remembered a theft. The registry forgets a revoked key, and does not rec
 | Have `join` look for the file `enrolled` | A backup can be older than that file |
 | Only notes, or only flags | Another copy of the root key lacks the notes, and a recovery loses the flags |
 
+## What was tried against it
+
+A separate test on real peers broke the first version twice.
+
+| what broke | the fix |
+| --- | --- |
+| With the root key on a read-only disk, `rekey --sealing-only` or a second `enrol --replacing` finished a cut revocation and granted the thief's peer | The note then goes to the folder in `--dir` |
+| The stolen key's flag meant "finished", and was written before the sealing key was replaced. So a `grant` after a cut there left the stolen key in use | The flag holds the sealing key that the thief has, and the revocation is unfinished while that key is announced |
+
 ## The cost
 
 After a theft, each laptop that joined later cannot book until `grant` names it. That happens once for each laptop, and `grant` takes many names. `enrol` and `grant NAME` take about three more blocks, and `revoke` and `grant` do for a root key that has noted a theft.
@@ -41,6 +50,7 @@ After a theft, each laptop that joined later cannot book until `grant` names it.
 ## What is left
 
 - The registry itself still admits a stolen key, and a flagged peer can write until it is revoked. To refuse the key, and to record each peer's code, needs a new protocol version.
+- A root key on a read-only disk, a cut command and then another `--dir` leave no note. The first command warns of that.
 - Release 0.3.0 ignores the flags. `revoke` stops the sibling in its own `--dir`, as before.
 - Other brokers with two-thirds of the stake can sign a recovery without the firm that was robbed. Its next `grant` then withholds the key from the stolen peer, and says to revoke it again.
 - A peer that joined before the revoked one is not flagged, so the theft of a code alone still needs a look through `peers`.

@@ -44,3 +44,19 @@ The log's rules and the genesis are unchanged.
 
 **Why it is still open.** To skip the block would drop its changes with no word, where a webhook promises each one. The rows that the block wrote to a broker's copies still stand, so a feed could take them from a proved listing. That needs a new kind of proof in a watch's answer, and was not tried.
 `a_webhook_gets_past_the_blocks_that_a_recovery_has_lost` is an expected failure.
+
+## The last blocks take a shard's older rows with them
+
+**How it showed.** One survivor lost power 3 s before the rest. Both survivors had every older row on sound disks, and none of 12 older bookings could be read after the recovery. The draft had named those shards as lost.
+
+**The cause.** A recovery keeps the newest certified state. A shard's entry there commits to runs that no survivor has, and a read must prove that no later run changed its key. So the older rows prove nothing.
+
+**This is open, and no fix was built.** The shards come back if peers with those blocks do, as above. These were weighed:
+
+| option | what stands in its way |
+| --- | --- |
+| Keep the log only up to its last whole block | A salvage has only its newest state, so the format must change. And `accept` refuses a genesis that drops a block which that peer has seen certified, which is what keeps a minority from undoing bookings |
+| Set such a shard's entry back to its last whole run, in the genesis | It loses only the last writes, and seems the best. But the genesis carries the table over unchanged, and every verifier relies on that, so it needs a new protocol version |
+| Export the older rows from a keeper's disk, and restore | No certified header that the survivors hold need match that disk's height, so the export would rest on one firm's word |
+
+`a_lost_block_takes_no_older_row_of_its_shard_with_it` is an expected failure.

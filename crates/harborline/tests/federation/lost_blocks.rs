@@ -115,3 +115,21 @@ fn error_of_a_webhook_behind_lost_blocks() -> Option<String> {
 fn a_webhook_gets_past_the_blocks_that_a_recovery_has_lost() {
     assert_eq!(error_of_a_webhook_behind_lost_blocks(), None);
 }
+
+#[test]
+#[should_panic(expected = "an older booking went with the last blocks")]
+fn a_lost_block_takes_no_older_row_of_its_shard_with_it() {
+    let (federation, older_rows) = stopped_after(|federation| {
+        let peer = &federation.peers[4];
+        peer.book(SLOT, "load L1");
+        flush(federation);
+        let rows = fs::read(peer.data.join("rows")).unwrap();
+        peer.put(json!({"@b4/unflushed": "the last write"}));
+        rows
+    });
+    // As a power cut leaves it.
+    fs::write(federation.path("p4/data/rows"), older_rows).unwrap();
+    let _survivors = recover(&federation, "blocks,shards");
+    let (_, read) = federation.peers[4].ask(&format!("GET /v1/keys/{SLOT}"), &[], "");
+    assert_eq!(read["value"], "load L1", "an older booking went with the last blocks");
+}

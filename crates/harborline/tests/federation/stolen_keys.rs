@@ -162,6 +162,41 @@ fn whichever_command_finishes_a_revocation_that_was_cut_short_holds_the_key_back
 }
 
 #[test]
+fn a_theft_is_remembered_though_nothing_can_be_written_beside_the_root_key() {
+    for is_replaced in [false, true] {
+        let federation = with_a_facility("");
+        fs::create_dir(federation.path("roots.signed.draft")).unwrap();
+        for name in ["bob", "thief"] {
+            drop(federation.laptop(&federation.out("invite"), name));
+        }
+        let replace =
+            format!("enrol {} --replacing bob --force", federation.out(&federation.apply_in("new")));
+        let [begin, finish] =
+            if is_replaced { [&*replace; 2] } else { ["revoke bob", "rekey --sealing-only"] };
+        let mut cut = Running::start(&mut federation.command(begin));
+        cut.line_with(if is_replaced { "is enrolled" } else { "is revoked" });
+        cut.stop(Signal::KILL);
+        federation.until_it_waits(finish);
+        assert!(!federation.has_granted_the_newest_key("thief"), "{finish}");
+    }
+}
+
+#[test]
+fn grant_replaces_the_sealing_key_if_a_revocation_has_flagged_the_keys_and_got_no_further() {
+    let federation = with_a_facility("");
+    let card = federation.out(&federation.apply_in("bob"));
+    federation.out(&format!("enrol {card}"));
+    let mut revoke = Running::start(&mut federation.command("revoke bob"));
+    revoke.line_with("is revoked");
+    let key = home::Home::at(federation.path("bob")).secrets().unwrap().key();
+    let flag = || federation.peers[0].get(&format!("/v1/keys/@b0/.keys/doubted/{key}"))["value"].clone();
+    eventually("the key is flagged", || flag().is_string().then_some(()));
+    revoke.stop(Signal::KILL);
+    federation.out("grant");
+    assert!(!federation.has_granted_the_newest_key("bob") && federation.has_granted_the_newest_key("p0"));
+}
+
+#[test]
 fn a_revocation_that_is_refused_leaves_no_note_of_a_theft() {
     let federation = with_a_facility("");
     assert_eq!(federation.run("revoke p0").code, Some(1));

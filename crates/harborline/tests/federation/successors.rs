@@ -89,6 +89,20 @@ fn a_root_key_that_was_copied_without_its_notes_signs_one_future_for_a_log() {
 }
 
 #[test]
+#[should_panic(expected = "it is from another federation's log")]
+fn a_closed_log_that_is_recovered_still_proves_the_successor_that_it_has_named() {
+    let mut old = Federation::start("--peers 1 --shards 1");
+    old.close().out("export snapshot");
+    old.found_west_and_east("");
+    old.resolve("--successor west");
+    old.stop(Signal::TERM);
+    old.out("dev recover");
+    old.resume();
+    old.out("resolution prove naming");
+    old.run("sign west --named-by naming").says(0, "has signed");
+}
+
+#[test]
 fn no_other_logs_word_and_no_damaged_proof_names_a_successor() {
     let [old, other] = [(); 2].map(|()| Federation::start("--peers 1 --shards 1"));
     for log in [&old, &other] {

@@ -134,6 +134,9 @@ fn a_sound_certificate_is_not_replaced_by_one_that_no_device_would_take() {
     {
         federation.run(&format!("https {host}")).says(1, "is no host's name");
     }
+    for host in ["office.example.", "*.lan"] {
+        federation.run(&format!("https {host}")).says(1, "nothing changed");
+    }
     let another = "https other.example --certificate p0/https.crt --key p0/https.key";
     federation.run(another).says(1, "is not a certificate for other.example");
     assert_eq!(tls_files(&federation), before);

@@ -17,8 +17,9 @@ pub enum Flag {
     Suspect,
     /// It was stolen, and was still enrolled when that was written.
     Stolen,
-    /// It was stolen and revoked, and every key that its thief may have enrolled is flagged.
-    Revoked,
+    /// It was stolen and revoked, and every key that its thief may have enrolled is flagged. The revocation is unfinished
+    /// while this sealing key, which the thief has, is the one that is announced.
+    Revoked(#[serde(with = "hex")] [u8; 32]),
 }
 
 impl Flag {

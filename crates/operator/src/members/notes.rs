@@ -78,8 +78,16 @@ impl Signer {
         file.canonicalize().unwrap_or(file).with_added_extension("signed")
     }
 
+    /// Where thefts are noted if nothing can be written beside the key.
+    fn spare_path(&self) -> PathBuf {
+        self.dir.join("stolen.toml")
+    }
+
     pub(super) fn notes(&self) -> Result<Notes> {
-        Ok(home::read_optional_toml(&self.notes_path())?.unwrap_or_default())
+        let mut notes: Notes = home::read_optional_toml(&self.notes_path())?.unwrap_or_default();
+        let spare: Notes = home::read_optional_toml(&self.spare_path())?.unwrap_or_default();
+        spare.stolen.into_iter().for_each(|theft| add(&mut notes.stolen, theft));
+        Ok(notes)
     }
 
     /// A key on a read-only disk, or from a pipe, must still be able to act. It is then told of the `risk` that it runs.
@@ -94,10 +102,21 @@ impl Signer {
         let before = self.notes()?;
         let mut after = before.clone();
         change(&mut after)?;
-        if after != before
-            && let Err(why) = home::write_toml(&path, &after)
-        {
+        if after == before {
+            return Ok(());
+        }
+        let written = home::write_toml(&path, &after);
+        if let Err(why) = &written {
             warn!("Warning: {why:#}. So nothing will keep this key from {risk}");
+        }
+        let spare = self.spare_path();
+        if after.stolen != before.stolen
+            && (written.is_err() || spare.try_exists().unwrap_or(true))
+            && let Err(why) = home::write_toml(&spare, &Notes { signed: Vec::new(), ..after })
+        {
+            warn!(
+                "Warning: {why:#}. So if this command is cut short, revoke every peer that you do not know"
+            );
         }
         Ok(())
     }

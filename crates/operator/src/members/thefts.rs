@@ -7,7 +7,7 @@
 
 use anyhow::{Result, ensure};
 use client::{Broker, Ending};
-use freight::Keyring;
+use freight::{Keyring, SealingKey};
 use proofs::registry::{Registry, Topic};
 use proofs::{BrokerId, Genesis, Height, PeerId, PeerKey};
 
@@ -19,7 +19,7 @@ use super::reseal::are_written;
 use super::root::{Keys, Root, Signer};
 use crate::Unfinished;
 
-const RISK: &str = "signing a recovery that enrols a stolen key again";
+const RISK: &str = "signing a recovery that enrols a stolen key again, or from forgetting the theft if it is given another --dir";
 
 /// Peers as `peers` lists them, and as other commands take them.
 pub fn in_words(registry: &Registry, peers: &[PeerId]) -> String {
@@ -93,7 +93,7 @@ impl Signer {
         done
     }
 
-    /// Flags the keys of the theft that is `at_hand`, and of each noted one that the log lacks. If one of those keys is out
+    /// Flags the keys of the theft that is `at_hand`, and of each noted one that is unfinished. If one of those keys is out
     /// of the registry, the sealing key is yet to be replaced, and this returns the number that the next peer was to get.
     pub async fn flag_thefts(&self, root: &Root, at_hand: Option<&Theft>) -> Result<Option<PeerId>> {
         let noted = self.thefts(root.keys).inspect_err(|why| warn!("Warning: {why:#}")).unwrap_or_default();
@@ -110,10 +110,11 @@ impl Signer {
             let name = root.client.broker_name(root.broker).await?;
             let keys = Vec::from_iter(thefts.iter().map(|theft| PeerKey(theft.key)));
             let flags = Flag::read(writer.client(), &name, &keys).await?;
-            let due = thefts
-                .iter()
-                .zip(flags)
-                .filter(|(it, flag)| *flag != Some(Flag::Revoked) || Some(**it) == at_hand);
+            let announced = SealingKey::announced(writer.client(), root.broker).await?.0;
+            let is_finished =
+                |flag: &Option<Flag>| matches!(flag, Some(Flag::Revoked(old)) if *old != announced);
+            let due =
+                thefts.iter().zip(flags).filter(|(it, flag)| !is_finished(flag) || Some(**it) == at_hand);
             let due = Vec::from_iter(due.map(|(theft, _)| *theft));
 
             let mut later = Vec::from_iter(due.iter().flat_map(|theft| root.joined_after(theft, &own)));
@@ -133,9 +134,9 @@ impl Signer {
             let unflagged = suspects.into_iter().zip(flags).filter(|(_, flag)| flag.is_none());
             let stolen = Vec::from_iter(due.iter().map(|theft| match own.find(&PeerKey(theft.key)) {
                 Some((_, peer)) if peer.broker == root.broker => (peer.key, Flag::Stolen),
-                _ => (PeerKey(theft.key), Flag::Revoked),
+                _ => (PeerKey(theft.key), Flag::Revoked(announced)),
             }));
-            // The stolen keys come last, since their flags say that the rest is done.
+            // The stolen keys come last, since their flags say that the others are written.
             let rows = unflagged.map(|(key, _)| (key, Flag::Suspect)).chain(stolen.iter().copied());
             write(writer, &rows.map(|(key, flag)| flag.to_row(&name, key)).collect::<Result<Vec<_>>>()?)
                 .await?;
@@ -158,7 +159,7 @@ impl Signer {
                 in_words(&own, &[id])
             );
         }
-        Ok(stolen.iter().any(|(_, flag)| *flag == Flag::Revoked).then(|| own.next_peer()))
+        Ok(stolen.iter().any(|(_, flag)| *flag != Flag::Stolen).then(|| own.next_peer()))
     }
 
     /// Comes before `keys` are enrolled or are granted the sealing keys. Refuses a key that was revoked as stolen, or that

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use gateway::https::Certificate;
 use home::Home;
 use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DistinguishedName, DnType, ExtendedKeyUsagePurpose,
@@ -32,6 +33,9 @@ pub fn make(home: &Home, host: &str) -> Result<(PathBuf, PathBuf)> {
     let authority = authority_terms.self_signed(&authority_key)?;
     let certificate = terms.signed_by(&key, &Issuer::new(authority_terms, authority_key))?;
     let chain = certificate.pem() + &authority.pem();
+    // The running peer takes up these files at once.
+    Certificate::check_is_for(chain.as_bytes(), host)
+        .context("nothing changed: no certificate can be made for that name")?;
     for (name, text) in [(KEY, key.serialize_pem()), (CHAIN, chain), (AUTHORITY, authority.pem())] {
         home::write_private(&home.dir().join(name), text.as_bytes())?;
     }

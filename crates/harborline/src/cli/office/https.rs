@@ -53,6 +53,7 @@ pub fn run(args: Args) -> Result<()> {
             (old, listen)
         }
     };
+    let is_given = args.certificate.is_some();
     let (certificate, key) = match (args.certificate.zip(args.key), old) {
         (Some((certificate, key)), _) => (std::path::absolute(certificate)?, std::path::absolute(key)?),
         (None, Some(old)) if old.host == host && old.listen != listen => (old.certificate, old.key),
@@ -64,8 +65,10 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(end >= now, "nothing changed: {warning}");
         warn!("Warning: {warning}.");
     }
-    Certificate::check_is_for(&home.dir().join(&https.certificate), &https.host)
-        .context("nothing changed")?;
+    if is_given {
+        Certificate::check_is_for(&home::read(&https.certificate)?, &https.host)
+            .context("nothing changed")?;
+    }
     home::write_toml(&file, &https)?;
     say!(
         "From the peer's next start, its gateway also answers at {}. If it has TLS already, it uses this certificate \
