@@ -113,6 +113,46 @@ def test_a_format_that_adds_words_counts(book):
     assert book.booked("details") == [({"Note": "900 lbs"},)]
 
 
+def test_a_time_is_read_with_the_words_and_the_sign_that_it_shows(book):
+    book.row("L1", start=time(2), Note=-1.5 / 24)
+    book.sheet["C2"].number_format = 'h:mm" PM"'
+    book.sheet["I2"].number_format = "[h]:mm"
+    assert results(book.send(share=["Note"])) == ["booked"]
+    [(start, details)] = book.booked("start", "details")
+    assert (start[11:16], details) == ("14:00", {"Note": "-01:30"})
+
+
+def test_a_tall_row_with_a_list_in_it_takes_one_door(book):
+    book.row("L1", Note="PO 1")
+    book.sheet["I3"] = "PO 2"
+    for column in "ABCDEFG":
+        book.sheet.merge_cells(f"{column}2:{column}3")
+    first, second = refusals(book.send(share=["Note"]))
+    assert first == "booked" and "cell I3 is a further line" in second
+    assert book.booked("load") == [("L1",)]
+
+
+def test_a_heading_that_was_never_calculated_refuses_the_sheet(book):
+    book.row("L1", status="Rejected")
+    book.sheet["G1"] = "=Labels!A1"
+    assert "heading of column 7 is a formula" in book.send().get("error", "")
+
+
+def test_blank_text_counts_towards_a_sheets_size(book):
+    for nth in range(40):
+        book.row(f"L{nth}", Note="blank")
+    assert "MiB of text" in book.send([(">blank<", ' xml:space="preserve">' + " " * 1_000_000 + "<")]).get("error", "")
+
+
+@pytest.mark.parametrize("choices", [({}, {"private": ["Note"]}), ({"private": ["Note"]}, {})])
+def test_a_keyed_row_keeps_its_result_though_one_choice_of_columns_refuses_it(book, choices):
+    book.row("L1", Note=5)
+    book.row("L2", Note="=1+1")
+    first, again = (results(book.send(key=book.dock, **choice)) for choice in choices)
+    assert first == ["booked", "invalid" if choices[0] else "booked"]
+    assert again == [result.replace("booked", "already") for result in first]
+
+
 def test_a_time_that_has_passed_midnight_is_not_booked_on_a_guess(book):
     for load, hours, style in [("L1", 23, "h:mm"), ("L2", 24, "h:mm"), ("L3", 25, "h:mm"), ("L4", 25, "[h]:mm")]:
         book.row(load, start=hours / 24, Note=timedelta(hours=50))

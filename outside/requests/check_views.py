@@ -159,7 +159,7 @@ for c in good("day") + good("free") + good("report"):
                     n["completed"],
                     n["no_show"],
                     n["cancelled"],
-                    n["evicted"],
+                    n["evicted"] - its.count((line["broker"], "evicted", "requested")),  # Those were declined.
                 ],
                 "P211/report",
                 c,

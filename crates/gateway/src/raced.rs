@@ -58,7 +58,8 @@ impl Transport for Raced {
 }
 
 /// Linux drops the calls to a listener whose queue is full.
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(target_os = "linux")]
+#[cfg(test)]
 mod tests {
     use std::net::SocketAddr;
     use std::time::Duration;

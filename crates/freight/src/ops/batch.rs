@@ -313,15 +313,8 @@ impl BatchRequest {
         require!((1..=WEEKS_MAX).contains(&weeks), "a series has 1 to {WEEKS_MAX} weeks");
         let sheet = match &self.csv {
             Some(csv) => {
-                let Self { share, private, ignore, columns, date_order, sync, .. } = self;
-                let (headings, date_order, has_stops) = (Some(columns), *date_order, *sync);
-                let grid = self.grid.as_deref().filter(|_| reading == Reading::Present);
-                let cells = grid.map_or(Cells::Text(csv), Cells::Typed);
-                read_sheet(
-                    cells,
-                    reading,
-                    Choices { share, private, ignore, headings, date_order, has_stops },
-                )?
+                let cells = if reading == Reading::Present { self.cells(csv) } else { Cells::Text(csv) };
+                read_sheet(cells, reading, self.choices())?
             }
             None => {
                 require!(
@@ -348,9 +341,19 @@ impl BatchRequest {
         Ok(sheet)
     }
 
+    fn cells<'a>(&'a self, csv: &'a str) -> Cells<'a> {
+        self.grid.as_deref().map_or(Cells::Text(csv), Cells::Typed)
+    }
+
+    fn choices(&self) -> Choices<'_> {
+        let Self { share, private, ignore, columns, date_order, sync, .. } = self;
+        Choices { share, private, ignore, headings: Some(columns), date_order: *date_order, has_stops: *sync }
+    }
+
     /// The same with the sheet of its workbook opened, if it has a workbook. Its `csv` is then what release 0.3.0 read.
-    fn unpacked(&self) -> Result<Option<Self>, Error> {
+    async fn unpacked(&self) -> Result<Option<Self>, Error> {
         let Some(xlsx) = &self.xlsx else { return Ok(None) };
+        client::reserve(weight::UNPACKING_BYTES).await;
         require!(
             self.csv.is_none() && self.appointments.is_empty(),
             "give only one of appointments, csv and xlsx"
@@ -437,9 +440,9 @@ impl Freight {
     #[boxed]
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let arrival = batch.sync.then(|| self.known().stop_turns.arrive(true));
-        client::reserve(batch.expanded_bytes()).await;
-        let unpacked = batch.unpacked()?;
+        let unpacked = client::in_passing(batch.unpacked().boxed()).await?;
         let batch = unpacked.as_ref().unwrap_or(batch);
+        client::reserve(batch.expanded_bytes()).await;
         require!(
             batch.sync || !batch.rebook && !batch.give_up_approval,
             "only a sync can rebook, or give up an approval"

@@ -95,6 +95,13 @@ impl Format {
         self.has("[")
     }
 
+    /// Any words after a time's last figure, such as a `PM` that the format adds to every time.
+    pub fn words_after_time(&self) -> Option<String> {
+        let last = self.0[0].rsplit(|mark| matches!(mark, Code(_))).next()?;
+        let words = around(last, "");
+        (self.shows_time() && words.contains(|it: char| it.is_ascii_alphabetic())).then_some(words)
+    }
+
     /// What the `text` of a number looks like, if the format takes that as it is, and only adds words.
     pub fn show_general(&self, text: &str) -> Option<String> {
         self.has("g@").then(|| around(&self.0[0], text))

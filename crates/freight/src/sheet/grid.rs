@@ -5,7 +5,13 @@ use std::sync::Arc;
 
 use csv::StringRecord;
 
+use crate::Error;
 use crate::sheet::meaning::day_in;
+
+/// What stands for the result of a formula that has none.
+pub const NO_RESULT: &str = "=?";
+const UNCALCULATED: &str =
+    "is a formula that was never calculated. Open the file in a spreadsheet, and save it";
 
 /// A row and a column, from 0.
 pub type Place = (u32, u32);
@@ -67,6 +73,13 @@ pub fn address((row, column): Place) -> String {
     format!("{}{}", String::from_iter(letters.into_iter().rev()), u64::from(row) + 1)
 }
 
+/// A heading that is not known may be that of any field.
+pub fn check_headings(header: &StringRecord) -> Result<(), Error> {
+    let unknown = header.iter().position(|heading| heading == NO_RESULT);
+    unknown
+        .map_or(Ok(()), |at| Err(Error::Invalid(format!("the heading of column {} {UNCALCULATED}", at + 1))))
+}
+
 impl Cell {
     pub fn value(&self) -> &str {
         self.value.as_deref().unwrap_or(&self.shown)
@@ -79,10 +92,7 @@ impl Cell {
         let is_value = |text: &str| text.trim_start_matches('0') == value.trim_start_matches('0');
         match (self.kind, role) {
             (_, Role::Unused) => (shown, None),
-            (Type::Uncalculated, _) => (
-                shown,
-                Some("is a formula that was never calculated. Open the file in a spreadsheet, and save it"),
-            ),
+            (Type::Uncalculated, _) => (shown, Some(UNCALCULATED)),
             (Type::Number, Role::Name) if is_value(&digits) => (shown, None),
             (Type::Number, Role::Name)
                 if digits.trim_end_matches('0').strip_suffix('.').is_some_and(is_value) =>
@@ -138,9 +148,31 @@ impl Grid {
         let covered = covered.find(|(_, column)| roles[*column as usize] != Role::Unused);
         let why = "is merged with the cell to its left, so it may be blank or say the same. Unmerge it";
         let fault = fault.or(covered.map(|place| (*place, why)));
+        let why = "is a further line of the tall row above, which is one appointment. Put all its lines in one cell";
+        let fault = fault.or(self.further_line(row, roles).map(|place| (place, why)));
         let why = "it is hidden or filtered out, so it may or may not be meant. Show the row, or delete it";
         let hidden = self.hidden_rows.contains(&row).then(|| why.into());
         (record, hidden.or(fault.map(|(place, why)| format!("its cell {} {why}", address(place)))))
+    }
+
+    /// A cell of its own that `row` would save, if all that says what to book is merged with the row above.
+    fn further_line(&self, row: u32, roles: &[Role]) -> Option<Place> {
+        let ((above, _), _) = self.cells.range(..(row, 0)).next_back()?;
+        let (mut is_lower, mut own) = (false, None);
+        for (&(_, column), cell) in self.cells.range((row, 0)..(row, self.width)) {
+            let is_merged = self.cells.get(&(*above, column)).is_some_and(|it| Arc::ptr_eq(it, cell));
+            match roles[column as usize] {
+                _ if is_merged => is_lower = true,
+                Role::Unused => {}
+                Role::Words => own = own.or(Some((row, column))),
+                _ => return None,
+            }
+        }
+        own.filter(|_| is_lower)
+    }
+
+    pub fn cell_count(&self) -> usize {
+        self.cells.len()
     }
 
     /// Whether the spreadsheet has taken that cell for a date or a time.

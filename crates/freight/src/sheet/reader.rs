@@ -11,7 +11,7 @@ use crate::model::same::folded_column;
 use crate::rules::order::Doubt;
 use crate::sheet::columns::{self, Choices, Columns};
 use crate::sheet::dates::{DateOrder, is_half_converted, time_in};
-use crate::sheet::grid::{Grid, Role};
+use crate::sheet::grid::{self, Grid, Role};
 use crate::sheet::meaning::{Bearing, Kind, Meaning, day_in, is_destroyed, may_head_loads};
 use crate::sheet::row::{BOOKINGS_MAX, Row, Typed};
 use crate::typed::{Reading, Table, TypedTime, looks_like_a_time, parse_day};
@@ -78,6 +78,9 @@ pub fn read_sheet(cells: Cells, reading: Reading, choices: Choices) -> Result<Sh
     let Choices { headings, date_order, .. } = choices;
     let choices = if is_present { choices } else { Choices { headings, date_order, ..Choices::default() } };
     let table = &table_of(cells, reading, choices)?;
+    if let Cells::Typed(_) = cells {
+        grid::check_headings(&table.header)?;
+    }
     let mut reader = Reader::new(table, is_present, choices)?;
     let mut columns = Columns::new(&table.header, reader.others.iter().map(|(_, name)| *name), choices)?;
     columns
@@ -109,6 +112,11 @@ pub fn read_sheet(cells: Cells, reading: Reading, choices: Choices) -> Result<Sh
         }
     };
     Ok(Sheet { rows: table.rows.iter().map(row).collect(), columns })
+}
+
+/// How long the names of a sheet's columns are together. That is 0 if the sheet cannot be read.
+pub fn heading_bytes(cells: Cells, choices: Choices) -> usize {
+    table_of(cells, Reading::Present, choices).map_or(0, |table| table.header.iter().map(str::len).sum())
 }
 
 fn table_of(cells: Cells, reading: Reading, choices: Choices) -> Result<Table, Error> {

@@ -11,7 +11,7 @@ use jiff::civil::DateTime;
 use crate::Error;
 use crate::error::{quoted, require};
 use crate::sheet::format::Format;
-use crate::sheet::grid::{Cell, Grid, Place, Type, address};
+use crate::sheet::grid::{Cell, Grid, NO_RESULT, Place, Type, address};
 use crate::sheet::meaning::day_in;
 use crate::sheet::package::{Layout, Package, unreadable};
 use crate::sheet::row::BOOKINGS_MAX;
@@ -23,6 +23,8 @@ const COLUMNS_MAX: u32 = 512;
 const CELLS_MAX: usize = 2_000_000;
 /// A small file can give each of its sheets the same long part. Later sheets are taken to have cells.
 const SEARCHED_SHEETS_MAX: usize = 10;
+/// A longer run of spaces counts as a cell, since every cell may share it.
+const BLANK_BYTES_MAX: usize = 255;
 /// A spreadsheet takes no longer format.
 const FORMAT_BYTES_MAX: usize = 255;
 /// The day after 9999-12-31.
@@ -103,6 +105,9 @@ fn typed(data: &DataRef, mut value: String, format: &Format) -> Cell {
                 format.show_general(whole.as_ref().unwrap_or(&value)).or_else(|| format.show(*amount));
             (if shown.is_some() { Type::Number } else { Type::OddNumber }, shown)
         }
+        DataRef::DateTime(moment) if moment.as_f64() < 0.0 => {
+            (Type::Error, format.is_elapsed().then(|| format!("-{}", clock(seconds_in(-moment.as_f64())))))
+        }
         DataRef::DateTime(moment) => {
             let seconds = seconds_in(moment.as_f64());
             let has_day = value.contains('-');
@@ -111,12 +116,16 @@ fn typed(data: &DataRef, mut value: String, format: &Format) -> Cell {
             }
             let is_past = !has_day && seconds >= DAY_SECONDS + u64::from(format.is_elapsed());
             let kind = if is_past { Type::PastMidnight } else { Type::Moment };
-            match (format.shows_day(), format.shows_time()) {
-                _ if format.is_elapsed() => (kind, Some(clock(seconds))),
-                (false, true) => (kind, Some(clock(seconds % DAY_SECONDS))),
-                (true, false) => (kind, value.split(' ').next().map(Into::into)),
-                _ => (kind, None),
+            let mut shown = match (format.shows_day(), format.shows_time()) {
+                _ if format.is_elapsed() => Some(clock(seconds)),
+                (false, true) => Some(clock(seconds % DAY_SECONDS)),
+                (true, false) => value.split(' ').next().map(Into::into),
+                _ => None,
+            };
+            if let Some(words) = format.words_after_time() {
+                shown.iter_mut().chain([&mut value]).for_each(|text| *text += &words);
             }
+            (kind, shown)
         }
         DataRef::DateTimeIso(text) => {
             value = if format.shows_time() { text } else { day_in(text) }.into();
@@ -134,7 +143,8 @@ fn typed(data: &DataRef, mut value: String, format: &Format) -> Cell {
 fn has_cells(workbook: &mut Workbook, sheet: &str) -> Result<bool, Error> {
     let mut reader = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
     while let Some(cell) = reader.next_cell().map_err(unreadable)? {
-        if !bare_value(cell.get_value()).trim().is_empty() {
+        let value = bare_value(cell.get_value());
+        if value.len() > BLANK_BYTES_MAX || !value.trim().is_empty() {
             return Ok(true);
         }
     }
@@ -188,7 +198,10 @@ impl Opened {
             // Programs save a formula with no result, or with 0 and the wish that it be calculated.
             let is_made_up = layout.is_uncalculated && ["", "0", "00:00"].contains(&&*value);
             if has_formula.next() == Some(&true) && (*data == DataRef::Empty || is_made_up) {
-                self.put(place, Cell { kind: Type::Uncalculated, shown: "=?".into(), value: None }.into())?;
+                self.put(
+                    place,
+                    Cell { kind: Type::Uncalculated, shown: NO_RESULT.into(), value: None }.into(),
+                )?;
             } else if !value.trim().is_empty() {
                 let format = formats.entry(style).or_insert_with(|| {
                     let code = reader
@@ -199,6 +212,7 @@ impl Opened {
                 });
                 self.put(place, typed(data, value.clone(), format).into())?;
             } else {
+                self.count(value.len())?;
                 continue;
             }
             match (data, value.contains('-'), value.contains(':')) {

@@ -65,7 +65,11 @@ impl Freight {
         let mut sheet = batch.rows(weeks, Reading::Present);
         if let Some(key) = key {
             let key = BatchKey { freight: self, key, weeks, gives_up_at: &OnceLock::new() };
-            binding = key.binding(sheet.as_ref().ok()).boxed().await?;
+            let chosen = sheet.as_ref().ok().filter(|it| it.columns.fates().contains(['1', '2']));
+            let bare = chosen.map(|sheet| batch.rows_with(sheet, "", weeks)).transpose()?;
+            let rows = bare.as_ref().or(sheet.as_ref().ok().map(|it| &it.rows));
+            binding = key.binding(sheet.as_ref().ok(), rows.map_or(&[], Vec::as_slice)).boxed().await?;
+            drop(bare);
             if binding.earlier == Earlier::Unbound && batch.grid.is_some() {
                 batch.to_mut().grid = None;
                 sheet = batch.by_bare_values(sheet.ok(), weeks);
@@ -73,9 +77,14 @@ impl Freight {
             if let Ok(sheet) = &mut sheet {
                 let sent = self.as_first_sent(&batch, sheet, &binding.earlier, key).boxed().await?;
                 for (row, sent) in sheet.rows.iter_mut().zip(sent) {
-                    row.typed
-                        .iter_mut()
-                        .for_each(|it| it.as_first_sent = sent.typed.clone().ok().map(Box::new));
+                    // A row keeps its first result, whichever of the two choices refuses it.
+                    row.typed = sent.typed.map(|sent| match row.typed.clone() {
+                        Ok(mut now) => {
+                            now.as_first_sent = Some(sent.into());
+                            now
+                        }
+                        Err(why) => sent.only_as_repeat(&why.to_string()),
+                    });
                 }
             }
         }

@@ -17,12 +17,10 @@ use tokio::time::Instant;
 use crate::model::ask::{Ask, Decision};
 use crate::model::name::Name;
 use crate::model::zone;
-use crate::ops::batch::Facilities;
-use crate::ops::batch::binding::{Binding, Earlier};
 use crate::ops::limited::{AT_ONCE, outwait_overload};
 use crate::ops::write::BY_CLAIMS;
 use crate::rules::order::{Order, ask_of_row};
-use crate::sheet::row::{Row, Typed, key_of_row, weeks_later};
+use crate::sheet::row::{Typed, key_of_row, weeks_later};
 use crate::{Error, Freight};
 
 /// A facility's time zones by name, of which the last is the present one, or else why it has none.
@@ -47,35 +45,6 @@ pub fn digest_of(rows: impl IntoIterator<Item = Hash>) -> Hash {
 }
 
 impl BatchKey<'_> {
-    /// Fails if the key has been used for other rows, or for a request of another kind. Gives what its first call had for [`usable`](super::Steps::usable).
-    pub async fn bind(
-        self,
-        (rows, digest, binding): (&[Row], Hash, &Binding),
-        facilities: &Facilities,
-        usable: String,
-    ) -> Result<String, Error> {
-        let ask = &Ask::of(Some(self.key), &("batch", self.weeks, digest.to_string()))?;
-        let in_doubt = |trouble: Error| trouble.under_key(Some(self.key));
-        match self.kept(ask).await {
-            _ if binding.earlier == Earlier::OtherRows => {}
-            Ok(stored) => {
-                // Where no binding was stored first, only the bookings can show that the key was for other rows.
-                let is_bound = stored.is_some() && binding.earlier != Earlier::Unbound;
-                if is_bound || !self.has_booked_others(rows, facilities).boxed().await.map_err(in_doubt)? {
-                    self.keep_binding(binding).await?;
-                    return match stored {
-                        Some(stored) => serde_json::from_slice(&stored).map_err(|_| self.reused()),
-                        None => self.keep(ask, &Ok(usable)).await,
-                    };
-                }
-            }
-            Err(Error::Client(client::Error::KeyReused { .. })) => {}
-            Err(trouble) => return Err(trouble),
-        }
-        // Release 9647447a took several requests under one key, and each is owed its first answer.
-        if self.have_all_ended(rows, facilities).boxed().await? { Ok(usable) } else { Err(self.reused()) }
-    }
-
     /// The zone by which `rows`, which are all that the batch has at `facility`, were first read. If there was no such facility
     /// then, that refusal is final.
     pub async fn zone(self, facility: &Name, zones: &Zones, rows: &[&Typed]) -> Result<TimeZone, Error> {
@@ -141,7 +110,7 @@ impl BatchKey<'_> {
     }
 
     /// The transaction of a batch's own marker says nothing of whether its rows were saved.
-    fn reused(self) -> Error {
+    pub fn reused(self) -> Error {
         client::Error::key_reused(Some(self.key), FirstUse::Unknown).into()
     }
 
