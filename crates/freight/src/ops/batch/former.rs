@@ -253,3 +253,28 @@ fn digest_of_both(present: &[Row], former: &[Row]) -> Hash {
 fn typed(rows: &[Row]) -> Vec<(usize, &Typed)> {
     rows.iter().enumerate().filter_map(|(at, row)| Some((at, row.typed.as_ref().ok()?))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// A gateway of release 9647447a knows of no binding, and takes its step of a batch if this digest is its own.
+    #[test]
+    fn a_keys_own_marker_has_the_digest_of_a_rows_misreading() {
+        let digest = |batch| {
+            let batch: BatchRequest = serde_json::from_value(batch).unwrap();
+            let [present, former] =
+                [Reading::Present, Reading::Former].map(|it| batch.rows(3, it).unwrap().rows);
+            digest_of_both(&present, &former)
+        };
+        let row = |more, value| {
+            let row = json!({"facility": "F", "start": "2100-01-04 8:00", "minutes": 60, "load": "L1", more: value});
+            json!({"appointments": [row]})
+        };
+        let sheet = digest(json!({"csv": "facility,start,minutes,load,Door #\nF,2100-01-04 8:00,60,L1,2\n"}));
+        assert_eq!(sheet, digest(row("details", json!({"Door #": "2"}))));
+        assert_ne!(sheet, digest(row("door", json!("2"))));
+    }
+}

@@ -172,18 +172,20 @@ fn a_keyed_row_is_found_by_its_misreading_and_is_booked_as_it_was_meant() {
 }
 
 #[test]
-fn a_batch_is_the_same_request_after_a_step_that_misread_it() {
+fn a_step_that_asks_for_a_rows_misreading_is_another_request() {
     let federation = with_facility();
     let csv = "facility,start,minutes,load,Door #\nF,2100-01-04 8:00,60,L1,2\n";
     let mut misread = wish("8:00", "L1");
     misread["details"] = json!({"Door #": "2"});
     let steps = [(0, "csv", json!(csv)), (1, "appointments", json!([misread])), (2, "csv", json!(csv))];
-    let doors = steps.map(|(offset, field, rows)| {
+    let [first, other, last] = steps.map(|(offset, field, rows)| {
         // The two readings describe different appointments, so each would be in the other's way.
         let step = json!({field: rows, "weeks": 3, "offset": offset, "limit": 1, "second_door": true});
-        keyed(&federation.peers[0], "k", BATCH, step).1["rows"][0]["appointment"]["door"].clone()
+        keyed(&federation.peers[0], "k", BATCH, step).1
     });
-    assert_eq!(doors, ["2", "1", "2"]);
+    has(&other, json!({"kind": "key_reused"}));
+    assert_eq!([first, last].map(|it| it["rows"][0]["appointment"]["door"].clone()), ["2", "2"]);
+    federation.run("appointment list --load L1 --all").says(0, "2 in all");
 }
 
 #[test]
