@@ -12,9 +12,11 @@
 | change the key's own digest | the same gateway would refuse the next step of a batch |
 | refuse another `share` | the reference promises that a batch is one request whatever its `share` |
 
+The digest is of the rows with no column shared or private, since a fault in such a column refuses a row. The first form used the present choice, and a repeat with `private` then called a booked row `invalid`.
+
 A key of 0.3.0 has no binding. Its repeat looks under the present choice and under none. It is refused if the key has booked other rows nearby.
 
-**Cost.** A new keyed batch waits for one more block, and makes two more reads. A repeat makes one more read. A single booking is not touched.
+**Cost.** A new keyed batch waits for one more block, and makes two more reads. A repeat makes one more read, and a keyed sheet that shares columns or keeps some private is parsed once more. A single booking is not touched.
 
 ## What is left
 
@@ -22,6 +24,8 @@ Under a key of 0.3.0 that booked no row, a repeat with another choice of columns
 
 **A failed attempt** refused a sheet if none of the markers that its choice names could be found. A rolling upgrade then showed the price: a sheet that 0.3.0 had bound, and that was cut off before its first row, was refused for good though it was the very same request.
 The two cases leave the same rows in the log, but for markers whose names are keyed digests of a choice that 0.3.0 did not record. A sheet with n other columns has 3^n of those, and a list's private fields can be anything.
+
+A gateway of 0.3.0 refuses a later step of a keyed workbook as `key_reused`, if a newer gateway took the first step and some cell shows another text than it holds. The key's own marker has the digest of the cells as shown.
 
 ## Tests
 

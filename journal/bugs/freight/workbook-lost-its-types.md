@@ -33,4 +33,14 @@ An address of three lines also refused a whole workbook for a stray quote. An .x
 A separate attempt to break the fix found five more. The library also copies a part's name for each sheet, so the bounds now count every part. An array's formula lies only in its first cell. Minutes by formula are not quite whole. A format can add words to text or to `General`.
 The fifth was the fix's own: headings that were merged over two rows looked like a second header.
 
+The same attempt then found five more, and the first three were the fix's own.
+
+| workbook | what happened | now |
+| --- | --- | --- |
+| two million cells share 30 MB of spaces | blank text was no longer counted, and one request held a gateway's slow lane | it counts |
+| one tall row lists three orders | with that column shared, one truck took three doors | the further lines are refused |
+| a heading is a formula with no result | its `Status` column was left out | the sheet is refused |
+| `h:mm" PM"`, or a negative length of time | 02:00 for 2 PM, and `00:00` | as shown |
+| long headings over 10,000 short rows, in a CSV too | 32 MB were charged for 390 MB, and two tokens ended a peer of 4 GB | `weight.rs` charges the headings for each row, which costs one more reading of the table |
+
 **Tests.** `tests/test_workbooks.py`, and `a_number_is_shown_by_its_format`.
