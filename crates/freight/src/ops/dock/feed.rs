@@ -20,6 +20,7 @@ use crate::ops::follow::recall::RETRY_PAUSE;
 use crate::ops::follow::tags::Tags;
 use crate::replay::frozen::Recorded;
 use crate::replay::story::{Placed, Story};
+use crate::replay::timeline;
 use crate::{AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
 
 /// A feed that has caught up says how far it has got this often, so that a stored cursor stays recent.
@@ -142,11 +143,12 @@ impl Dock {
         let (unnoted, are_all) = if rows.iter().any(|row| row.key == plan) {
             Box::pin(self.unnoted(&resource, heights)).await?
         } else {
-            // A revision says nothing of a stranding that has no note, and would seem to end it.
+            // A revision says nothing of an edit's stranding that has no note, and would seem to end it.
             let is_outdated = |it: &Placed| {
-                let revised = self.freight.lineage().height_of(it.moment);
+                let (lineage, edited) = (self.freight.lineage(), it.site.saved_at());
                 moments.contains(&it.moment)
-                    && revised.max(it.site.saved_at()) <= Some(to)
+                    && lineage.height_of(it.moment).max(edited) <= Some(to)
+                    && it.claims.iter().any(|claim| lineage.height_of(timeline::made(claim)) <= edited)
                     && it.is_outdated(self.freight.now())
             };
             let found = stories.iter().map(Story::newest).filter(is_outdated).collect();
