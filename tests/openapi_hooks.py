@@ -18,12 +18,14 @@ def before_call(context, case, kwargs):
 
 @schemathesis.hook("before_call")
 def keep_rules_between_fields(context, case, kwargs):
-    """A list names a day, a load or a state, a report's or a list's days are in order and do not go with one day, and a batch has either rows or a sheet."""
+    """A list names a day, a load or a state, a report's or a list's days are in order and do not go with one day, `all` does not go with `limit`, and a batch has either rows or a sheet."""
     operation = case.meta.generation.mode.is_positive and case.operation.definition.raw["operationId"]
     if operation in ("list_appointments", "list_visits") and all((case.query or {}).get(name) is None for name in ("day", "load", "state")):
         case.query = (case.query or {}) | {"day": "2100-01-04"}
     if operation in ("list_appointments", "list_visits"):
         days = sorted(case.query.pop(name) for name in ("from", "to") if case.query.get(name) is not None)
+        if case.query.get("all") in (True, "true"):
+            case.query.pop("limit", None)
         if case.query.get("day") is None:
             case.query |= dict(zip(("from", "to"), days, strict=False))
     if operation in ("report", "report_csv", "appointments_csv", "visits_csv"):
