@@ -146,9 +146,10 @@ def test_blank_text_counts_towards_a_sheets_size(book):
 
 @pytest.mark.parametrize("choices", [({}, {"private": ["Note"]}), ({"private": ["Note"]}, {})])
 def test_a_keyed_row_keeps_its_result_though_one_choice_of_columns_refuses_it(book, choices):
-    book.row("L1", Note=5)
-    book.row("L2", Note="=1+1")
-    first, again = (results(book.send(key=book.dock, **choice)) for choice in choices)
+    key = f"first with {len(choices[0])} private"
+    book.row(f"L1 {key}", Note=5)
+    book.row(f"L2 {key}", Note="=1+1")
+    first, again = (results(book.send(key=key, **choice)) for choice in choices)
     assert first == ["booked", "invalid" if choices[0] else "booked"]
     assert again == [result.replace("booked", "already") for result in first]
 

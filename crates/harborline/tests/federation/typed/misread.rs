@@ -185,7 +185,7 @@ fn a_step_that_asks_for_a_rows_misreading_is_another_request() {
     });
     has(&other, json!({"kind": "key_reused"}));
     assert_eq!([first, last].map(|it| it["rows"][0]["appointment"]["door"].clone()), ["2", "2"]);
-    federation.run("appointment list --load L1 --all").says(0, "2 in all");
+    federation.run("appointment list --load L1").says(0, "2 in all");
 }
 
 #[test]
