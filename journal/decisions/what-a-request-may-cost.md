@@ -30,9 +30,29 @@ The Python client has no tokens to share among, and gets the strides and the dea
 A booking pays one small allocation, two readings of the clock for each time that it is woken, and a look at its token. A peer has up to as many more threads as its gateway had.
 A dense range's copies are fetched twice, or four times for a calendar, and its days are read one after another. An owner's list of more than three days takes one more round of reads.
 
+Seconds by HTTP, as the median of three calls in each of two runs, for release 0.3.0 and then this design. Both were debug builds, of four peers on four cores of a very busy machine, with 40 days at ten facilities.
+
+| | among 2,000 | among 20,000 |
+| --- | --- | --- |
+| a day's list | 0.04; 0.04 | 0.04–0.05; 0.06 |
+| the calendar | 0.09–0.14; 0.17–0.20 | 1.1–1.2; 1.6–2.1 |
+| `visits.csv` of all | 0.11–0.12; 0.15–0.16 | 1.0–1.2; 1.6–2.2 |
+| the stranded list | 0.06; 0.06–0.07 | 0.5; 0.8 |
+| an owner's first page | 0.04; 0.04–0.05 | 0.08–0.09; 0.11–0.16 |
+
+So a long answer takes up to twice as long. In return, in one run each:
+
+| | the peer's peak before | and now |
+| --- | --- | --- |
+| a first search that finds nothing, among 225,000 | 1,700 MB | 331 MB, in 42 s where the first report had 9 s |
+| a calendar of 290,000 events | 2,056 MB | 416 MB, in 39 s, and none of 793 bookings was refused meanwhile |
+| 200 dry runs at once | over 2,100 MB | 273 MB, and 192 of them were told 503 |
+
 ## What is left
 
 - The stranded list still reads every upcoming appointment, and is answered whole, since it is sorted across time zones. A day's list is read whole too.
 - The index's own task, feeds' polls, webhooks and a sync's rows are tasks of the quick lane, and only the last are charged to a token.
+- Strides are not read ahead. To read the next while one is answered would win back some of that time.
+- Tokens do not take turns in the slow lane, so work that never waits can hold up other tokens' batches and long answers.
 - A request moves lanes only when it next waits, so one long replay still holds a thread of the quick lane.
 - A bulk eviction at a page that a slow list has yet to read can fail that list, since the page no longer shows its earlier rows.
