@@ -12,10 +12,9 @@ use hmac::{Hmac, KeyInit, Mac};
 use jiff::Timestamp;
 use jiff::fmt::rfc2822::DateTimeParser;
 use ureq::ProxyProtocol;
-use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{ConnectProxyConnector, Connector, RustlsConnector};
 
-use crate::raced::Racer;
+use crate::raced::{InPlace, Racer};
 
 const MALFORMED_PROXY: &str = "`webhook_proxy` in settings.toml is malformed: write it as http://host:port";
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
@@ -64,11 +63,7 @@ pub fn agent(url: &str, proxy: Option<&WebhookProxy>) -> ureq::Agent {
     let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0);
     let config = config.proxy(proxy.filter(|_| !is_on_this_machine(url)).map(|proxy| proxy.0.clone()));
     let connector = ().chain(ConnectProxyConnector::default()).chain(Racer).chain(RustlsConnector::default());
-    ureq::Agent::with_parts(
-        config.timeout_global(Some(ANSWER_TIME_MAX)).build(),
-        connector,
-        DefaultResolver::default(),
-    )
+    ureq::Agent::with_parts(config.timeout_global(Some(ANSWER_TIME_MAX)).build(), connector, InPlace)
 }
 
 impl Message {

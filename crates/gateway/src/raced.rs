@@ -6,6 +6,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use ureq::Error;
+use ureq::config::Config;
+use ureq::http::Uri;
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::time::Duration::NotHappening;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, LazyBuffers, NextTimeout, Transport,
 };
@@ -15,6 +19,22 @@ pub struct Racer;
 
 #[derive(Debug)]
 pub struct Raced(TcpStream, LazyBuffers);
+
+/// Looks a name up on the post's own thread, within the system's time limits. To keep its own limit, the library would start another.
+#[derive(Debug)]
+pub struct InPlace;
+
+impl Resolver for InPlace {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        config: &Config,
+        mut limit: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, Error> {
+        limit.after = NotHappening;
+        DefaultResolver::default().resolve(uri, config, limit)
+    }
+}
 
 /// A post is made on one of the runtime's blocking threads.
 fn wait_for<T>(step: impl Future<Output = io::Result<T>>, limit: NextTimeout) -> Result<T, Error> {
@@ -65,8 +85,6 @@ mod tests {
     use std::time::Duration;
 
     use tokio::net::{TcpListener, TcpSocket};
-    use ureq::config::Config;
-    use ureq::unversioned::resolver::{ResolvedSocketAddrs, Resolver};
 
     use super::*;
 
@@ -74,12 +92,7 @@ mod tests {
     struct Listed([SocketAddr; 2]);
 
     impl Resolver for Listed {
-        fn resolve(
-            &self,
-            _: &ureq::http::Uri,
-            _: &Config,
-            _: NextTimeout,
-        ) -> Result<ResolvedSocketAddrs, Error> {
+        fn resolve(&self, _: &Uri, _: &Config, _: NextTimeout) -> Result<ResolvedSocketAddrs, Error> {
             let mut found = self.empty();
             self.0.iter().for_each(|address| found.push(*address));
             Ok(found)

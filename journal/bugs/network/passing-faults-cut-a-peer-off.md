@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | With its first name server dead, a laptop never made a link | A look-up and its connection had 3 s together, the system asks its second server after 5 s, and the late answer was thrown away | `links/names.rs` gives a look-up its own time, keeps a late answer, and falls back on a name's last addresses |
 | An office whose router does not loop calls back could not book once the other relay had died. One behind NAT could not read its own copy in a stall | A gateway, and a command, reached the peer of their own process only by its public address | The peer on this machine, and its relay, are dialled where they listen, and only then at the address |
-| After 15 s in which no thread could be started, a peer never dialled again, and a webhook never posted | `spawn_blocking` panics if it has no thread and can make none, which ended those tasks | Each of a peer's runtimes always has one such thread, so the work waits |
+| After 15 s in which no thread could be started, a peer never dialled again, and a webhook never posted | `spawn_blocking` panics if it has no thread and can make none, which ended those tasks | Each of a peer's runtimes always has one such thread, so the work waits. A post looks its receiver up on that thread, where the HTTP library would start another |
 | Each post waited 10 s for its receiver's silent first address | The HTTP library calls addresses in turn | Posts connect by the links' `race` |
 | A read error during a restart made a peer panic | `Chain::start` read the tip's pool again, after `Stored::tip` had chosen that tip because its pool could be read | The pool is handed on with the tip |
 
