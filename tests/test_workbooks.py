@@ -122,13 +122,22 @@ def test_a_time_is_read_with_the_words_and_the_sign_that_it_shows(book):
     assert (start[11:16], details) == ("14:00", {"Note": "-01:30"})
 
 
+def test_other_words_in_a_starts_format_do_not_change_it(book):
+    for load, style in [("L1", 'hh:mm" hrs"'), ("L2", 'yyyy-mm-dd"T"hh:mm:ss"Z"')]:
+        book.row(load, start=datetime.combine(ON, time(8)))
+        book.sheet.cell(book.sheet.max_row, 3).number_format = style
+    assert results(book.send()) == ["booked", "booked"]
+    assert [start[11:16] for (start,) in book.booked("start")] == ["08:00", "08:00"]
+
+
 def test_a_tall_row_with_a_list_in_it_takes_one_door(book):
     book.row("L1", Note="PO 1")
-    book.sheet["I3"] = "PO 2"
-    for column in "ABCDEFG":
-        book.sheet.merge_cells(f"{column}2:{column}3")
-    first, second = refusals(book.send(share=["Note"]))
-    assert first == "booked" and "cell I3 is a further line" in second
+    book.sheet["I3"], book.sheet["A4"] = "PO 2", book.dock
+    for column in "BCDEFG":
+        book.sheet.merge_cells(f"{column}2:{column}4")
+    book.sheet.merge_cells("A2:A3")
+    first, *others = refusals(book.send(share=["Note"]))
+    assert first == "booked" and ["is a further line" in it for it in others] == [True, True]
     assert book.booked("load") == [("L1",)]
 
 

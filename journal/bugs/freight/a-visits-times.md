@@ -12,4 +12,6 @@ The last two are in the readers, so they mend stored visits too, and change no s
 
 **Rejected.** Capping the time in the owner's gateway. Its knowledge of the log's clock lags, so a true time of a second ago would have been changed.
 
+**A regression,** which a separate test of the fix found: a fast clock's correction of an arrival fell after the capped completion, and so took that back. Such a correction is now refused.
+
 **Cost.** `evict-all` gives up, and says what remains, after eight late transactions.

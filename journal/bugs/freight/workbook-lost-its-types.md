@@ -43,4 +43,6 @@ The same attempt then found five more, and the first three were the fix's own.
 | `h:mm" PM"`, or a negative length of time | 02:00 for 2 PM, and `00:00` | as shown |
 | long headings over 10,000 short rows, in a CSV too | 32 MB were charged for 390 MB, and two tokens ended a peer of 4 GB | `weight.rs` charges the headings for each row, which costs one more reading of the table |
 
+A second attempt broke two of those. A further line whose shared cell was blank still took a door, so every further line is now refused. And taking any words after a time refused `08:00 hrs`, and moved a synced stop whose format ended in `Z`. Only `AM` and `PM` are now taken.
+
 **Tests.** `tests/test_workbooks.py`, and `a_number_is_shown_by_its_format`.

@@ -583,6 +583,16 @@ async fn a_fast_clock_at_the_gate_puts_no_arrival_after_its_completion() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fast_clocks_correction_of_an_arrival_takes_no_completion_back() {
+    let (mut dock, id, _) = Dock::with_an_appointment().await;
+    dock.wait_until(600).await;
+    dock.marks(&id, json!({"state": "arrived", "at": time(603)})).await.unwrap();
+    dock.marks(&id, json!({"state": "completed", "at": time(604)})).await.unwrap();
+    assert_refused(dock.marks(&id, json!({"state": "arrived", "at": time(602)})).await, "is fast");
+    assert_eq!(dock.state(&id).await, State::Completed);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_eviction_that_is_held_up_until_a_visit_is_over_spares_that_visit() {
     for is_of_all in [false, true] {
         let (mut dock, id, _) = Dock::with_an_appointment().await;

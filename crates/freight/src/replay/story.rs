@@ -108,6 +108,10 @@ pub struct Marked {
 }
 
 impl Marked {
+    pub fn as_stated(self) -> Time {
+        self.stated.unwrap_or(self.at)
+    }
+
     pub fn is_as_stated(self, time: Time) -> bool {
         self.at == time || self.stated == Some(time)
     }

@@ -36,8 +36,13 @@ impl Attempt<'_> {
         let refuse = |why: &str| Err(Error::Conflict(format!("appointment {} {why}", placed.id)).into());
         if let Some((arrival, left)) = stated.zip(placed.remarks.completed)
             && (placed.state, state) == (State::Completed, State::Arrived)
-            && arrival <= left.at
+            && arrival <= left.as_stated()
         {
+            if arrival > left.at {
+                return refuse(
+                    "was completed before `at` by the log's clock, so the clock that gave `at` is fast. Give an earlier time",
+                );
+            }
             return self.correct_arrival((story, &placed), [arrival, left.at], reason);
         }
         let marked = if state == State::Arrived { placed.remarks.arrived } else { placed.remarks.completed };

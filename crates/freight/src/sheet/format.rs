@@ -95,11 +95,10 @@ impl Format {
         self.has("[")
     }
 
-    /// Any words after a time's last figure, such as a `PM` that the format adds to every time.
-    pub fn words_after_time(&self) -> Option<String> {
-        let last = self.0[0].rsplit(|mark| matches!(mark, Code(_))).next()?;
-        let words = around(last, "");
-        (self.shows_time() && words.contains(|it: char| it.is_ascii_alphabetic())).then_some(words)
+    /// An `AM` or a `PM` that the format adds to every time, whatever its hour.
+    pub fn half_of_day(&self) -> Option<&'static str> {
+        let letters = around(&self.0[0], "").replace(|it: char| !it.is_alphabetic(), "");
+        [" AM", " PM"].into_iter().find(|half| self.shows_time() && letters.eq_ignore_ascii_case(half.trim()))
     }
 
     /// What the `text` of a number looks like, if the format takes that as it is, and only adds words.

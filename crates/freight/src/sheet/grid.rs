@@ -148,27 +148,25 @@ impl Grid {
         let covered = covered.find(|(_, column)| roles[*column as usize] != Role::Unused);
         let why = "is merged with the cell to its left, so it may be blank or say the same. Unmerge it";
         let fault = fault.or(covered.map(|place| (*place, why)));
-        let why = "is a further line of the tall row above, which is one appointment. Put all its lines in one cell";
-        let fault = fault.or(self.further_line(row, roles).map(|place| (place, why)));
+        let fault = fault.map(|(place, why)| format!("its cell {} {why}", address(place)));
+        let why = "it is a further line of the tall row above, which is one appointment. Put all its lines in one row";
+        let fault = fault.or_else(|| self.is_further_line(row, roles).then(|| why.into()));
         let why = "it is hidden or filtered out, so it may or may not be meant. Show the row, or delete it";
         let hidden = self.hidden_rows.contains(&row).then(|| why.into());
-        (record, hidden.or(fault.map(|(place, why)| format!("its cell {} {why}", address(place)))))
+        (record, hidden.or(fault))
     }
 
-    /// A cell of its own that `row` would save, if all that says what to book is merged with the row above.
-    fn further_line(&self, row: u32, roles: &[Role]) -> Option<Place> {
-        let ((above, _), _) = self.cells.range(..(row, 0)).next_back()?;
-        let (mut is_lower, mut own) = (false, None);
-        for (&(_, column), cell) in self.cells.range((row, 0)..(row, self.width)) {
-            let is_merged = self.cells.get(&(*above, column)).is_some_and(|it| Arc::ptr_eq(it, cell));
-            match roles[column as usize] {
-                _ if is_merged => is_lower = true,
-                Role::Unused => {}
-                Role::Words => own = own.or(Some((row, column))),
-                _ => return None,
+    /// Whether the start of `row` is merged with that of the row above, and all else that says what to book is the same too.
+    fn is_further_line(&self, row: u32, roles: &[Role]) -> bool {
+        let Some(((above, _), _)) = self.cells.range(..(row, 0)).next_back() else { return false };
+        (0..).zip(roles).all(|(column, role)| {
+            let [upper, lower] = [*above, row].map(|row| self.cells.get(&(row, column)));
+            match role {
+                Role::Words | Role::Unused => true,
+                Role::Start => upper.zip(lower).is_some_and(|(upper, lower)| Arc::ptr_eq(upper, lower)),
+                _ => lower.is_none_or(|lower| upper.is_some_and(|upper| upper.shown == lower.shown)),
             }
-        }
-        own.filter(|_| is_lower)
+        })
     }
 
     pub fn cell_count(&self) -> usize {

@@ -122,8 +122,8 @@ fn typed(data: &DataRef, mut value: String, format: &Format) -> Cell {
                 (true, false) => value.split(' ').next().map(Into::into),
                 _ => None,
             };
-            if let Some(words) = format.words_after_time() {
-                shown.iter_mut().chain([&mut value]).for_each(|text| *text += &words);
+            if let Some(half) = format.half_of_day() {
+                shown.iter_mut().chain([&mut value]).for_each(|text| *text += half);
             }
             (kind, shown)
         }
