@@ -58,11 +58,32 @@ def test_a_cancelled_row_cancels_once(here):
     assert (changes(again), here.doors(), id_of(second) in again[0]["message"]) == (["none"] * 2, ["08:00", "10:00"], True)
 
 
-@pytest.mark.parametrize("pickup", [["1,PU,8:00,9:00,,Sam,1", "1,PU,8:00,9:00,,Sam,2"], ["1,PU,8:O0,9:00,,Sam,1"]], ids=["twice", "slip"])
-def test_a_refused_rows_appointment_stays(here, pickup):
+@pytest.mark.parametrize(
+    "pickup",
+    [
+        ["1,PU,8:00,9:00,,Sam,1", "1,PU,8:00,9:00,,Sam,2"],
+        ["1,PU,8:O0,9:00,,Sam,1"],
+        ["1,PU,9:00,10:00,,Sam,1", "1,PU,9:00,10:00,,Sam,2"],
+        ["1,PU,9:00,10:00,Rejected,Sam,1"],
+    ],
+    ids=["twice", "slip", "late", "status"],
+)
+def test_refused_rows_door_stays(here, pickup):
     by_hand(here, "08:00", "1")
     rows = here.sync(*pickup, "1,RET,15:00,16:00,,Sam,1")
     assert (changes(rows)[:-1], here.doors()[0]) == (["invalid"] * len(pickup), "08:00")
+
+
+def test_a_slip_in_a_facility_gives_up_no_door(here):
+    by_hand(here, "08:00", "1")
+    csv = here.export("1,PU,8:00,9:00,,Sam,1", "1,RET,15:00,16:00,,Sam,1").replace(f"PU,{here.name}", "PU,nowhere")
+    assert (changes(batch(here.federation, csv, sync=True, **MAPPING)["rows"]), here.doors()) == (["invalid"] * 2, ["08:00"])
+
+
+def test_a_load_that_is_almost_alike_is_booked_at_once(here):
+    by_hand(here, "08:00", "-11-2")
+    rows = ["-11-2,PU,9:00,10:00,,Sam,1", "-1-12,DEL,15:00,16:00,,Sam,1"]
+    assert [changes(here.sync(*rows)) for _ in range(2)] == [["moved", "booked"], ["none"] * 2]
 
 
 def test_another_spelling_of_a_load_is_told(here):

@@ -33,4 +33,10 @@ To put every stop in doubt after an undecided change would be simpler, but calle
 
 Each stop's transaction names one more key, and each move, edit, confirmation or cancellation by id two. A request that follows an undecided one, and each of a program's first requests, takes one block more. An ordinary booking is not touched.
 
-**Left.** A transaction that release 0.3.0 sent just before its gateway was upgraded does not read the new keys. Within its 64 blocks, a stop's is fenced only by a request for up to 16 stops, and a change by id is not.
+## What is left
+
+A request takes its place when it reaches the freight handle. After a start, requests first wait for the check of their token and for the handle to open, and wake in any order. The place would have to be taken where the gateway admits a request, and be carried to the handle. That has not been tried.
+
+A library's repeat of a sheet comes as a new request. To keep its place, the gateway would have to remember it by its key, and remember which stops have been asked for since. That has not been tried either.
+
+A transaction that release 0.3.0 sent just before its gateway was upgraded does not read the new keys. Within its 64 blocks, a stop's is fenced only by a request for up to 16 stops, and a change by id is not.

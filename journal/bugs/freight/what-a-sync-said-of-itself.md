@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| One TypeScript call gave `failed` for 256 rows that its first try had saved | A sync accepts a library's own request key, and ignored it | Under that key a row's passing trouble is `unknown` | `a_sheet_that_a_library_repeats_calls_no_row_failed` |
+| One TypeScript call gave `failed` for 256 rows that its first try had saved | A sync accepts a library's own request key, and ignored it | Under that key a row's passing trouble is `unknown`. The first fix said so of an overtaken row too, which the library then repeated over the later call | `a_row_that_meets_trouble_is_unknown_…`, `a_librarys_sheet_is_not_told_to_repeat_…` |
 | A replayed `taken` said "The stop has no door" while it had one | The gateway and Python made that refusal themselves, and did not mark it | Both mark it | `test_a_replayed_loss_of_a_door_says_that_it_is_old`, `test_a_stop_is_kept_in_step` |
 | A sync that had saved an adoption exited with 1, "nothing was saved" | Only `booked` and `done` counted | An adoption counts | `test_an_adoption_is_saved_with_the_rows_spelling` |
 | Unchanged and cancelled rows counted as `booked`, so 50 failures among 5,000 rows set off no alert | Every good row was counted alike | What needs no change is not counted, and a cancellation is `done`. The alert for slow bookings watches stops too | `test_only_what_writes_is_counted_as_a_write`, `test_slow_stops_fire_the_alert_for_slow_bookings` |

@@ -230,7 +230,7 @@ impl Attempt<'_> {
                 "which may be this stop's, though the row has another start, length or door. If it is, cancel it by its id".into()
             }
             None if stop.sheet.as_ref().is_some_and(|it| it.is_beside_unread) => {
-                "which may be for its row that cannot be read. Correct that row, or sync this one by itself".into()
+                "which may be for another of its rows, that is refused. Correct that row, or sync this one by itself".into()
             }
             None => return Ok(Some(best)),
         };

@@ -89,7 +89,7 @@ pub struct InSheet {
     pub stops: Arc<BTreeSet<StopName>>,
     /// Why the facility and the time that a cancelled row gives cannot be read.
     pub slip: Option<Error>,
-    /// Whether its load has a row that cannot be read, and that may be for the same facility.
+    /// Whether its load has a row of another stop that is refused or in doubt, and that may be for the same facility.
     pub is_beside_unread: bool,
     /// The appointments of its load that other rows are about to adopt or cancel.
     pub spoken_for: Vec<Id>,

@@ -269,7 +269,7 @@ mod tests {
                 [Reading::Present, Reading::Former].map(|it| batch.rows(3, it).unwrap().rows);
             digest_of_both(&present, &former)
         };
-        let row = |more, value| {
+        let row = |more: &str, value| {
             let row = json!({"facility": "F", "start": "2100-01-04 8:00", "minutes": 60, "load": "L1", more: value});
             json!({"appointments": [row]})
         };

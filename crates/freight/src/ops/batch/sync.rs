@@ -58,13 +58,8 @@ fn stops_of(
     sites: &Sites,
 ) -> Vec<Result<StopOrder, Error>> {
     let (mut stops, mut by_name) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    let orders = Vec::from_iter(sheet.rows.iter().map(|row| order_of(row, facilities, sites)));
-    let unread = sheet.rows.iter().zip(&orders).filter(|(_, order)| order.is_err()).map(|(row, _)| {
-        (strictest_reading(&row.load), row.typed.as_ref().ok().map(|it| it.facility.label()))
-    });
-    let unread = BTreeSet::from_iter(unread);
-    for (nth, (row @ Row { is_cancelled, .. }, order)) in sheet.rows.iter().zip(orders).enumerate() {
-        let name = StopName::new(&row.load, &row.stop);
+    for (nth, row @ Row { is_cancelled, .. }) in sheet.rows.iter().enumerate() {
+        let (name, order) = (StopName::new(&row.load, &row.stop), order_of(row, facilities, sites));
         if let Ok(name) = &name {
             let gist = order
                 .as_ref()
@@ -73,15 +68,12 @@ fn stops_of(
                 .filter(|_| !is_cancelled);
             by_name.entry(name.clone()).or_default().push((nth, (*is_cancelled, gist)));
         }
-        let places = [None, order.as_ref().ok().map(|it| it.facility.label())];
         let sheet = Some(InSheet {
             columns: sheet.columns.all.clone(),
             stops: names.clone(),
             spoken_for: Vec::new(),
             slip: order.as_ref().err().filter(|_| row.has_place).cloned(),
-            is_beside_unread: places
-                .into_iter()
-                .any(|at| unread.contains(&(strictest_reading(&row.load), at))),
+            is_beside_unread: false,
         });
         let order = if *is_cancelled { Ok(order.ok()) } else { order.map(Some) };
         stops.push(order.and_then(|order| {
@@ -113,7 +105,42 @@ fn stops_of(
             }
         }
     }
+    // A row that is refused or in doubt adopts nothing, though its stop may have any of its load's doors. A facility that does not
+    // exist may be a slip for any other.
+    let mut unread = BTreeMap::<_, BTreeSet<_>>::new();
+    for (row, stop) in sheet.rows.iter().zip(&stops) {
+        let order = stop.as_ref().ok().and_then(|it| it.order.as_ref());
+        if order.is_none_or(|it| it.doubt.is_some() && !row.is_cancelled) {
+            let at =
+                row.typed.as_ref().ok().map(|it| it.facility.label()).filter(|it| sites.contains_key(it));
+            unread
+                .entry((strictest_reading(&row.load), at))
+                .or_default()
+                .insert(StopName::new(&row.load, &row.stop).ok());
+        }
+    }
+    for StopOrder { name, load, order, sheet, .. } in stops.iter_mut().flatten() {
+        let places = [None, order.as_ref().map(|it| it.facility.label())];
+        let mut rows =
+            places.into_iter().filter_map(|at| unread.get(&(strictest_reading(load), at))).flatten();
+        let is_beside_unread = rows.any(|it| it.as_ref() != Some(name));
+        sheet.iter_mut().for_each(|it| it.is_beside_unread = is_beside_unread);
+    }
     stops
+}
+
+/// A library that has made up a `request_key` repeats its sheet under that, so an earlier try may have saved any row. But it must not
+/// repeat a row that a later request has overtaken.
+fn doubted(why: Error, request_key: Option<&str>) -> Error {
+    match why {
+        Error::Client(_) if why.kind().ending() == Ending::Failed => why.under_key(request_key),
+        _ => why,
+    }
+}
+
+/// Loads that are spelled almost alike share one of these.
+fn readings(stop: &StopOrder) -> BTreeSet<String> {
+    stop.order.iter().flat_map(|it| it.load.readings()).collect()
 }
 
 impl BatchRow {
@@ -205,11 +232,7 @@ impl Freight {
         for round in rounds.into_values() {
             outcomes.extend(run.save(round).boxed().await);
         }
-        // A library that has made up a key repeats the sheet under that, so an earlier try may have saved any row.
-        let doubted = |why: Error| match why.kind().ending() {
-            Ending::Failed if !dry_run => why.under_key(request_key),
-            _ => why,
-        };
+        let doubted = |why| doubted(why, request_key.filter(|_| !dry_run));
         let rows = sheet.rows.iter().zip(outcomes.into_values());
         let rows = rows.map(|(row, it)| BatchRow::of_stop(row, it.map_err(doubted), dry_run));
         let (total, rows, columns) = (sheet.rows.len(), rows.collect(), sheet.columns);
@@ -303,8 +326,11 @@ impl Execution {
                 let contested = intent.iter().filter_map(Intent::adopted).find(|it| takers[&it.id] > 1);
                 let outcome = match contested.map(|it| it.is_in_the_way(why)).map_or(intent, Err) {
                     Ok(intent) if intent.writes() => {
-                        let load = || strictest_reading(&stop.load);
-                        intent.adopted().inspect(|it| spoken_for.entry(load()).or_default().push(it.id));
+                        if let Some(adopted) = intent.adopted() {
+                            readings(&stop)
+                                .into_iter()
+                                .for_each(|it| spoken_for.entry(it).or_default().push(adopted.id));
+                        }
                         changes.push(Change { nth, stop, intent });
                         continue;
                     }
@@ -318,8 +344,9 @@ impl Execution {
                 idle.push((nth, stop));
             }
             let is_affected = |(_, stop): &mut (usize, StopOrder)| {
-                let ids = spoken_for.get(&strictest_reading(&stop.load));
-                ids.zip(stop.sheet.as_mut()).map(|(ids, sheet)| sheet.spoken_for.extend(ids)).is_some()
+                let ids = Vec::from_iter(readings(stop).iter().filter_map(|it| spoken_for.get(it)).flatten());
+                stop.sheet.iter_mut().for_each(|sheet| sheet.spoken_for.extend(ids.iter().copied()));
+                !ids.is_empty()
             };
             unseen = idle.extract_if(.., is_affected).collect();
         }
@@ -379,5 +406,16 @@ impl Execution {
             }
         }
         outcomes.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_meets_trouble_is_unknown_if_a_library_may_have_sent_it_before() {
+        let ending = |key| doubted(client::Error::NotHeld.into(), key).kind().ending();
+        assert_eq!([None, Some("harborline-generated:1")].map(ending), [Ending::Failed, Ending::Unknown]);
     }
 }

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{FACILITIES, FORMS_LOADS, OWNER, Proved, Sent, World, gist, opened, record, start, utc};
 use crate::model::ask::{Ask, Parsing};
 use crate::model::keys;
-use crate::model::name::Id;
+use crate::model::name::{Id, Name};
 use crate::model::stop::StopName;
 use crate::model::time::Minute;
 use crate::replay::story::Placed;
@@ -129,6 +129,34 @@ impl World {
     }
 }
 
+/// Whether `order` asks for what an owner has moved an appointment with these `revisions` from, and no one has given it since.
+fn asks_to_undo(order: &Order, revisions: &[Placed]) -> bool {
+    let (asked, latest) = (order.wanted.span(), order.wanted.latest);
+    let only_door = ["A", "B", "C"].map(|it| Name::new("door", it).unwrap());
+    let only_door = Vec::from_iter(only_door.into_iter().filter(|it| order.wanted.is_met_by(it, asked)));
+    (1..revisions.len()).any(|nth| {
+        let (from, to) = (&revisions[nth - 1], &revisions[nth]);
+        let wants_back =
+            |has_start: bool, has_door: bool, minutes: u32| match from.span.start == to.span.start {
+                false => has_start,
+                true => {
+                    let has_length = minutes == from.span.minutes() && minutes != to.span.minutes();
+                    has_start && (has_length || has_door && from.door != to.door)
+                }
+            };
+        let is_back = |it: &Placed| {
+            wants_back(it.span.start == from.span.start, it.door == from.door, it.span.minutes())
+        };
+        (to.change, to.remarks.is_moved_by_owner, to.site.id()) == (ChangeKind::Moved, true, &order.facility)
+            && wants_back(
+                (asked.start..=latest).contains(&from.span.start),
+                only_door == [from.door.clone()],
+                asked.minutes(),
+            )
+            && !revisions[nth + 1..].iter().any(is_back)
+    })
+}
+
 impl Asked {
     /// Holds what it has saved to what it has said, and gives the index of the revision that it has left its stop with.
     fn check(
@@ -160,19 +188,14 @@ impl Asked {
                 load.has_fields_of(&order.load) && load.stop.is_some(),
                 "seed {seed}: the load does not match"
             );
-            // A request that takes no time undoes no move of the owner's. It answers for any place since the holder's last, and
-            // for a start that the owner has moved it from, while it has a start that the owner has given it.
+            // A request that takes no time answers for any place since the holder's last. One that would undo a move of the
+            // owner's must take none.
             let is_left = !intent.takes_time() && placed.remarks.is_moved_by_owner;
             let earlier = Vec::from_iter((0..=index).map(|index| story(id).revision(index)));
             let last_own = earlier.iter().rposition(|it| !it.remarks.is_moved_by_owner).unwrap_or(0);
-            let moves = || {
-                let all = earlier.iter().zip(&earlier[1..]).map(|(from, to)| [from, to]);
-                all.filter(|[_, to]| to.change == ChangeKind::Moved && to.remarks.is_moved_by_owner)
-            };
-            let is_overruled = !intent.takes_time()
-                && !stop.consent.rebook
-                && moves().any(|[_, to]| to.span.start == placed.span.start)
-                && moves().any(|it| order.wanted.undoes(&it.map(|it| (it.door.clone(), it.span))));
+            let known = before.get(&(BrokerId(*broker), id)).map_or(0, |last| last + 1);
+            let is_overruled = !stop.consent.rebook && asks_to_undo(order, &earlier[..known.min(index + 1)]);
+            assert!(!is_overruled || !intent.takes_time(), "seed {seed}: an owner's move was undone");
             assert!(
                 order.describes(&placed, &load)
                     || is_overruled

@@ -194,10 +194,10 @@ async fn a_sheet_that_is_still_running_leaves_a_stop_to_a_later_call() {
     assert_eq!(overtake(None).await, [RowResult::Done, RowResult::Failed]);
 }
 
-/// An earlier try under the library's key may have saved the row.
+/// The library would send the sheet again for a row that is `unknown`, and undo the later call.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_sheet_that_a_library_repeats_calls_no_row_failed() {
-    assert_eq!(overtake(Some("harborline-generated:1")).await, [RowResult::Done, RowResult::Unknown]);
+async fn a_librarys_sheet_is_not_told_to_repeat_a_row_that_is_overtaken() {
+    assert_eq!(overtake(Some("harborline-generated:1")).await, [RowResult::Done, RowResult::Failed]);
 }
 
 /// The results of a sheet whose second stop a later call finds in step.
