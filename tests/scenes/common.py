@@ -88,15 +88,6 @@ class Scene(Federation):
         with open(peer.folder / "output", "a") as output:
             peer.process = subprocess.Popen(command, stdout=output, stderr=output, env=ENV)
 
-    def name(self, addresses):
-        """Makes these the only names of hosts that the scene's processes can look up."""
-        hosts = self.folder / "hosts"
-        is_mounted = hosts.exists()
-        hosts.write_text("".join(f"{address} {name}\n" for name, address in addresses.items()))
-        if not is_mounted:
-            assert os.getppid() <= 1, "this needs the namespaces that scene.py makes"
-            subprocess.run(["mount", "--bind", hosts, "/etc/hosts"], check=True)
-
     def add(self, folder, broker):
         self.peers.append(Peer(len(self.peers), folder, broker))
         return self.peers[-1]
@@ -163,6 +154,13 @@ class Founded(Scene):
         where = ["--genesis", self.genesis, "--contact", address, "--dir", "new", "--name", f"{lost.broker}-new"]
         self.must("enrol", self.must("apply", lost.broker, *where, *flags), "--voter", *self.signer(lost.broker, "new"))
         return self.add(self.folder / "new", lost.broker)
+
+
+def drop(*matches):
+    """From now on, the scene's network loses each packet that one of these matches of nftables describes."""
+    assert os.getppid() <= 1, "this needs the namespaces that scene.py makes"
+    rules = "".join(f"{match} drop; " for match in matches)
+    subprocess.run(["nft", f"table ip faults {{ chain input {{ type filter hook input priority 0; {rules}}}; }}"], check=True)
 
 
 def set_setting(peer, name, value):

@@ -4,7 +4,7 @@ With --control, `relay = true` is also put in the new peer's settings."""
 
 import time
 
-from common import CONTROL, Founded, run, say, set_setting, until
+from common import CONTROL, Founded, drop, run, say, set_setting, until
 
 ACME, BOLT, EPOCH_BLOCKS = "127.0.0.1:7401", "127.0.0.1:7402", 16
 CARDS = {
@@ -16,6 +16,8 @@ CARDS = {
 
 
 def case():
+    # With no UDP, no hole is punched between cargo and drays.
+    drop("meta l4proto udp")
     with Founded(["--epoch-blocks", EPOCH_BLOCKS, "--shards", 4], cards=CARDS) as scene:
         acme, bolt, _, drays = scene.peers
         scene.kill(acme)

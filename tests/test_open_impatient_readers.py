@@ -1,0 +1,10 @@
+"""An open bug of dead keepers. It does not show if the shard happens to draw a keeper meanwhile."""
+
+import pytest
+from conftest import KnownIssue
+from scene import play
+
+
+@pytest.mark.xfail(strict=False, raises=KnownIssue)
+def test_a_dead_shard_gets_keepers_though_its_readers_are_impatient():
+    play("keepers/impatient_readers.py")
