@@ -137,6 +137,13 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [the-peak-at-full-size](measurements/the-peak-at-full-size.md) | 20,000 peers hold 10,000 a second through edges and a loss of power, and what stops them at 20,400 |
 | [release-0.3.0-raced](measurements/release-0.3.0-raced.md) | The last changes against their parent, which ends the second overload and shows no gain of a last index, and the release against 0.2.0 |
 | [the-release-at-full-size](measurements/the-release-at-full-size.md) | On busier hosts, 20,000 peers book at most 18,100 a second and miss the bounds at 3,000, since a quorum waits for starved seats |
+| [one-judge](decisions/one-judge.md) | One function decides which of an appointment's gifts and marks count, for every view |
+| [one-order-for-a-stop](decisions/one-order-for-a-stop.md) | Turns and fences, so that no earlier request overtakes a stop that is in step |
+| [what-a-request-may-cost](decisions/what-a-request-may-cost.md) | Charging a request for what it holds, lists in strides, and a second runtime for long work |
+| [two-limits-on-tokens](decisions/two-limits-on-tokens.md) | Two ways to a token that no rule of the gateway can close |
+| [pinning-version-4](testing/pinning-version-4.md) | The fixture that release 0.3.0 made |
+| [fixes-after-0.3.0](measurements/fixes-after-0.3.0.md) | What the fixes to release 0.3.0 cost a booking |
+| [freight-after-0.3.0](measurements/freight-after-0.3.0.md) | How much freight grew with those fixes, what each part bought, and what was deleted |
 
 ## Bugs
 
@@ -227,6 +234,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A switch that was forced early called no voter](bugs/membership/early-forced-switch.md)
 - [A newcomer followed the archive for ever](bugs/membership/newcomer-trailed-the-archive.md)
 - [The quorum guard counted a voter that was far behind](bugs/membership/voter-that-was-behind.md)
+- [`enrol --voter` exited with 0 and left a standby voter as it was](bugs/membership/enrol-ignored-voter.md)
+- [A passing fault cut a peer off, or ended it](bugs/network/passing-faults-cut-a-peer-off.md)
 
 **Keepers and the archive**
 
@@ -319,6 +328,10 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A closed log said that a confirmed booking had lapsed](bugs/recovery/closed-log-told-of-lapses.md)
 - [A copied root key signed two restores of one closed log](bugs/recovery/closed-log-names-its-successor.md)
 - [A restore raised the sequence of an unchanged appointment](bugs/freight/generations-have-dates.md)
+- [Blocks that a recovery gave up stayed lost, and held up repeats and webhooks](bugs/recovery/blocks-that-were-given-up.md)
+- [A closed log that is recovered cannot prove the successor that it has named](bugs/recovery/recovered-log-cannot-prove-its-successor.md)
+- [A recovery that dropped blocks did not say whose bookings they had](bugs/recovery/whose-bookings-were-dropped.md)
+- [One bad sector under the WAL kept a peer from giving a salvage](bugs/storage/bad-sector-under-the-journal.md)
 
 **Requests and their answers**
 
@@ -389,6 +402,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An old refusal passed for a present fact](bugs/client/an-old-refusal-passed-for-a-fact.md)
 - [A transaction never went back to a proxy that had begun to work](bugs/client/never-back-to-a-proxy-that-works.md)
 - [A ticket of a block that a recovery abandoned is called failed](bugs/client/ticket-of-an-abandoned-block.md)
+- [A check of reads was `done`, and its ticket said `skipped`](bugs/client/ticket-of-a-check.md)
+- [A batch's request key did not cover what named its rows](bugs/freight/batch-key-and-its-rows.md)
+- [A gate's token got a final refusal for a request that was saved](bugs/gateway/gate-token-under-a-key.md)
 
 **Freight and the console**
 
@@ -508,6 +524,26 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Six things that the console said late, faintly or not at all](bugs/gateway/console-said-too-little.md)
 - [A laptop that ran through a closing called the log live](bugs/gateway/laptop-missed-the-closing.md)
 - [Two gateways gave one stranding two heights, or two ids](bugs/gateway/when-an-owner-left.md)
+- [One owner's bar denied a stop at another owner's facility](bugs/freight/a-bar-followed-a-stop.md)
+- [A stop's type of load was not held to its door](bugs/freight/a-stop-escaped-its-type.md)
+- [A sync cancelled, moved or doubled a door that no row asked it to](bugs/freight/a-sync-took-another-trucks-door.md)
+- [A sync undid an owner's move or eviction, or hid it behind exit code 0](bugs/freight/a-sync-undid-the-owner.md)
+- [A sync's dry run differed from its real run](bugs/freight/a-syncs-dry-run-was-a-second-implementation.md)
+- [A visit's times were wrong, and one was evicted after its end](bugs/freight/a-visits-times.md)
+- [A row was booked or cancelled though one of its cells said otherwise](bugs/freight/cells-that-said-otherwise.md)
+- [A feed's last word on a diverted stop was "cancelled"](bugs/freight/diverted-stop-ended-as-cancelled.md)
+- [A visitor's load became a formula in the owner's spreadsheet](bugs/freight/formula-after-a-semicolon.md)
+- [A sync exited with 0, and an earlier one then changed its stops](bugs/freight/overtaken-by-an-earlier-sync.md)
+- [A search just after a large sync hung, and the gateway spun](bugs/freight/search-after-a-large-sync.md)
+- [A stranding was not told, or was taken back](bugs/freight/strandings-had-fifteen-judges.md)
+- [A trip was `taken` under a lease, and two repeats told another past](bugs/freight/trips-and-runs-that-were-repeated.md)
+- [Two firms were `booked` at one door, and each view judged gifts in its own way](bugs/freight/views-judged-gifts-apart.md)
+- [A sync's answer, exit code and counters said what was not so](bugs/freight/what-a-sync-said-of-itself.md)
+- [Searches and lists left out what stood](bugs/freight/what-searches-and-lists-left-out.md)
+- [A workbook's cells lost their types, and rows were booked as the sheet did not show them](bugs/freight/workbook-lost-its-types.md)
+- [The console saved other things than it showed, and erased unasked](bugs/gateway/console-erased-unasked.md)
+- [An owner's move left no trace in its holder's console](bugs/gateway/console-move-left-no-trace.md)
+- [The console discarded typed work, and some of its words misled](bugs/gateway/console-typed-work-and-words.md)
 
 **Keys and tokens**
 
@@ -539,6 +575,13 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A backup that was restored into its emptied folder revived revoked tokens](bugs/keys/stamp-outlived-a-restore.md)
 - [On macOS a secret's file was open to others for a moment](bugs/keys/inherited-access-list.md)
 - [A revoked laptop joined again by its firm's open invitation](bugs/keys/thief-joined-again.md)
+- [Going back to 0.2.0 and forward again ended a token, and removed its webhook with no word](bugs/gateway/going-back-ended-a-token.md)
+- [Renewing a certificate renewed nothing and opened the port, and a slip replaced a sound one](bugs/gateway/renewal-opened-the-port.md)
+- [A revoked or expired token booked when a stall ended](bugs/gateway/revoked-token-booked-after-a-stall.md)
+- [Histories named the wrong peer, or lost the token](bugs/gateway/wrong-or-lost-authors.md)
+- [A sound backup was refused, was saved for the wrong key, or restored a laptop that never got its sealing key](bugs/keys/old-backups-were-refused.md)
+- [Following the guides let a revoked thief back in](bugs/keys/revoked-keys-came-back.md)
+- [A revoked voter kept a member's standing on the links](bugs/network/revoked-voter-kept-its-standing.md)
 
 **Floods and bounds**
 
@@ -570,6 +613,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An open console stayed the old release's after an upgrade](bugs/gateway/old-console-outlived-the-upgrade.md)
 - [A busy gateway panicked when it was stopped](bugs/gateway/panic-at-a-stop.md)
 - [Five finds that had no fix](bugs/gateway/last-finds-in-the-console.md)
+- [One search, one calendar or some batches took the peer's memory](bugs/gateway/one-request-took-the-peers-memory.md)
 
 **Tests and costs**
 
@@ -608,6 +652,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The outside check of stops, visits in motion, search and roll calls](testing/checks-of-stops-visits-and-roll-calls.md)
 - [The outside check of whole days of visits, and of every part](testing/checks-of-days-of-visits.md)
 - [The last checks of release 0.3.0](testing/last-checks-of-0.3.0.md)
+- [Bugs of release 0.3.0 that are still open](testing/open-after-0.3.0.md)
+- [Six separate tests of release 0.3.0 and of its fixes](testing/tests-of-0.3.0-and-its-fixes.md)
 
 ## The baseline
 
