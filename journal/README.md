@@ -653,7 +653,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The outside check of whole days of visits, and of every part](testing/checks-of-days-of-visits.md)
 - [The last checks of release 0.3.0](testing/last-checks-of-0.3.0.md)
 - [Bugs of release 0.3.0 that are still open](testing/open-after-0.3.0.md)
-- [Six separate tests of release 0.3.0 and of its fixes](testing/tests-of-0.3.0-and-its-fixes.md)
+- [Separate tests of release 0.3.0 and of its fixes](testing/tests-of-0.3.0-and-its-fixes.md)
 
 ## The baseline
 

@@ -1,23 +1,23 @@
 # How much freight grew with the fixes to release 0.3.0
 
-The aim was that `crates/freight` should end no larger than it began. **That is missed:** without its tests it went from 29,464 lines to 32,837, which is 11% more.
+The aim was that `crates/freight` should end no larger than it began. **That is missed:** without its tests it went from 29,464 lines to 32,881, which is 12% more.
 
-These are lines of Rust, with comments and blank lines, at b5df0063 and at a43d2d35. Test files and each file's closing test module count as tests.
+These are lines of Rust, with comments and blank lines, at b5df0063 and at 764f53ad. Test files and each file's closing test module count as tests.
 
 | area | before | after | more | what that bought |
 | --- | --- | --- | --- | --- |
-| `ops` | 10,190 | 11,176 | 986 | [One reader for every list](../decisions/what-a-request-may-cost.md), at one height and in bounded memory. [Fences](../decisions/one-order-for-a-stop.md) for stops, a [binding](../bugs/freight/batch-key-and-its-rows.md) for a batch's key, and [strandings that have no note](../bugs/freight/strandings-had-fifteen-judges.md) |
-| `sheet` | 1,195 | 2,090 | 895 | [A workbook's typed cells](../bugs/freight/workbook-lost-its-types.md), with its number formats, merges, hidden rows and formulas, and bounds on its parts. [Cells that contradict their row](../bugs/freight/cells-that-said-otherwise.md) |
-| `replay` | 2,929 | 3,489 | 560 | [One judge](../decisions/one-judge.md) of gifts and marks, and one verdict on strandings |
-| `rules` | 5,312 | 5,727 | 415 | A [dry run by the real run's rules](../bugs/freight/a-syncs-dry-run-was-a-second-implementation.md), a stop that [remembers its owner's moves](../bugs/freight/a-sync-undid-the-owner.md), and [which row may adopt a door](../bugs/freight/a-sync-took-another-trucks-door.md) |
+| `ops` | 10,190 | 11,206 | 1,016 | [One reader for every list](../decisions/what-a-request-may-cost.md), at one height and in bounded memory. [Fences](../decisions/one-order-for-a-stop.md) for stops, a [binding](../bugs/freight/batch-key-and-its-rows.md) for a batch's key, and [strandings that have no note](../bugs/freight/strandings-had-fifteen-judges.md) |
+| `sheet` | 1,195 | 2,087 | 892 | [A workbook's typed cells](../bugs/freight/workbook-lost-its-types.md), with its number formats, merges, hidden rows and formulas, and bounds on its parts. [Cells that contradict their row](../bugs/freight/cells-that-said-otherwise.md) |
+| `replay` | 2,929 | 3,501 | 572 | [One judge](../decisions/one-judge.md) of gifts and marks, and one verdict on strandings |
+| `rules` | 5,312 | 5,732 | 420 | A [dry run by the real run's rules](../bugs/freight/a-syncs-dry-run-was-a-second-implementation.md), a stop that [remembers its owner's moves](../bugs/freight/a-sync-undid-the-owner.md), and [which row may adopt a door](../bugs/freight/a-sync-took-another-trucks-door.md) |
 | `state` | 570 | 838 | 268 | The order of one handle's requests for each stop |
 | `fetch` | 3,264 | 3,379 | 115 | Cutting a long range into strides |
 | the rest | 6,004 | 6,138 | 134 | Among small changes, text that no spreadsheet [takes for a formula](../bugs/freight/formula-after-a-semicolon.md) |
-| tests | 2,022 | 2,260 | 238 | |
+| tests | 2,022 | 2,293 | 271 | |
 
 ## What was deleted
 
-The diff of `src` adds 5,804 lines and removes 2,193.
+The diff of `src` adds 5,879 lines and removes 2,191.
 
 - `replay/moves.rs`, `replay/swept.rs`, and most of the judging in `replay/appointment.rs` and `replay/stretch.rs`. Six places had decided for themselves what a gift or a mark means.
 - The separate answers to "is it stranded?", of which a review had counted fifteen.

@@ -1,4 +1,4 @@
-# Six separate tests of release 0.3.0 and of its fixes
+# Separate tests of release 0.3.0 and of its fixes
 
 Each test was by a model that had written none of the code under test. It ran the programs as separate processes, through the interfaces that users and operators have. Most finds have a script, and a control that passes with the trigger left out.
 
@@ -26,7 +26,9 @@ Three tests of 30 minutes each read the changes up to bef6492f, and tried to bre
 | the operator's tools, the upgrade and the console | 8 | 7, counting faults in new words, buttons and paths | Two ways for an interrupted revocation to leave a thief a sealing key. A new button shared an internal column with the facility's owner. A keyed sheet that was under way at the upgrade was refused for good |
 
 That last find was made by two of the tests. The entries on [the judge](../decisions/one-judge.md#what-a-separate-try-at-breaking-it-found), [stops](../decisions/one-order-for-a-stop.md), [workbooks](../bugs/freight/workbook-lost-its-types.md), [batches' keys](../bugs/freight/batch-key-and-its-rows.md#what-is-left) and [revoked keys](../bugs/keys/revoked-keys-came-back.md#what-was-tried-against-it) have the second fixes, and the [known issues](../../docs/known-issues.md) have what is open.
-**No separate test has tried those second fixes,** nor the fixes that came after bef6492f, such as the one verdict on strandings and those of [passing faults](../bugs/network/passing-faults-cut-a-peer-off.md).
+
+A last, shorter test tried ae12c06f, which had most of those second fixes, and made five finds. Four were regressions. A tall row still took two doors, two kinds of words in a time's format moved a synced stop or refused its row, and a fast clock's correction of an arrival [took back a completion](../bugs/freight/a-visits-times.md).
+The fifth was that a firm's undecided eviction at its own facility overtook a later sync. **No separate test has tried the commits after ae12c06f.**
 
 ## What held
 
