@@ -233,6 +233,11 @@ def test_a_colleagues_columns_are_erased_only_on_purpose(federation, facility, s
     look_over(page, "erasure")
     if keeps:
         button(page, "Keep those columns").press("Space")
+        expect(page.locator(".question")).to_contain_text(
+            "owner would see this file's Carrier for every row, in place of what the appointments have", timeout=20_000
+        )
+        assert not page.locator("[name=share]:checked").count() and not button(page, re.compile("^Change")).count()
+        agree(page, "Show that to owners, and check again")
         button(page, "Change 1 stop").press("Space")
     else:
         button(page, "Erase them…").press("Space")

@@ -40,6 +40,8 @@ def test_an_owner_moves_and_marks_a_visit_whose_holder_is_told_and_extends_it(fe
 
     cell(holder, "10:00", "2").get_by_text("48213").click()
     expect(holder.locator("#panel .tag")).to_have_text("Arrived")
+    # The tag comes from the board, and this from the look-up, whose version an extension must name.
+    expect(holder.locator("#panel")).to_contain_text("Last moved by")
     look_over(holder, "moved-visit")
     now = federation.ask("b1", f"GET /v1/appointments/{id}")
     assert (now["start"], now["moved_by_owner"]) == (at("10:00"), True) and now["arrived_at"] < now["arrival_marked_at"]

@@ -136,12 +136,17 @@ function batchRunner(name, read, unit, ticks) {
   /** A sync removes the field of a column that is left out. No one click does that. */
   function askToErase(erased, go) {
     const words = `These columns are not ticked, so this would erase them: ${erased.map(({ name, rows }) => `${name}, from ${count(rows, "appointment")}`).join("; ")}.`;
+    // Where some appointments share a column and others keep it private, the owner is shown no more.
+    const kept = erased.filter(({ list, name }) => list === "private" || !erased.some((other) => other.name === name && other.list === "private"));
+    const shared = kept.filter(({ list }) => list === "share").map(({ name }) => name);
     function keep() {
-      // Where some appointments share a column and others keep it private, the owner is shown no more.
-      for (const { list, name } of erased) if (list === "private" || !erased.some((other) => other.name === name && other.list === "private")) columns.tick(list, name);
+      for (const { list, name } of kept) columns.tick(list, name);
       check();
     }
-    return (ask) => [h("p.note.wary", words), button("Keep those columns", keep, "primary"), button("Erase them…", () => ask(words, { yes: ["Erase them, and make every change", go], no: "Go back" }))];
+    // A column may only have the name of a field that a dispatcher typed.
+    const sharing = `Each facility's owner would see this file's ${shared.join(", ")} for every row, in place of what the appointments have now.`;
+    const onKeep = (ask) => (shared.length ? () => ask(sharing, { yes: ["Show that to owners, and check again", keep], no: "Go back", isLocal: true }) : keep);
+    return (ask) => [h("p.note.wary", words), button("Keep those columns", onKeep(ask), "primary"), button("Erase them…", () => ask(words, { yes: ["Erase them, and make every change", go], no: "Go back" }))];
   }
 
   function offer(batch, tried) {

@@ -28,3 +28,5 @@ A no-show may hide an earlier arrival, which only a mark with no time brings bac
 ## What was rejected
 
 The page could have ticked the columns that the appointments already share. But one appointment with a shared `Rate` would then share every row's, with every owner. So a person chooses.
+
+**A fault of the first fix.** A separate test found that "Keep those columns" matched a dispatcher's typed `notes` to an export's internal `Notes`, and ticked that column for every row. The owner then read each margin, and the typed note was gone. The button now asks first, names the column, and says that owners would see it in place of what is there. `test_a_colleagues_columns_are_erased_only_on_purpose` shows that. A sync still cannot leave such a typed field alone while the sheet has a column of its name.
