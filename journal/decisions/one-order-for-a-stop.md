@@ -37,6 +37,8 @@ Each stop's transaction names one more key, and each move, edit, confirmation or
 
 A request takes its place when it reaches the freight handle. After a start, requests first wait for the check of their token and for the handle to open, and wake in any order. The place would have to be taken where the gateway admits a request, and be carried to the handle. That has not been tried.
 
+An owner's rulings and moves take no turn, so where a firm books at its own facility, its undecided eviction can commit after a later sync. A separate test showed that in a stall. They would have to be sent as a holder's changes by id are, which has not been tried.
+
 A library's repeat of a sheet comes as a new request. To keep its place, the gateway would have to remember it by its key, and remember which stops have been asked for since. That has not been tried either.
 
 A transaction that release 0.3.0 sent just before its gateway was upgraded does not read the new keys. Within its 64 blocks, a stop's is fenced only by a request for up to 16 stops, and a change by id is not.
