@@ -28,7 +28,7 @@ def case():
                     time.sleep(1)
 
         def is_stuck():
-            return refusals and time.time() > max(died + 100, saved_at[-1] + 30)
+            return bool(refusals) and time.time() > max(died + 100, saved_at[-1] + 30)
 
         for writer in range(3):
             beside(write, writer)
