@@ -29,6 +29,8 @@ The first version let a sheet skip its turn where it had been overtaken. A separ
 The same test cancelled a stop's appointment by its id in a stall, and that overtook the next sync. Such a change does not know its stop, and to read the stop's row would cost every cancellation a proof of freshness. So it reads a key of its appointment's, and the key of all stops.
 To put every stop in doubt after an undecided change would be simpler, but callers that hang up could then bring on a fence of all stops in each block. The next request for any stop fences just the appointments that were left.
 
+A single stop at first waited only for running changes of the appointment in its row. A separate test then had a stop with no row adopt an appointment whose cancellation was running, and 3 to 6 of 60 stops lost their doors. While a change by id runs, a stop is now rehearsed, and waits for all such changes if it would adopt. A sheet always waits for them.
+
 ## What it costs
 
 Each stop's transaction names one more key, and each move, edit, confirmation or cancellation by id two. A request that follows an undecided one, and each of a program's first requests, takes one block more. An ordinary booking is not touched.

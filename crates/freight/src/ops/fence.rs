@@ -6,6 +6,7 @@
 
 use async_recursion::async_recursion as boxed;
 use client::{Ending, Evidence};
+use futures::FutureExt;
 use tokio::time::timeout;
 
 use crate::model::ask::{Ask, Decision};
@@ -13,6 +14,7 @@ use crate::model::name::Id;
 use crate::model::stop::StopName;
 use crate::ops::write::{BY_CLAIMS, Written};
 use crate::rules::attempt::Decide;
+use crate::rules::stop_order::StopOrder;
 use crate::state::stop_turns::{Arrival, Fence, Turns};
 use crate::{Error, Freight};
 
@@ -35,13 +37,19 @@ impl Freight {
         change.undecided.until(self.submit(ask, evidence, rule).await)
     }
 
-    /// The turns of `arrival` at `stops`, once nothing that an earlier request has sent for those can commit any more.
+    /// The turns of `arrival` at `stops`, once nothing that an earlier request has sent for those can commit any more. A call for
+    /// a `single` stop gives its order.
     #[boxed]
-    pub(crate) async fn turns_at(&self, arrival: &Arrival, stops: Vec<&StopName>) -> Result<Turns, Error> {
-        let mut turns = self.waiting(arrival.turns_at(stops.iter().copied().collect())).await?;
+    pub(crate) async fn turns_at(
+        &self,
+        arrival: &Arrival,
+        stops: Vec<&StopName>,
+        single: Option<&StopOrder>,
+    ) -> Result<Turns, Error> {
+        let mut turns = self.waiting(arrival.turns_at(stops.into_iter().collect())).await?;
         let fenced = async {
             self.fence_stops(&mut turns).await?;
-            self.fence_changes_by_id(arrival, &stops).await
+            self.fence_changes_by_id(arrival, single).await
         };
         match fenced.await {
             Err(Error::Client(trouble)) if trouble.ending() != Ending::Denied => {
@@ -71,16 +79,22 @@ impl Freight {
         }
     }
 
-    /// A single stop waits only for changes of its own appointment. A change that has been left undecided is fenced whatever its stop.
-    async fn fence_changes_by_id(&self, arrival: &Arrival, stops: &[&StopName]) -> Result<(), Error> {
+    /// Whether `stop` neither has one of the appointments `ids`, nor would adopt any appointment.
+    async fn is_clear_of(&self, stop: &StopOrder, ids: Vec<Id>) -> bool {
+        let rule: Decide<_> = &|it| {
+            let own = it.stop_row(&stop.name)?.and_then(|row| row.appointment);
+            Ok(ids.iter().all(|id| own != Some(id.tag())) && !it.sync(stop, &[])?.0.is_adopting)
+        };
+        self.look_at(stop, rule).await.unwrap_or(false)
+    }
+
+    /// A `single` stop does not wait for changes that cannot touch it. A change that has been left undecided is fenced whatever its stop.
+    async fn fence_changes_by_id(&self, arrival: &Arrival, single: Option<&StopOrder>) -> Result<(), Error> {
         let mut running = arrival.running_by_id();
-        if let ([stop], false) = (stops, running.is_empty()) {
-            let rule: Decide<_> = &|it| it.require_fresh().and_then(|()| it.stop_row(stop)).map(Decision::of);
-            if let Written::Now(row, _) =
-                self.submit(&Ask::of(None, &())?.sealing(), &BY_CLAIMS, rule).await?
-            {
-                running.retain(|(id, _)| row.is_some_and(|row| row.appointment == Some(id.tag())));
-            }
+        if let Some(stop) = single.filter(|_| !running.is_empty())
+            && self.is_clear_of(stop, running.iter().map(|(id, _)| *id).collect()).boxed().await
+        {
+            running.clear();
         }
         let ended = async {
             for (_, change) in &running {

@@ -120,8 +120,10 @@ impl Freight {
         request_key: Option<&str>,
     ) -> Result<Saved<Synced>, Error> {
         let ask = &stop.ask(request_key)?;
-        let turns =
-            &self.turns_at(arrival, vec![&stop.name]).await.map_err(|it| it.under_key(request_key))?;
+        let turns = &self
+            .turns_at(arrival, vec![&stop.name], Some(stop))
+            .await
+            .map_err(|it| it.under_key(request_key))?;
         if !turns.may_write(&stop.name) {
             return Err(Error::Overtaken);
         }

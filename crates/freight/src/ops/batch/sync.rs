@@ -204,7 +204,7 @@ impl Freight {
         let names = sheet.rows.iter().flat_map(|row| StopName::new(&row.load, &row.stop));
         let (names, gives_up_at) = (Arc::new(BTreeSet::from_iter(names)), Arc::default());
         if !dry_run {
-            outwait_overload(&gives_up_at, || self.turns_at(&arrival, names.iter().collect())).await?;
+            outwait_overload(&gives_up_at, || self.turns_at(&arrival, names.iter().collect(), None)).await?;
         }
         let freight = self.searching().proved().await?.at_tip();
         let (facilities, sites) = freight.facilities_of([&sheet.rows, &[]]).boxed().await?;
@@ -251,7 +251,8 @@ impl Freight {
         arrival: &Arrival,
         rows: &[QueuedRow],
     ) -> Result<Vec<(usize, Outcome)>, Error> {
-        let turns = &self.turns_at(arrival, rows.iter().map(|(_, stop, _)| &stop.name).collect()).await?;
+        let turns =
+            &self.turns_at(arrival, rows.iter().map(|(_, stop, _)| &stop.name).collect(), None).await?;
         let unfit = || Error::Conflict("this row cannot share a transaction".into());
         let body = |tx: Tx| {
             async move {

@@ -172,6 +172,22 @@ async fn an_undecided_cancellation_by_id_changes_no_stop_that_a_later_request_ha
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stop_adopts_no_appointment_whose_cancellation_is_running() {
+    let office = Office::new();
+    let freight = office.start_program().await;
+    // A program's first stops are fenced in any case.
+    results(&freight, &sheet(20, 8, "New")).await;
+    let by_hand = json!({"facility": "F", "start": at(10).start, "minutes": 60, "load": "By hand"});
+    let id = freight.book(&serde_json::from_value(by_hand).unwrap(), None).await.unwrap().value.id;
+    let (wish, mut running) = (at(10), freight.cancel(&id, None, None));
+    let late = office.abandon(1, &mut running).await;
+    let mut stop = freight.put_stop(("By hand", "1"), &wish, None);
+    assert!(tokio::time::timeout(Duration::from_secs(3), &mut stop).await.is_err(), "it has not waited");
+    let (_, cancelled, stop) = tokio::join!(office.deliver(late), running, stop);
+    assert!(cancelled.is_ok() && stop.unwrap().value.change == StopChange::Booked);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_undecided_sheet_changes_no_stop_that_a_later_sheet_has_found_in_step() {
     let office = Office::new();
     let mut freight = office.start_program().await;
