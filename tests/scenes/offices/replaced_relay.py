@@ -3,6 +3,7 @@ address. Three epochs later bolt's office is switched off, and writes must go on
 With --control, `relay = true` is also put in the new peer's settings."""
 
 import time
+import tomllib
 
 from common import CONTROL, Founded, drop, run, say, set_setting, until
 
@@ -34,7 +35,10 @@ def case():
         time.sleep(15)
         is_saved = until(lambda: scene.put(drays, {"dock/x/1": "1"}).get("result") == "done", 40)
         say(scene.command("status", "--dir", new.folder)[1])
-        return not is_saved
+        # Writes sometimes go on with no relay, so the new peer is also asked whether it is one.
+        relays = tomllib.loads((new.folder / "settings.toml").read_text()).get("relay", False)
+        say(f"saved: {is_saved}, relays: {relays}")
+        return not (is_saved and relays)
 
 
 run(case)
