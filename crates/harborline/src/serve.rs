@@ -191,7 +191,7 @@ async fn serve(
     let gateway =
         Gateway::new(peer.clone(), (home, settings), secret, (tokens, webhooks, proxy), config, sealing);
     let drain = gateway.drain();
-    tokio::spawn(gateway.serve(workers, http));
+    let listening = tokio::spawn(gateway.serve(workers, http));
     tokio::spawn(crate::cli::upgrade::pass_on_consent(home.clone(), peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
@@ -214,6 +214,9 @@ async fn serve(
         peer.leave().await;
     }
     peer.stop().await;
+    // Whoever stops a peer waits for its folder's lock, and the system may free that before it closes the port.
+    listening.abort();
+    _ = listening.await;
     tracing::info!(trouble, "stopped");
     trouble.map_or(Ok(()), |why| Err(anyhow!(why)))
 }
