@@ -237,6 +237,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [`enrol --voter` exited with 0 and left a standby voter as it was](bugs/membership/enrol-ignored-voter.md)
 - [A passing fault cut a peer off, or ended it](bugs/network/passing-faults-cut-a-peer-off.md)
 - [A stopped peer's port outlasted its lock](bugs/gateway/port-outlasted-the-lock.md)
+- [A peer that starts on a full disk exits](bugs/storage/full-disk-at-a-start.md)
 
 **Keepers and the archive**
 
